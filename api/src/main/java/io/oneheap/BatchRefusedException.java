@@ -1,0 +1,12 @@
+package io.oneheap;
+
+/**
+ * A batch passed a limit, met a full store, or depended on a refused batch. None of it is saved.
+ */
+public final class BatchRefusedException extends HeapException {
+  private static final long serialVersionUID = 1;
+
+  public BatchRefusedException(String message) {
+    super(message);
+  }
+}

@@ -1,0 +1,25 @@
+package io.oneheap;
+
+/**
+ * A node's counters since it connected.
+ *
+ * @param acquisitions write locks that threads took, re-entry aside
+ * @param grants write locks that a stripe lent to this node, each a hand-off
+ * @param batches batches published
+ * @param faults reads that had to ask a stripe
+ * @param evictions copies dropped to stay within the cache size
+ * @param cachedBytes the estimated size of the cache now
+ * @param bytesSent bytes of all frames sent, their headers included, apart from upkeep
+ * @param bytesReceived bytes of all frames received
+ * @param upkeepBytesSent bytes of the renewals and pings that a node sends even when idle
+ */
+public record NodeStatistics(
+    long acquisitions,
+    long grants,
+    long batches,
+    long faults,
+    long evictions,
+    long cachedBytes,
+    long bytesSent,
+    long bytesReceived,
+    long upkeepBytesSent) {}

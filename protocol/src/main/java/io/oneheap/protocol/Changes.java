@@ -1,0 +1,92 @@
+package io.oneheap.protocol;
+
+/**
+ * The encoding of a batch's changes: for each object, once, its id and then its steps in order.
+ *
+ * <p>Every step is defined on every object, so that racing batches give one result everywhere.
+ * Steps on an object that is neither created nor a bucket do nothing.
+ */
+public final class Changes {
+  private static final int END = 0;
+  private static final int CREATE = 1;
+  private static final int SPLICE = 2;
+  private static final int FIRST_SET = 3;
+
+  private Changes() {}
+
+  /** Hears a batch's changes. Each {@link Input} covers exactly one checked body or value. */
+  public interface Visitor {
+    void begin(long id);
+
+    /** Creates the object unless it exists. Only ever an object's first step; never a bucket's. */
+    void create(int type, Input body);
+
+    /**
+     * Sets a slot, first padding the object to that length with nulls or zeros. A packed slot takes
+     * the low bytes of {@link Values#readBits}.
+     */
+    void set(int slot, Input value);
+
+    /**
+     * Replaces {@code removed} slots at {@code index} with {@code inserted} nulls or zeros. The
+     * index, and then the number removed, are first cut down to what the object has.
+     */
+    void splice(int index, int removed, int inserted);
+
+    void end();
+  }
+
+  public static void begin(Output out, long id) {
+    out.writeVar(id);
+  }
+
+  public static void create(Output out, int type, Input body) {
+    out.writeVar(CREATE).writeVar(type).writeSized(body);
+  }
+
+  /** The caller writes the value next. */
+  public static void set(Output out, int slot) {
+    out.writeVar(FIRST_SET + slot);
+  }
+
+  public static void splice(Output out, int index, int removed, int inserted) {
+    out.writeVar(SPLICE).writeVar(index).writeVar(removed).writeVar(inserted);
+  }
+
+  public static void end(Output out) {
+    out.writeVar(END);
+  }
+
+  /** Consumes and checks {@code in}; a visitor may hear some steps before a flaw is found. */
+  public static void read(Input in, Visitor visitor) {
+    while (in.hasRemaining()) {
+      long id = Ids.read(in);
+      visitor.begin(id);
+      int step = readStep(in);
+      if (step == CREATE && !Ids.isBucket(id)) {
+        int type = in.readInt(Integer.MAX_VALUE);
+        Input body = in.readSized();
+        Body.skip(body.duplicate(), ref -> {});
+        visitor.create(type, body);
+        step = readStep(in);
+      }
+      for (; step != END; step = readStep(in)) {
+        if (step == CREATE) {
+          throw new MalformedException("a creation is out of place");
+        } else if (step == SPLICE) {
+          int max = Limits.OBJECT_SLOTS;
+          visitor.splice(in.readInt(max), in.readInt(max), in.readInt(max));
+        } else {
+          int start = in.position();
+          Values.skip(in);
+          visitor.set(step - FIRST_SET, new Input(in.array(), start, in.position() - start));
+        }
+      }
+      visitor.end();
+    }
+  }
+
+  private static int readStep(Input in) {
+    return in.readInt(FIRST_SET + Limits.OBJECT_SLOTS - 1);
+  }
+}

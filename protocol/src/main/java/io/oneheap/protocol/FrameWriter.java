@@ -1,0 +1,54 @@
+package io.oneheap.protocol;
+
+import io.oneheap.protocol.net.Connection;
+
+/** Gathers messages into frames for one connection. Nothing need leave until {@link #flush}. */
+public abstract class FrameWriter {
+  private final Output frame = new Output(256);
+  private final Connection connection;
+  private long bytesSent;
+
+  FrameWriter(Connection connection) {
+    this.connection = connection;
+  }
+
+  public final boolean isEmpty() {
+    return frame.size() == 0;
+  }
+
+  /** Returns the bytes flushed so far, with their frame headers. */
+  public final long bytesSent() {
+    return bytesSent;
+  }
+
+  public final void flush() {
+    if (!isEmpty()) {
+      bytesSent += Connection.FRAME_HEADER_BYTES + frame.size();
+      connection.send(frame.toArray());
+      frame.clear();
+    }
+  }
+
+  final Output begin(int tag) {
+    if (frame.size() >= Limits.FRAME_TARGET_BYTES) {
+      flush();
+    }
+    return frame.writeByte(tag);
+  }
+
+  static Output writeIds(Output out, long[] ids) {
+    out.writeVar(ids.length);
+    for (long id : ids) {
+      out.writeVar(id);
+    }
+    return out;
+  }
+
+  static long[] readIds(Input in) {
+    long[] ids = new long[in.readCount(Limits.IDS_PER_MESSAGE)];
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] = Ids.read(in);
+    }
+    return ids;
+  }
+}

@@ -1,0 +1,35 @@
+package io.oneheap.protocol;
+
+/** The first frame on every connection. It gives the wire version and says who is calling. */
+public enum Greeting {
+  NODE,
+  SERVER,
+  OPERATOR;
+
+  public static final int WIRE_VERSION = 1;
+  private static final long MAGIC = 0x0A70_6165_4865_6E4FL; // "OneHeap\n"
+
+  public byte[] frame() {
+    return new Output().writeFixed(MAGIC).writeVar(WIRE_VERSION).writeText(name()).toArray();
+  }
+
+  /** Reads a first frame. The exception's message is fit to show the caller. */
+  public static Greeting read(byte[] frame) {
+    Input in = new Input(frame);
+    if (in.readFixed() != MAGIC) {
+      throw new MalformedException("the caller does not speak OneHeap's protocol");
+    }
+    long version = in.readVar();
+    if (version != WIRE_VERSION) {
+      throw new MalformedException(
+          "the caller speaks wire version " + version + " and this server " + WIRE_VERSION);
+    }
+    String caller = in.readText();
+    for (Greeting greeting : values()) {
+      if (greeting.name().equals(caller)) {
+        return greeting;
+      }
+    }
+    throw new MalformedException("unknown kind of caller");
+  }
+}

@@ -1,0 +1,112 @@
+package io.oneheap.protocol;
+
+import java.nio.charset.StandardCharsets;
+
+/** Reads a range of bytes. Whatever does not fit the range throws {@link MalformedException}. */
+public final class Input {
+  private final byte[] bytes;
+  private final int end;
+  private int position;
+
+  public Input(byte[] bytes) {
+    this(bytes, 0, bytes.length);
+  }
+
+  public Input(byte[] bytes, int offset, int length) {
+    this.bytes = bytes;
+    this.position = offset;
+    this.end = offset + length;
+  }
+
+  public byte[] array() {
+    return bytes;
+  }
+
+  /** Returns the offset of the next byte in {@link #array}. */
+  public int position() {
+    return position;
+  }
+
+  public int remaining() {
+    return end - position;
+  }
+
+  public boolean hasRemaining() {
+    return position < end;
+  }
+
+  /** Returns an independent reader over what remains. */
+  public Input duplicate() {
+    return new Input(bytes, position, remaining());
+  }
+
+  /** Consumes {@code count} bytes and returns their offset in {@link #array}. */
+  public int skip(long count) {
+    if (count < 0 || count > remaining()) {
+      throw new MalformedException(count + " bytes wanted, " + remaining() + " left");
+    }
+    position += (int) count;
+    return position - (int) count;
+  }
+
+  /** Reads an unsigned byte. */
+  public int readByte() {
+    return bytes[skip(1)] & 0xFF;
+  }
+
+  public boolean readBoolean() {
+    return readInt(1) == 1;
+  }
+
+  public long readVar() {
+    long value = 0;
+    for (int shift = 0; shift < Long.SIZE; shift += 7) {
+      int next = readByte();
+      value |= (long) (next & 0x7F) << shift;
+      if (next < 0x80) {
+        return value;
+      }
+    }
+    throw new MalformedException("a number runs past ten bytes");
+  }
+
+  /** Reads a number that must lie between 0 and {@code max}. */
+  public int readInt(int max) {
+    long value = readVar();
+    if (value < 0 || value > max) {
+      throw new MalformedException(value + " is not between 0 and " + max);
+    }
+    return (int) value;
+  }
+
+  /**
+   * Reads how many items follow. Each takes a byte at least, which bounds what callers allocate.
+   */
+  public int readCount(int max) {
+    return readInt(Math.min(max, remaining()));
+  }
+
+  public <E> E readChoice(E[] choices) {
+    return choices[readInt(choices.length - 1)];
+  }
+
+  public long readSigned() {
+    long value = readVar();
+    return (value >>> 1) ^ -(value & 1);
+  }
+
+  public long readFixed() {
+    return (long) Output.LONGS.get(bytes, skip(Long.BYTES));
+  }
+
+  /** Reads a length and returns a reader over that many bytes, which it does not copy. */
+  public Input readSized() {
+    int length = readCount(Integer.MAX_VALUE);
+    return new Input(bytes, skip(length), length);
+  }
+
+  public String readText() {
+    Input text = readSized();
+    return new String(bytes, text.position, text.remaining(), StandardCharsets.UTF_8);
+  }
+}

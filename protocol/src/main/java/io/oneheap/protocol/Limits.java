@@ -1,0 +1,30 @@
+package io.oneheap.protocol;
+
+/** The sizes that both sides enforce. */
+public final class Limits {
+  /** One object's encoded body. */
+  public static final int OBJECT_BYTES = 32 << 20;
+
+  /** One object's slots; each takes at least a byte. */
+  public static final int OBJECT_SLOTS = OBJECT_BYTES;
+
+  /** One batch's encoded changes. */
+  public static final int BATCH_BYTES = 64 << 20;
+
+  /** A node publishes no further batch while this many bytes are unacknowledged. */
+  public static final int WINDOW_BYTES = 4 << 20;
+
+  /** Writers end a frame at the first message boundary past this size. */
+  public static final int FRAME_TARGET_BYTES = 256 << 10;
+
+  /** One frame: the largest message behind an almost full frame. */
+  public static final int FRAME_BYTES = BATCH_BYTES + (1 << 20);
+
+  /** The ids in one message. */
+  public static final int IDS_PER_MESSAGE = 4096;
+
+  /** How deep composite values nest. */
+  public static final int VALUE_DEPTH = 32;
+
+  private Limits() {}
+}

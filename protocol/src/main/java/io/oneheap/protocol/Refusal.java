@@ -1,0 +1,17 @@
+package io.oneheap.protocol;
+
+/** Why a stripe refused a batch. The order is part of the wire and disk formats: only append. */
+public enum Refusal {
+  /** The store has reached its capacity, and the batch would grow it. */
+  STORE_FULL,
+  /** An object would pass {@link Limits#OBJECT_BYTES}. */
+  OBJECT_TOO_LARGE,
+  /** The batch may depend on one that was refused. */
+  DEPENDS_ON_REFUSED;
+
+  private static final Refusal[] ALL = values();
+
+  public static Refusal read(Input in) {
+    return in.readChoice(ALL);
+  }
+}

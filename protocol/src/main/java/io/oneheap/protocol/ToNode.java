@@ -1,0 +1,73 @@
+package io.oneheap.protocol;
+
+/**
+ * What a server says to a node.
+ *
+ * <p>After a check-in, the active first sends the refusals that the node has not confirmed and then
+ * {@link #welcome} or {@link #expired}. From the welcome on, the stream shows saved state only, in
+ * stamp order. A copy contains exactly those batches of the node's whose results came before it.
+ * And every invalidation that a batch causes comes before any grant, copy or result that is as late
+ * as that batch.
+ */
+public interface ToNode {
+  /** Sent after the greeting, on every change, and in answer to a ping. */
+  void role(Role role);
+
+  /** The server will not work with this node, and closes the connection. */
+  void rejected(String reason);
+
+  /**
+   * The incarnation is live, and its join is saved. No copy is followed yet.
+   *
+   * @param lastBatch every batch up to this one is saved, unless it was just named as refused
+   */
+  void welcome(long lastBatch, long leaseNanos);
+
+  /**
+   * The incarnation has ended, and that is saved. Batches above {@code lastBatch} never take
+   * effect.
+   *
+   * @param lastBatch as in {@link #welcome}, or {@link #FORGOTTEN}
+   */
+  void expired(long lastBatch);
+
+  /** The stripe no longer knows what became of an expired incarnation's batches. */
+  long FORGOTTEN = -1;
+
+  /** A mirror has confirmed the view since the renewal that carried {@code sentAt} arrived. */
+  void renewed(long sentAt);
+
+  /**
+   * A batch is saved. The node's own batch invalidates none of its copies: each that is followed is
+   * now at {@code stamp}. The objects that the batch did create are followed from now on.
+   */
+  void saved(long number, long stamp);
+
+  void refused(long number, Refusal reason);
+
+  /** The token rises with every grant, across views too. */
+  void grant(long lock, Mode mode, long token);
+
+  /** Asks for a grant back, down to {@code keep}. */
+  void recall(long lock, Mode keep);
+
+  /**
+   * Gives an object, asked for or not, and follows it. One that does not exist, such as an empty
+   * bucket, has stamp 0, type 0 and no slots.
+   */
+  void copy(long id, long stamp, int type, Input body);
+
+  /** Says that the version which the node named is current, and follows it. */
+  void unchanged(long id, long stamp);
+
+  /** The copy is out of date, and no longer followed. */
+  void invalidate(long id);
+
+  /**
+   * Answers a scan, after copies of those buckets that were not followed.
+   *
+   * @param entries how many entries the whole map has
+   * @param more whether buckets remain after these
+   */
+  void page(long request, long entries, long[] buckets, boolean more);
+}

@@ -1,0 +1,69 @@
+package io.oneheap.protocol;
+
+import java.util.List;
+
+/**
+ * What a node says to a server. On a connection that has not checked in, it may only {@link #ping}.
+ *
+ * <p>A check-in is {@link #checkIn}, a {@link #claim} for every grant, every unacknowledged {@link
+ * #batch} in order, and {@link #checkedIn}. The node sends these, and goes on, without waiting for
+ * the welcome. It checks in once at most on a connection.
+ */
+public interface ToStripe {
+  /** Asks for the server's {@link Role}, and shows that the node can reach it. */
+  void ping();
+
+  void checkIn(CheckIn checkIn);
+
+  /**
+   * Declares a grant that the node has. After the check-in it declares the write grant of an object
+   * that the node has made and not yet told anyone of; the token is then 0.
+   */
+  void claim(long lock, Mode mode, long token);
+
+  /** Ends the check-in. Grants that it did not claim are taken back once its batches are saved. */
+  void checkedIn();
+
+  /**
+   * Publishes a batch.
+   *
+   * @param number counts this incarnation's batches from 1, without gaps
+   * @param confirmed the node has the results of all batches up to this number
+   * @param dependsFrom the lowest unacknowledged batch that this one depends on, or 0. The stripe
+   *     refuses this batch if it refused that one or any since.
+   * @param changes as {@link Changes} defines them
+   */
+  void batch(long number, long confirmed, long dependsFrom, Input changes);
+
+  /**
+   * Queues the node for a lock, or raises the mode it is queued for. It may still have a read
+   * grant. Just before the grant, the stripe answers each of {@code wants} that it does not follow
+   * then.
+   */
+  void acquire(long lock, Mode mode, List<Want> wants);
+
+  /**
+   * Gives up a grant down to {@code keep}, unless the stripe has since granted another token.
+   *
+   * @param afterBatch the lock passes on only once this batch's result is saved; 0 for none
+   */
+  void giveBack(long lock, long token, Mode keep, long afterBatch);
+
+  /** Asks for copies. The stripe answers and follows every one. */
+  void fetch(List<Want> wants);
+
+  /**
+   * Asks not to be followed on these objects. The stripe invalidates each that it followed, which
+   * also covers a copy that crossed this message.
+   */
+  void drop(long[] ids);
+
+  /** Asks for up to {@code limit} of a map's buckets, in id order, above {@code afterBucket}. */
+  void scan(long request, long map, long afterBucket, int limit);
+
+  /** Asks to extend the lease. The stripe echoes {@code sentAt} and never reads it. */
+  void renew(long sentAt);
+
+  /** Ends the incarnation at once. The stripe answers as for any expiry. */
+  void leave();
+}

@@ -1,0 +1,143 @@
+package io.oneheap.protocol;
+
+import io.oneheap.protocol.net.Connection;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes and reads a node's messages. */
+public final class ToStripeCodec extends FrameWriter implements ToStripe {
+  private static final int PING = 1;
+  private static final int CHECK_IN = 2;
+  private static final int CLAIM = 3;
+  private static final int CHECKED_IN = 4;
+  private static final int BATCH = 5;
+  private static final int ACQUIRE = 6;
+  private static final int GIVE_BACK = 7;
+  private static final int FETCH = 8;
+  private static final int DROP = 9;
+  private static final int SCAN = 10;
+  private static final int RENEW = 11;
+  private static final int LEAVE = 12;
+
+  public ToStripeCodec(Connection connection) {
+    super(connection);
+  }
+
+  /** Reads one message and passes it on. A batch's changes are left for the receiver to check. */
+  public static void read(Input in, ToStripe to) {
+    int tag = in.readByte();
+    switch (tag) {
+      case PING -> to.ping();
+      case CHECK_IN ->
+          to.checkIn(
+              new CheckIn(
+                  in.readVar(),
+                  in.readFixed(),
+                  in.readBoolean(),
+                  in.readVar(),
+                  in.readVar(),
+                  in.readText()));
+      case CLAIM -> to.claim(Ids.read(in), Mode.read(in), in.readVar());
+      case CHECKED_IN -> to.checkedIn();
+      case BATCH -> {
+        long number = in.readVar();
+        to.batch(number, number - in.readVar(), in.readVar(), in.readSized());
+      }
+      case ACQUIRE -> to.acquire(Ids.read(in), Mode.read(in), readWants(in));
+      case GIVE_BACK -> to.giveBack(Ids.read(in), in.readVar(), Mode.read(in), in.readVar());
+      case FETCH -> to.fetch(readWants(in));
+      case DROP -> to.drop(readIds(in));
+      case SCAN ->
+          to.scan(in.readVar(), Ids.read(in), in.readVar(), in.readInt(Limits.IDS_PER_MESSAGE));
+      case RENEW -> to.renew(in.readFixed());
+      case LEAVE -> to.leave();
+      default -> throw new MalformedException("unknown message " + tag);
+    }
+  }
+
+  @Override
+  public void ping() {
+    begin(PING);
+  }
+
+  @Override
+  public void checkIn(CheckIn checkIn) {
+    begin(CHECK_IN)
+        .writeVar(checkIn.view())
+        .writeFixed(checkIn.incarnation())
+        .writeBoolean(checkIn.joining())
+        .writeVar(checkIn.connection())
+        .writeVar(checkIn.highestStamp())
+        .writeText(checkIn.name());
+  }
+
+  @Override
+  public void claim(long lock, Mode mode, long token) {
+    begin(CLAIM).writeVar(lock).writeChoice(mode).writeVar(token);
+  }
+
+  @Override
+  public void checkedIn() {
+    begin(CHECKED_IN);
+  }
+
+  @Override
+  public void batch(long number, long confirmed, long dependsFrom, Input changes) {
+    begin(BATCH)
+        .writeVar(number)
+        .writeVar(number - confirmed)
+        .writeVar(dependsFrom)
+        .writeSized(changes);
+  }
+
+  @Override
+  public void acquire(long lock, Mode mode, List<Want> wants) {
+    writeWants(begin(ACQUIRE).writeVar(lock).writeChoice(mode), wants);
+  }
+
+  @Override
+  public void giveBack(long lock, long token, Mode keep, long afterBatch) {
+    begin(GIVE_BACK).writeVar(lock).writeVar(token).writeChoice(keep).writeVar(afterBatch);
+  }
+
+  @Override
+  public void fetch(List<Want> wants) {
+    writeWants(begin(FETCH), wants);
+  }
+
+  @Override
+  public void drop(long[] ids) {
+    writeIds(begin(DROP), ids);
+  }
+
+  @Override
+  public void scan(long request, long map, long afterBucket, int limit) {
+    begin(SCAN).writeVar(request).writeVar(map).writeVar(afterBucket).writeVar(limit);
+  }
+
+  @Override
+  public void renew(long sentAt) {
+    begin(RENEW).writeFixed(sentAt);
+  }
+
+  @Override
+  public void leave() {
+    begin(LEAVE);
+  }
+
+  private static void writeWants(Output out, List<Want> wants) {
+    out.writeVar(wants.size());
+    for (Want want : wants) {
+      out.writeVar(want.id()).writeSigned(want.stamp());
+    }
+  }
+
+  private static List<Want> readWants(Input in) {
+    int count = in.readCount(Limits.IDS_PER_MESSAGE);
+    List<Want> wants = new ArrayList<>(count);
+    for (int i = 0; i < count; i++) {
+      wants.add(new Want(Ids.read(in), in.readSigned()));
+    }
+    return wants;
+  }
+}

@@ -1,0 +1,183 @@
+package io.oneheap.protocol;
+
+import java.nio.charset.StandardCharsets;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Encodes what a slot holds: null, a box, a string, a {@link Ref} or a {@link Composite}. A value
+ * is a tag byte and a payload. Equal values give equal bytes, so keys can be hashed from them.
+ */
+public final class Values {
+  /** The whole encoding of null. */
+  public static final int NULL = 0;
+
+  private static final int FALSE = 1;
+  private static final int TRUE = 2;
+  private static final int BYTE = 3;
+  private static final int SHORT = 4;
+  private static final int CHAR = 5;
+  private static final int INT = 6;
+  private static final int LONG = 7;
+  private static final int FLOAT = 8;
+  private static final int WIDE_LONG = 9;
+  private static final int DOUBLE = 10;
+  private static final int LATIN1 = 11;
+  private static final int UTF16 = 12;
+  private static final int REF = 13;
+  private static final int COMPOSITE = 14;
+
+  private Values() {}
+
+  public static void write(Output out, @Nullable Object value) {
+    if (value == null) {
+      out.writeByte(NULL);
+    } else if (value instanceof String text) {
+      writeString(out, text);
+    } else if (value instanceof Long number) {
+      writeLong(out, number);
+    } else if (value instanceof Integer number) {
+      out.writeByte(INT).writeSigned(number);
+    } else if (value instanceof Ref ref) {
+      out.writeByte(REF).writeVar(ref.id());
+    } else if (value instanceof Boolean flag) {
+      out.writeByte(flag ? TRUE : FALSE);
+    } else if (value instanceof Double number) {
+      out.writeByte(DOUBLE).writeFixed(Double.doubleToRawLongBits(number));
+    } else if (value instanceof Float number) {
+      out.writeByte(FLOAT).writeSigned(Float.floatToRawIntBits(number));
+    } else if (value instanceof Byte number) {
+      out.writeByte(BYTE).writeSigned(number);
+    } else if (value instanceof Short number) {
+      out.writeByte(SHORT).writeSigned(number);
+    } else if (value instanceof Character character) {
+      out.writeByte(CHAR).writeSigned(character);
+    } else if (value instanceof Composite composite) {
+      out.writeByte(COMPOSITE).writeVar(composite.type()).writeVar(composite.parts().size());
+      composite.parts().forEach(part -> write(out, part));
+    } else {
+      throw new IllegalArgumentException(value.getClass() + " is not a slot's value");
+    }
+  }
+
+  public static @Nullable Object read(Input in) {
+    return read(in, 0);
+  }
+
+  private static @Nullable Object read(Input in, int depth) {
+    int tag = in.readByte();
+    return switch (tag) {
+      case NULL -> null;
+      case FALSE -> false;
+      case TRUE -> true;
+      case BYTE -> Byte.valueOf((byte) in.readSigned());
+      case SHORT -> Short.valueOf((short) in.readSigned());
+      case CHAR -> Character.valueOf((char) in.readSigned());
+      case INT -> Integer.valueOf((int) in.readSigned());
+      case LONG -> Long.valueOf(in.readSigned());
+      case FLOAT -> Float.valueOf(Float.intBitsToFloat((int) in.readSigned()));
+      case WIDE_LONG -> Long.valueOf(in.readFixed());
+      case DOUBLE -> Double.valueOf(Double.longBitsToDouble(in.readFixed()));
+      case LATIN1 -> readLatin1(in);
+      case UTF16 -> readUtf16(in);
+      case REF -> new Ref(Ids.read(in));
+      case COMPOSITE -> readComposite(in, depth);
+      default -> throw unknown(tag);
+    };
+  }
+
+  /** Checks and consumes one value without building it. */
+  public static void skip(Input in) {
+    skip(in, id -> {}, 0);
+  }
+
+  /** Checks and consumes one value, and reports each id that it refers to. */
+  public static void skip(Input in, LongConsumer refs) {
+    skip(in, refs, 0);
+  }
+
+  private static void skip(Input in, LongConsumer refs, int depth) {
+    int tag = in.readByte();
+    switch (tag) {
+      case NULL, FALSE, TRUE -> {}
+      case BYTE, SHORT, CHAR, INT, LONG, FLOAT -> in.readVar();
+      case WIDE_LONG, DOUBLE -> in.skip(Long.BYTES);
+      case LATIN1 -> in.skip(in.readCount(Integer.MAX_VALUE));
+      case UTF16 -> in.skip(2L * in.readCount(Integer.MAX_VALUE));
+      case REF -> refs.accept(Ids.read(in));
+      case COMPOSITE -> {
+        in.readInt(Integer.MAX_VALUE);
+        for (int parts = readPartCount(in, depth); parts > 0; parts--) {
+          skip(in, refs, depth + 1);
+        }
+      }
+      default -> throw unknown(tag);
+    }
+  }
+
+  /**
+   * Consumes one value. Returns its bits if it is a {@code Long}, as packed slots are, or else 0.
+   */
+  public static long readBits(Input in) {
+    return read(in) instanceof Long bits ? bits : 0;
+  }
+
+  private static void writeLong(Output out, long number) {
+    boolean fitsEightVarintBytes = number == (number << 8) >> 8;
+    if (fitsEightVarintBytes) {
+      out.writeByte(LONG).writeSigned(number);
+    } else {
+      out.writeByte(WIDE_LONG).writeFixed(number);
+    }
+  }
+
+  /** Keeps every char, unpaired surrogates too, which UTF-8 would replace. */
+  private static void writeString(Output out, String text) {
+    int length = text.length();
+    int allBits = 0;
+    for (int i = 0; i < length; i++) {
+      allBits |= text.charAt(i);
+    }
+    if (allBits <= 0xFF) {
+      out.writeByte(LATIN1).writeSized(new Input(text.getBytes(StandardCharsets.ISO_8859_1)));
+      return;
+    }
+    out.writeByte(UTF16).writeVar(length);
+    for (int i = 0; i < length; i++) {
+      out.writeByte(text.charAt(i)).writeByte(text.charAt(i) >> 8);
+    }
+  }
+
+  private static String readLatin1(Input in) {
+    int length = in.readCount(Integer.MAX_VALUE);
+    return new String(in.array(), in.skip(length), length, StandardCharsets.ISO_8859_1);
+  }
+
+  private static String readUtf16(Input in) {
+    char[] chars = new char[in.readCount(Integer.MAX_VALUE)];
+    for (int i = 0; i < chars.length; i++) {
+      chars[i] = (char) (in.readByte() | in.readByte() << 8);
+    }
+    return new String(chars);
+  }
+
+  private static Composite readComposite(Input in, int depth) {
+    int type = in.readInt(Integer.MAX_VALUE);
+    @Nullable Object[] parts = new Object[readPartCount(in, depth)];
+    for (int i = 0; i < parts.length; i++) {
+      parts[i] = read(in, depth + 1);
+    }
+    return new Composite(type, parts);
+  }
+
+  private static int readPartCount(Input in, int depth) {
+    if (depth >= Limits.VALUE_DEPTH) {
+      throw new MalformedException("values nest more than " + Limits.VALUE_DEPTH + " deep");
+    }
+    return in.readCount(Integer.MAX_VALUE);
+  }
+
+  private static MalformedException unknown(int tag) {
+    return new MalformedException("unknown value tag " + tag);
+  }
+}

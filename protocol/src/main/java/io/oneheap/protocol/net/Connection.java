@@ -1,0 +1,30 @@
+package io.oneheap.protocol.net;
+
+/** One end of an ordered stream of frames. A break loses only a suffix of what was sent. */
+public interface Connection {
+  /** The bytes that go before each frame on the wire: its length. */
+  int FRAME_HEADER_BYTES = 4;
+
+  /** Queues a frame, and never blocks. The array must not change afterwards. */
+  void send(byte[] frame);
+
+  /** Returns the bytes queued that the network has not yet taken. Senders bound this. */
+  long queuedBytes();
+
+  /**
+   * Closes this end without waiting. Frames that the network has already taken still arrive. The
+   * listener may yet hear of frames received before, and is told of the close later.
+   */
+  void close();
+
+  /** Hears of a connection's life, in order, and never from within a call on the connection. */
+  interface Listener {
+    void opened(Connection connection);
+
+    /** The frame is the listener's to keep. */
+    void received(Connection connection, byte[] frame);
+
+    /** Called once and last, whoever closed it, and also when a dial fails. */
+    void closed(Connection connection);
+  }
+}

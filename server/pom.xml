@@ -1,0 +1,30 @@
+<?xml version="1.0" encoding="UTF-8"?>
+<project xmlns="http://maven.apache.org/POM/4.0.0">
+  <modelVersion>4.0.0</modelVersion>
+  <parent>
+    <groupId>io.oneheap</groupId>
+    <artifactId>oneheap-parent</artifactId>
+    <version>0.1.0-SNAPSHOT</version>
+  </parent>
+
+  <artifactId>oneheap-server</artifactId>
+  <description>A stripe's core (batches, locks, leases, copies) and the process around it.</description>
+
+  <dependencies>
+    <dependency>
+      <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-store</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-replication</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-transport</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+  </dependencies>
+</project>
