@@ -1,0 +1,241 @@
+package io.oneheap.transport;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.AdaptiveRecvByteBufAllocator;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelException;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.DecoderException;
+import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Connection;
+import java.io.IOException;
+import java.lang.System.Logger.Level;
+import java.net.InetSocketAddress;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
+
+/** One socket. Only its loop touches the channel or calls the listener. */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
+  private static final System.Logger LOG = System.getLogger(SocketConnection.class.getName());
+  private static final int CONNECT_MILLIS = 2_000;
+  private static final int LINGER_MILLIS = 2_000;
+
+  private final EventLoop loop;
+  private final Listener listener;
+
+  /** All sends pass through here, so that one made on the loop cannot overtake an earlier one. */
+  private final Queue<byte[]> outbox = new ConcurrentLinkedQueue<>();
+
+  private final AtomicBoolean writeScheduled = new AtomicBoolean();
+  private final AtomicLong queuedBytes = new AtomicLong();
+  private volatile boolean closing;
+  private volatile boolean reading = true;
+  private @Nullable SocketChannel channel;
+  private boolean ended;
+
+  SocketConnection(EventLoop loop, Listener listener) {
+    this.loop = loop;
+    this.listener = listener;
+  }
+
+  void attach(Channel socket) {
+    channel = (SocketChannel) socket;
+    socket.config().setOption(ChannelOption.TCP_NODELAY, true);
+    socket.config().setConnectTimeoutMillis(CONNECT_MILLIS);
+    socket
+        .config()
+        .setRecvByteBufAllocator(
+            new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, Limits.FRAME_TARGET_BYTES));
+    int header = FRAME_HEADER_BYTES;
+    socket
+        .pipeline()
+        .addLast(
+            new LengthFieldBasedFrameDecoder(header + Limits.FRAME_BYTES, 0, header, 0, header),
+            this);
+  }
+
+  /** Looking up a name blocks, so it happens on {@code resolver}. */
+  void dial(Address address, Executor resolver) {
+    Runnable lookUp =
+        () -> {
+          InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+          later(loop, () -> connect(resolved));
+        };
+    later(resolver, lookUp);
+  }
+
+  private void connect(InetSocketAddress address) {
+    if (closing || address.isUnresolved()) {
+      end();
+      return;
+    }
+    try {
+      Channel socket = new NioSocketChannel();
+      attach(socket);
+      loop.register(socket);
+      socket
+          .connect(address)
+          .addListener(
+              connected -> {
+                if (!connected.isSuccess()) {
+                  close();
+                }
+              });
+    } catch (ChannelException e) {
+      LOG.log(Level.WARNING, "Cannot open a socket", e);
+      end();
+    }
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (closing) {
+      return;
+    }
+    queuedBytes.addAndGet(FRAME_HEADER_BYTES + frame.length);
+    outbox.add(frame);
+    if (loop.inEventLoop()) {
+      write();
+    } else if (writeScheduled.compareAndSet(false, true)) {
+      later(loop, this::write);
+    }
+  }
+
+  private void write() {
+    writeScheduled.set(false);
+    if (channel == null) {
+      return;
+    }
+    for (byte[] frame = outbox.poll(); frame != null; frame = outbox.poll()) {
+      int bytes = FRAME_HEADER_BYTES + frame.length;
+      try {
+        channel
+            .write(channel.alloc().ioBuffer(bytes).writeInt(frame.length).writeBytes(frame))
+            .addListener(
+                written -> {
+                  queuedBytes.addAndGet(-bytes);
+                  if (!written.isSuccess()) {
+                    close();
+                  }
+                });
+      } catch (OutOfMemoryError e) {
+        // No later frame may follow one that was lost.
+        channel.close();
+        throw e;
+      }
+    }
+    channel.flush();
+  }
+
+  @Override
+  public long queuedBytes() {
+    return queuedBytes.get();
+  }
+
+  void setReading(boolean wanted) {
+    if (reading != wanted) {
+      reading = wanted;
+      if (loop.inEventLoop()) {
+        updateReading();
+      } else {
+        later(loop, this::updateReading);
+      }
+    }
+  }
+
+  private void updateReading() {
+    if (channel != null) {
+      channel.config().setAutoRead(reading || closing);
+    }
+  }
+
+  @Override
+  public void close() {
+    if (!closing) {
+      closing = true;
+      later(loop, this::end);
+    }
+  }
+
+  /**
+   * Closing a socket that has unread input resets it, which can discard the last frames sent. So
+   * this only ends the output, and discards input until the peer closes or time runs out.
+   */
+  private void end() {
+    if (ended) {
+      return;
+    }
+    ended = true;
+    closing = true;
+    SocketChannel socket = channel;
+    if (socket != null && socket.isActive()) {
+      write();
+      updateReading();
+      socket.shutdownOutput();
+      loop.schedule(() -> socket.close(), LINGER_MILLIS, TimeUnit.MILLISECONDS);
+    } else if (socket != null) {
+      socket.close();
+    }
+    outbox.clear();
+    try {
+      listener.closed(this);
+    } catch (RuntimeException e) {
+      LOG.log(Level.ERROR, "A connection's listener failed", e);
+    }
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    if (!closing) {
+      listener.opened(this);
+    }
+  }
+
+  @Override
+  protected void channelRead0(ChannelHandlerContext context, ByteBuf frame) {
+    if (!frame.isReadable()) {
+      close();
+    } else if (!closing) {
+      listener.received(this, ByteBufUtil.getBytes(frame));
+    }
+  }
+
+  /** Netty always sends this as a task of its own, never from within a write. */
+  @Override
+  public void channelUnregistered(ChannelHandlerContext context) {
+    end();
+  }
+
+  @Override
+  public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    boolean peersFault = cause instanceof IOException || cause instanceof DecoderException;
+    LOG.log(
+        peersFault ? Level.DEBUG : Level.ERROR,
+        () -> "Closing the connection with " + context.channel().remoteAddress(),
+        cause);
+    close();
+  }
+
+  private void later(Executor executor, Runnable task) {
+    try {
+      executor.execute(task);
+    } catch (RejectedExecutionException networkClosed) {
+      closing = true;
+    }
+  }
+}

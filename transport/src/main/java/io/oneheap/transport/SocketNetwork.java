@@ -1,0 +1,108 @@
+package io.oneheap.transport;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFuture;
+import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.EventExecutor;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.Network;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.net.InetSocketAddress;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * Frames over TCP, on daemon threads. Any thread may call it and its connections. Listeners run on
+ * its threads, always the same one for a connection, and must not block.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+public final class SocketNetwork implements Network, AutoCloseable {
+  private static final long CLOSE_SECONDS = 2;
+
+  private final EventLoopGroup loops;
+  private final ExecutorService resolver;
+
+  public SocketNetwork(String threadName, int threads) {
+    loops =
+        new MultiThreadIoEventLoopGroup(
+            threads, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
+    resolver = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-dns", true));
+  }
+
+  /**
+   * Pauses or resumes reading from one of this class's connections. Frames that are already read
+   * still reach the listener. A paused connection may not notice that its peer has closed.
+   */
+  public static void setReading(Connection connection, boolean reading) {
+    ((SocketConnection) connection).setReading(reading);
+  }
+
+  /** Returns the first of the threads. A send on a connection's own thread is written at once. */
+  public ScheduledExecutorService loop() {
+    return loops.iterator().next();
+  }
+
+  /**
+   * Accepts connections until this is closed.
+   *
+   * @throws UncheckedIOException if the port is taken, or the host is not this machine
+   */
+  public void listen(Address address, Connection.Listener listener) {
+    ChannelFuture bound =
+        new ServerBootstrap()
+            .group(loops)
+            .channel(NioServerSocketChannel.class)
+            .option(ChannelOption.SO_REUSEADDR, true)
+            .childHandler(
+                new ChannelInitializer<>() {
+                  @Override
+                  protected void initChannel(Channel channel) {
+                    new SocketConnection(channel.eventLoop(), listener).attach(channel);
+                  }
+                })
+            .bind(new InetSocketAddress(address.host(), address.port()))
+            .awaitUninterruptibly();
+    if (!bound.isSuccess()) {
+      throw new UncheckedIOException(
+          "Cannot listen on %s (%s). Choose a port that is free and a host name of this machine."
+              .formatted(address, bound.cause()),
+          new IOException(bound.cause()));
+    }
+  }
+
+  @Override
+  public Connection dial(Address address, Connection.Listener listener) {
+    SocketConnection connection = new SocketConnection(loops.next(), listener);
+    connection.dial(address, resolver);
+    return connection;
+  }
+
+  /** Offers the sockets what was sent before, closes them, and waits two seconds at most. */
+  @Override
+  public synchronized void close() {
+    if (resolver.isShutdown()) {
+      return;
+    }
+    resolver.shutdownNow();
+    boolean onOwnThread = false;
+    for (EventExecutor loop : loops) {
+      onOwnThread |= loop.inEventLoop();
+      // As a task, so that it comes after the sends that are queued.
+      loop.execute(() -> loop.shutdownGracefully(0, CLOSE_SECONDS, TimeUnit.SECONDS));
+    }
+    if (!onOwnThread) {
+      loops.terminationFuture().awaitUninterruptibly(CLOSE_SECONDS, TimeUnit.SECONDS);
+    }
+  }
+}
