@@ -1,0 +1,195 @@
+package io.oneheap.replication.disk;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.Closeable;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.ClosedChannelException;
+import java.nio.channels.FileChannel;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** A real directory, locked against other servers until it is closed. Thread-safe. */
+public final class FileDirectory implements Directory, Closeable {
+  private static final String LOCK_FILE = "lock";
+
+  // Closing any channel on a file drops the whole process's lock on it, so a second user in this
+  // process must be turned away before it opens the lock file.
+  private static final Set<Path> LOCKED = ConcurrentHashMap.newKeySet();
+
+  private final Path path;
+  private final FileChannel lock;
+  private final Map<String, FileChannel> channels = new HashMap<>(); // Guarded by this.
+
+  private FileDirectory(Path path, FileChannel lock) {
+    this.path = path;
+    this.lock = lock;
+  }
+
+  /** Opens and locks a directory, which it makes if there is none. */
+  public static FileDirectory open(Path directory) throws IOException {
+    Path path = makeDurably(directory.toAbsolutePath()).toRealPath();
+    if (!LOCKED.add(path)) {
+      throw inUse(path);
+    }
+    try {
+      return new FileDirectory(path, lock(path));
+    } catch (IOException e) {
+      LOCKED.remove(path);
+      throw e;
+    }
+  }
+
+  private static Path makeDurably(Path path) throws IOException {
+    Path parent = path.getParent();
+    if (parent != null && !Files.isDirectory(path)) {
+      makeDurably(parent);
+      Files.createDirectories(path);
+      forceNames(parent);
+    }
+    return path;
+  }
+
+  private static FileChannel lock(Path path) throws IOException {
+    FileChannel channel = FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE);
+    try {
+      if (channel.tryLock() == null) {
+        throw inUse(path);
+      }
+      return channel;
+    } catch (IOException e) {
+      channel.close();
+      throw e;
+    }
+  }
+
+  private static IOException inUse(Path path) {
+    return new IOException(
+        path + " is in use by another server. Stop that one, or give each its own directory.");
+  }
+
+  @Override
+  public SortedMap<String, Long> list() throws IOException {
+    SortedMap<String, Long> sizes = new TreeMap<>();
+    try (DirectoryStream<Path> files = Files.newDirectoryStream(path, Files::isRegularFile)) {
+      for (Path file : files) {
+        sizes.put(file.getFileName().toString(), Files.size(file));
+      }
+    }
+    sizes.remove(LOCK_FILE);
+    return sizes;
+  }
+
+  @Override
+  public void read(String file, long offset, ByteBuffer target) throws IOException {
+    FileChannel channel = channel(file);
+    long base = offset - target.position();
+    while (target.hasRemaining()) {
+      if (channel.read(target, base + target.position()) < 0) {
+        throw new EOFException(path.resolve(file) + " ends too soon");
+      }
+    }
+  }
+
+  @Override
+  public void create(String file) throws IOException {
+    delete(file);
+    Files.createFile(path.resolve(file));
+  }
+
+  @Override
+  public void write(String file, long offset, ByteBuffer source) throws IOException {
+    FileChannel channel = channel(file);
+    long base = offset - source.position();
+    while (source.hasRemaining()) {
+      channel.write(source, base + source.position());
+    }
+  }
+
+  @Override
+  public void force(String file) throws IOException {
+    channel(file).force(false); // fdatasync, which covers a change of size.
+  }
+
+  @Override
+  public void rename(String from, String to) throws IOException {
+    Files.move(path.resolve(from), path.resolve(to), StandardCopyOption.ATOMIC_MOVE);
+    closeChannel(from);
+    closeChannel(to);
+  }
+
+  @Override
+  public void delete(String file) throws IOException {
+    Files.deleteIfExists(path.resolve(file));
+    closeChannel(file);
+  }
+
+  @Override
+  public void forceNames() throws IOException {
+    forceNames(path);
+  }
+
+  private static void forceNames(Path directory) throws IOException {
+    try (FileChannel channel = FileChannel.open(directory, READ)) {
+      channel.force(true);
+    }
+  }
+
+  @Override
+  public long freeBytes() throws IOException {
+    return Files.getFileStore(path).getUsableSpace();
+  }
+
+  @Override
+  public synchronized void close() throws IOException {
+    if (lock.isOpen()) {
+      try (lock) {
+        for (FileChannel channel : channels.values()) {
+          channel.close();
+        }
+      } finally {
+        LOCKED.remove(path);
+      }
+    }
+  }
+
+  @Override
+  public String toString() {
+    return path.toString();
+  }
+
+  private synchronized FileChannel channel(String file) throws IOException {
+    if (!lock.isOpen()) {
+      throw new ClosedChannelException();
+    }
+    FileChannel channel = channels.get(file);
+    if (channel == null) {
+      channel = FileChannel.open(path.resolve(file), READ, WRITE);
+      channels.put(file, channel);
+    }
+    return channel;
+  }
+
+  // Closing a large deleted file frees its blocks, which is slow, so it happens outside the lock.
+  private void closeChannel(String file) throws IOException {
+    FileChannel channel;
+    synchronized (this) {
+      channel = channels.remove(file);
+    }
+    if (channel != null) {
+      channel.close();
+    }
+  }
+}
