@@ -1,0 +1,47 @@
+package io.oneheap.store;
+
+import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.MalformedException;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
+
+/** Checks what can be known of a batch without a store. */
+final class BatchCheck implements Changes.Visitor {
+  private final LongArrayList ids = new LongArrayList();
+
+  private BatchCheck() {}
+
+  static void check(Input changes) {
+    if (changes.remaining() > Limits.BATCH_BYTES) {
+      throw new MalformedException("a batch is longer than " + Limits.BATCH_BYTES + " bytes");
+    }
+    BatchCheck check = new BatchCheck();
+    Changes.read(changes.duplicate(), check);
+    long[] ids = check.ids.elements();
+    Arrays.sort(ids, 0, check.ids.size());
+    for (int i = 1; i < check.ids.size(); i++) {
+      if (ids[i] == ids[i - 1]) {
+        throw new MalformedException("a batch names object " + ids[i] + " twice");
+      }
+    }
+  }
+
+  @Override
+  public void begin(long id) {
+    ids.add(id);
+  }
+
+  @Override
+  public void create(int type, Input body) {}
+
+  @Override
+  public void set(int slot, Input value) {}
+
+  @Override
+  public void splice(int index, int removed, int inserted) {}
+
+  @Override
+  public void end() {}
+}

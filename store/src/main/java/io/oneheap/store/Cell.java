@@ -1,0 +1,71 @@
+package io.oneheap.store;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+
+/** Where one object lies: a header, then its body. Good until any cell is removed. */
+record Cell(Region region, long start) implements Source {
+  static final int HEADER_BYTES = 28;
+
+  private static final int ID = 0;
+  private static final int STAMP = 8;
+  private static final int TYPE = 16;
+  private static final int EPOCH = 20;
+  private static final int SIZE = 24;
+
+  long id() {
+    return region.getLong(start + ID);
+  }
+
+  long stamp() {
+    return region.getLong(start + STAMP);
+  }
+
+  int type() {
+    return region.getInt(start + TYPE);
+  }
+
+  /** Returns the number of the last snapshot that has no more need of this cell. */
+  int epoch() {
+    return region.getInt(start + EPOCH);
+  }
+
+  /** Returns the bytes of the body. */
+  @Override
+  public int size() {
+    return region.getInt(start + SIZE);
+  }
+
+  void setId(long id) {
+    region.putLong(start + ID, id);
+  }
+
+  void setSize(int bodyBytes) {
+    region.putInt(start + SIZE, bodyBytes);
+  }
+
+  void setEpoch(int epoch) {
+    region.putInt(start + EPOCH, epoch);
+  }
+
+  void describe(long stamp, int type, int epoch) {
+    region.putLong(start + STAMP, stamp);
+    region.putInt(start + TYPE, type);
+    setEpoch(epoch);
+  }
+
+  @Override
+  public void copy(int from, int count, Output to) {
+    region.read(start + HEADER_BYTES + from, count, to);
+  }
+
+  /** Overwrites part of the body with what remains of {@code bytes}, and consumes it. */
+  void write(int at, Input bytes) {
+    region.write(start + HEADER_BYTES + at, bytes);
+  }
+
+  /** Copies the header and the first {@code bodyBytes} of the body. */
+  void copyTo(Cell other, int bodyBytes) {
+    region.copy(start, HEADER_BYTES + bodyBytes, other.region, other.start);
+  }
+}

@@ -1,0 +1,210 @@
+package io.oneheap.store;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Refusal;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.nio.ByteBuffer;
+import java.util.function.IntFunction;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Holds objects as (id, stamp, type, body), each body in its wire encoding. An object that does not
+ * exist, such as an empty bucket, reads as stamp 0, type 0 and no slots.
+ */
+public final class ObjectStore {
+  private final Cells cells;
+  private final Snapshot snapshot;
+  private final Planner planner;
+  private final MapIndex maps = new MapIndex();
+  private final Landmarks landmarks = new Landmarks();
+  private final Output readBuffer = new Output();
+  private final Output writeBuffer = new Output();
+
+  /** One version of an object. The body is good until the next call on the store. */
+  public record Version(long stamp, int type, Input body) {}
+
+  /**
+   * What became of a batch. The lists are in the batch's order, and empty if it was refused.
+   *
+   * @param changed the objects that took the batch's stamp, and the buckets that it emptied
+   * @param created those of {@code changed} that a creation made; never a bucket
+   */
+  public record Outcome(@Nullable Refusal refusal, LongList changed, LongList created) {}
+
+  /**
+   * Makes an empty store, which asks for no memory until it needs some.
+   *
+   * @param allocator gives a buffer of so many bytes, such as {@code ByteBuffer::allocateDirect}
+   */
+  public ObjectStore(IntFunction<ByteBuffer> allocator) {
+    Slabs slabs = new Slabs(allocator);
+    cells = new Cells(slabs);
+    snapshot = new Snapshot(cells, slabs);
+    planner = new Planner(cells, landmarks);
+  }
+
+  /**
+   * Checks a batch's {@link Changes}, without consuming them. Any store can apply one that passes.
+   *
+   * @throws MalformedException if they break the format, are too long or name an object twice
+   */
+  public static void check(Input changes) {
+    BatchCheck.check(changes);
+  }
+
+  /**
+   * Applies all of a {@linkplain #check checked} batch or none of it, without consuming it.
+   *
+   * <p>The refusal is {@link Refusal#OBJECT_TOO_LARGE} if a body would pass {@link
+   * Limits#OBJECT_BYTES}, or if the bodies that grow would gain more than twice {@link
+   * Limits#BATCH_BYTES} between them, which takes far more padding than data.
+   *
+   * @param full whether to refuse the batch if it would add to {@link #usedBytes}
+   */
+  public Outcome apply(Input changes, long stamp, boolean full) {
+    BatchPlan plan = new BatchPlan(changes, planner);
+    Refusal refusal = plan.refusal(full);
+    if (refusal != null) {
+      return new Outcome(refusal, LongList.of(), LongList.of());
+    }
+    Outcome outcome = new Outcome(null, new LongArrayList(), new LongArrayList());
+    plan.forEach(rewrite -> commit(rewrite, stamp, outcome));
+    return outcome;
+  }
+
+  private void commit(Rewrite rewrite, long stamp, Outcome outcome) {
+    long id = rewrite.id();
+    Cell old = cells.find(id);
+    if (old == null && rewrite.vanishes()) {
+      return;
+    }
+    if (old != null) {
+      snapshot.preserve(old);
+    }
+    LongList mapsBefore = mapsOf(id, old);
+    landmarks.keepUpTo(id, rewrite.unmovedSlots());
+    Cell now = null;
+    if (old != null && rewrite.vanishes()) {
+      cells.remove(old);
+    } else {
+      now = rewrite.writeOver(old, cells, writeBuffer);
+      now.describe(stamp, rewrite.type(), snapshot.epoch());
+    }
+    maps.update(id, mapsBefore, mapsOf(id, now));
+    outcome.changed.add(id);
+    if (old == null && !Ids.isBucket(id)) {
+      outcome.created.add(id);
+    }
+  }
+
+  private LongList mapsOf(long id, @Nullable Cell cell) {
+    return cell != null && Ids.isBucket(id) ? MapIndex.mapsOf(body(cell)) : LongList.of();
+  }
+
+  /** Returns the stamp of an object's last change. */
+  public long stamp(long id) {
+    Cell cell = cells.find(id);
+    return cell == null ? 0 : cell.stamp();
+  }
+
+  public Version read(long id) {
+    Cell cell = cells.find(id);
+    return cell == null
+        ? new Version(0, 0, Source.emptyBody())
+        : new Version(cell.stamp(), cell.type(), body(cell));
+  }
+
+  private Input body(Cell cell) {
+    readBuffer.clear();
+    cell.copy(0, cell.size(), readBuffer);
+    return readBuffer.toInput();
+  }
+
+  /** Reports each id that an object refers to, in slot order. {@code to} may use the store. */
+  public void references(long id, LongConsumer to) {
+    LongList found = new LongArrayList();
+    Body.skip(read(id).body(), found::add);
+    found.forEach(to);
+  }
+
+  /** Returns how many entries a map has in all its buckets. */
+  public long entries(long map) {
+    return maps.entries(map);
+  }
+
+  /** Returns up to {@code limit} of a map's buckets, in id order, above {@code afterBucket}. */
+  public long[] buckets(long map, long afterBucket, int limit) {
+    return maps.buckets(map, afterBucket, limit);
+  }
+
+  /** Returns how many objects exist, counting buckets that are not empty. */
+  public long objects() {
+    return cells.count();
+  }
+
+  /** Returns the memory that the objects take, with their headers and an allowance for indexes. */
+  public long usedBytes() {
+    return cells.usedBytes();
+  }
+
+  /** Starts a snapshot of the objects as they are now, and abandons any that is unfinished. */
+  public void beginSnapshot() {
+    snapshot.begin();
+  }
+
+  /**
+   * Appends the snapshot's next chunk: at most about a megabyte and one more object.
+   *
+   * @return whether more chunks follow; if not, the snapshot has ended
+   */
+  public boolean nextChunk(Output out) {
+    return snapshot.nextChunk(out);
+  }
+
+  /**
+   * Returns the memory, beyond {@link #usedBytes}, of old versions that are kept for the snapshot.
+   * The next chunks drain these first, so a caller that paces chunks should hurry as this grows.
+   */
+  public long snapshotBacklogBytes() {
+    return snapshot.backlogBytes();
+  }
+
+  public void abandonSnapshot() {
+    snapshot.abandon();
+  }
+
+  /**
+   * Adds a chunk's objects. Giving an empty store every chunk, in any order, restores a snapshot.
+   *
+   * @throws MalformedException if the chunk is damaged or repeats an object; clear the store then
+   */
+  public void restore(Input chunk) {
+    Snapshot.read(chunk, this::restore);
+  }
+
+  private void restore(long id, Version version) {
+    if (cells.find(id) != null) {
+      throw new MalformedException("a snapshot holds object " + id + " twice");
+    }
+    Cell cell = cells.add(id, version.body.remaining());
+    cell.write(0, version.body);
+    cell.describe(version.stamp, version.type, snapshot.epoch());
+    maps.update(id, LongList.of(), mapsOf(id, cell));
+  }
+
+  /** Forgets every object, and abandons any snapshot. The memory is kept for reuse. */
+  public void clear() {
+    snapshot.abandon();
+    cells.clear();
+    maps.clear();
+    landmarks.clear();
+  }
+}

@@ -1,0 +1,154 @@
+package io.oneheap.store;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Values;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object's next body, worked out but not yet stored: fresh bytes, with runs of the old body
+ * between them. Its size is known without copying those runs.
+ */
+final class Rewrite {
+  private final long id;
+  private final int type;
+  private final Source origin;
+  private final boolean stored;
+  private final int oldSize;
+  private final int length;
+  private final Output fresh = new Output();
+
+  /** For each run: the size of {@link #fresh} before it, its old offset and its bytes. */
+  private final IntArrayList runs = new IntArrayList();
+
+  private int keptBytes;
+  private int unmovedSlots;
+
+  /**
+   * Turns a script into bytes.
+   *
+   * @param batch the array that holds the script's values
+   */
+  Rewrite(long id, int type, Source origin, SlotFinder slots, Script script, byte[] batch) {
+    this.id = id;
+    this.type = type;
+    this.origin = origin;
+    this.stored = origin instanceof Cell;
+    this.oldSize = origin.size();
+    this.length = script.length();
+    Body.writeHeader(fresh, slots.width(), length);
+    int slot = 0;
+    for (int piece = 0; piece < script.pieces(); piece++) {
+      int from = script.origin(piece);
+      int count = script.count(piece);
+      if (Script.isOld(from)) {
+        keep(slots, from, count, slot);
+      } else if (from == Script.BLANK) {
+        addBlanks(count * Math.max(1, slots.width()));
+      } else {
+        int position = Script.flipValue(from);
+        addValue(new Input(batch, position, batch.length - position), slots.width());
+      }
+      slot += count;
+    }
+  }
+
+  private void keep(SlotFinder slots, int from, int count, int newSlot) {
+    int offset = slots.offsetOf(from);
+    int bytes = slots.offsetOf(from + count) - offset;
+    // Between two replaced slots, the boundary may have moved though their sum has not.
+    if (from == newSlot && offset == size() && from - unmovedSlots <= 1) {
+      unmovedSlots = from + count;
+    }
+    runs.add(fresh.size());
+    runs.add(offset);
+    runs.add(bytes);
+    keptBytes += bytes;
+  }
+
+  private void addBlanks(int bytes) {
+    int start = fresh.reserve(bytes);
+    Arrays.fill(fresh.array(), start, start + bytes, (byte) Values.NULL);
+  }
+
+  private void addValue(Input value, int width) {
+    if (width == Body.VALUES) {
+      int start = value.position();
+      Values.skip(value);
+      fresh.writeBytes(value.array(), start, value.position() - start);
+    } else {
+      long bits = Values.readBits(value);
+      for (int i = 0; i < width; i++) {
+        fresh.writeByte((int) (bits >>> (Byte.SIZE * i)));
+      }
+    }
+  }
+
+  long id() {
+    return id;
+  }
+
+  int type() {
+    return type;
+  }
+
+  int size() {
+    return fresh.size() + keptBytes;
+  }
+
+  int freshBytes() {
+    return fresh.size();
+  }
+
+  boolean vanishes() {
+    return length == 0 && Ids.isBucket(id);
+  }
+
+  /** Returns a slot that, like all before it, starts where it did in the old body. */
+  int unmovedSlots() {
+    return unmovedSlots;
+  }
+
+  int bodyGrowthBytes() {
+    return size() - (stored ? oldSize : 0);
+  }
+
+  int storeGrowthBytes() {
+    return (vanishes() ? 0 : Cells.costBytes(size())) - (stored ? Cells.costBytes(oldSize) : 0);
+  }
+
+  /**
+   * Stores the new body. A run that keeps its offset is not copied, and what comes before it is
+   * written at once, since every run still to be read lies beyond.
+   *
+   * @param old where the object lies now, which may not be where it lay when this was worked out
+   * @param tail a buffer for the part of the body that is written anew
+   */
+  Cell writeOver(@Nullable Cell old, Cells cells, Output tail) {
+    Source source = old == null ? origin : old;
+    int settled = 0;
+    int freshTaken = 0;
+    tail.clear();
+    for (int i = 0; i < runs.size(); i += 3) {
+      tail.writeBytes(fresh.array(), freshTaken, runs.getInt(i) - freshTaken);
+      freshTaken = runs.getInt(i);
+      int offset = runs.getInt(i + 1);
+      int bytes = runs.getInt(i + 2);
+      if (old != null && settled + tail.size() == offset) {
+        old.write(settled, tail.toInput());
+        tail.clear();
+        settled = offset + bytes;
+      } else {
+        source.copy(offset, bytes, tail);
+      }
+    }
+    tail.writeBytes(fresh.array(), freshTaken, fresh.size() - freshTaken);
+    Cell cell = old == null ? cells.add(id, size()) : cells.resize(old, size(), settled);
+    cell.write(settled, tail.toInput());
+    return cell;
+  }
+}
