@@ -1,0 +1,50 @@
+package io.oneheap.node;
+
+import io.oneheap.HeapException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A published batch's fate, which the threads that wrote it or depend on it wait for. */
+final class Batch {
+  /** Orders all of a node's batches. Unlike the number, it does not restart at a new join. */
+  final long order;
+
+  final long number;
+  private @Nullable List<Strand> waiters;
+  private boolean settled;
+  private @Nullable Supplier<HeapException> failure;
+
+  Batch(long order, long number) {
+    this.order = order;
+    this.number = number;
+  }
+
+  boolean isSettled() {
+    return settled;
+  }
+
+  /** Returns why the batch is not known to be saved, once it is settled. */
+  @Nullable Supplier<HeapException> failure() {
+    return failure;
+  }
+
+  void wakeWhenSettled(Strand strand) {
+    if (waiters == null) {
+      waiters = new ArrayList<>(1);
+    }
+    if (!waiters.contains(strand)) {
+      waiters.add(strand);
+    }
+  }
+
+  void settle(@Nullable Supplier<HeapException> cause) {
+    settled = true;
+    failure = cause;
+    if (waiters != null) {
+      waiters.forEach(Strand::wake);
+      waiters = null;
+    }
+  }
+}

@@ -1,0 +1,210 @@
+package io.oneheap.node;
+
+import static io.oneheap.protocol.Invariants.check;
+
+import io.oneheap.HeapException;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.ToNode;
+import io.oneheap.protocol.ToStripe;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes writes from a thread's drafts to their result. A batch is kept, and resent on every new
+ * connection, until the stripe says what became of it.
+ */
+final class Batches {
+  private record Pending(
+      Batch batch, long dependsFrom, Output changes, List<Handle> edited, List<Handle> created) {}
+
+  private final StripeLink link;
+  private final Cache cache;
+  private final Copies copies;
+  private final ArrayDeque<Pending> unacknowledged = new ArrayDeque<>();
+  private final Set<Strand> waitingForRoom = new LinkedHashSet<>();
+
+  /** Refusals named ahead of a welcome or an expiry, which then settles the batches in order. */
+  private final Map<Long, Refusal> recalledRefusals = new HashMap<>();
+
+  private long unacknowledgedBytes;
+  private long lastNumber;
+  private long published;
+
+  Batches(StripeLink link, Cache cache, Copies copies) {
+    this.link = link;
+    this.cache = cache;
+    this.copies = copies;
+  }
+
+  long published() {
+    return published;
+  }
+
+  /** Returns the strand's draft of an object, laid over {@code base}. */
+  Edit draft(Strand strand, Handle handle, Slots base) {
+    Edit draft = strand.drafts.get(handle);
+    if (draft == null) {
+      draft = new Edit(base);
+      strand.drafts.put(handle, draft);
+      handle.drafts++;
+      handle.pins++;
+      handle.changes = true;
+      copies.refresh(handle);
+    }
+    draft.over(base);
+    return draft;
+  }
+
+  void dropDrafts(Strand strand) {
+    if (!strand.drafts.isEmpty()) {
+      for (Handle handle : strand.drafts.keySet()) {
+        handle.drafts--;
+        handle.pins--;
+        copies.refresh(handle);
+      }
+      strand.drafts.clear();
+    }
+  }
+
+  /** Returns whether the window lets a batch out; if not, the strand is woken when it may. */
+  boolean hasRoom(Strand strand) {
+    boolean room = unacknowledgedBytes < Limits.WINDOW_BYTES;
+    if (!room) {
+      waitingForRoom.add(strand);
+    }
+    return room;
+  }
+
+  /** Sends the strand's drafts as one batch, on which it then depends. False if too large. */
+  boolean publish(Strand strand) {
+    BatchEncoder encoder = new BatchEncoder(strand);
+    Output changes = encoder.encode();
+    if (changes == null) {
+      return false;
+    }
+    Batch batch = new Batch(++published, ++lastNumber);
+    for (Handle handle : encoder.creations()) {
+      cache.use(handle);
+      handle.creation = Handle.Creation.SENT;
+      handle.carrier = batch;
+      handle.pins++;
+    }
+    strand.drafts.forEach(
+        (handle, edit) -> {
+          if (handle.overlays == null) {
+            handle.overlays = new Overlays();
+          }
+          handle.overlays.add(batch, edit);
+          handle.pins++;
+        });
+    Pending pending =
+        new Pending(
+            batch,
+            strand.dependencies.oldestUnsettledNumber(),
+            changes,
+            new ArrayList<>(strand.drafts.keySet()),
+            encoder.creations());
+    dropDrafts(strand);
+    strand.dependencies = strand.dependencies.plus(Dependencies.on(batch));
+    unacknowledged.add(pending);
+    unacknowledgedBytes += changes.size();
+    link.send(stripe -> send(stripe, pending));
+    return true;
+  }
+
+  void resendAll(ToStripe stripe) {
+    recalledRefusals.clear();
+    unacknowledged.forEach(pending -> send(stripe, pending));
+  }
+
+  void onSaved(long number, long stamp) {
+    Pending pending = next(number);
+    pending.created().forEach(handle -> copies.created(handle, true, stamp));
+    settle(pending, stamp, null);
+  }
+
+  void onRefused(long number, Refusal reason, boolean welcomed) {
+    if (welcomed) {
+      settle(next(number), 0, Failures.refused(reason));
+    } else {
+      recalledRefusals.put(number, reason);
+    }
+  }
+
+  /** Settles the batches whose results were lost with a connection. No copy is followed now. */
+  void settleThrough(long lastBatch) {
+    while (!unacknowledged.isEmpty() && unacknowledged.element().batch().number <= lastBatch) {
+      Pending pending = unacknowledged.remove();
+      Refusal reason = recalledRefusals.get(pending.batch().number);
+      if (reason == null) {
+        pending.created().forEach(handle -> copies.created(handle, false, 0));
+      }
+      settle(pending, 0, reason == null ? null : Failures.refused(reason));
+    }
+  }
+
+  void onExpired(long lastBatch) {
+    settleThrough(lastBatch);
+    boolean forgotten = lastBatch == ToNode.FORGOTTEN;
+    for (Pending pending; (pending = unacknowledged.poll()) != null; ) {
+      if (forgotten) { // Only the stripe can now say whether they exist.
+        pending.created().forEach(handle -> copies.created(handle, false, 0));
+      }
+      settle(pending, 0, forgotten ? Failures.FORGOTTEN : Failures.EXPIRED);
+    }
+    lastNumber = 0;
+  }
+
+  private void send(ToStripe stripe, Pending pending) {
+    long confirmed = unacknowledged.element().batch().number - 1;
+    stripe.batch(
+        pending.batch().number, confirmed, pending.dependsFrom(), pending.changes().toInput());
+  }
+
+  private Pending next(long number) {
+    Pending pending = unacknowledged.peek();
+    check(pending != null && pending.batch().number == number, "results come in order");
+    return unacknowledged.remove();
+  }
+
+  private void settle(Pending pending, long stamp, @Nullable Supplier<HeapException> failure) {
+    for (Handle handle : pending.edited()) {
+      Overlays overlays = Objects.requireNonNull(handle.overlays);
+      Edit edit = overlays.removeOldest();
+      if (overlays.isEmpty()) {
+        handle.overlays = null;
+      }
+      if (failure == null) {
+        copies.saved(handle, edit, stamp);
+      }
+      unpin(handle);
+    }
+    for (Handle handle : pending.created()) {
+      if (handle.carrier == pending.batch()) {
+        handle.carrier = null;
+      }
+      unpin(handle);
+    }
+    pending.batch().settle(failure);
+    unacknowledgedBytes -= pending.changes().size();
+    if (!waitingForRoom.isEmpty() && unacknowledgedBytes < Limits.WINDOW_BYTES) {
+      waitingForRoom.forEach(Strand::wake);
+      waitingForRoom.clear();
+    }
+  }
+
+  private void unpin(Handle handle) {
+    handle.pins--;
+    copies.refresh(handle);
+  }
+}

@@ -1,0 +1,111 @@
+package io.oneheap.node;
+
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds the bytes of the node's copies, and chooses which to evict.
+ *
+ * <p>A handle starts in a short queue, where the burst of reads that loaded it does not count as
+ * use. It is then <i>watched</i> on probation. If it is used there it moves to the main queue, and
+ * otherwise it is evicted, so a scan displaces only probation. Watching hides the handle's clean
+ * version: the next read takes the slow path once, and the fast path needs no bookkeeping.
+ */
+final class Cache {
+  private static final int FRESH_SHARE = 50;
+  private static final int PROBATION_SHARE = 10;
+
+  private final Handles handles = new Handles();
+  private final ArrayDeque<Handle> fresh = new ArrayDeque<>();
+  private final ArrayDeque<Handle> probation = new ArrayDeque<>();
+  private final ArrayDeque<Handle> main = new ArrayDeque<>();
+  private final long capacityBytes;
+  private long bytes;
+  private long evictions;
+
+  Cache(long capacityBytes) {
+    this.capacityBytes = capacityBytes;
+  }
+
+  long bytes() {
+    return bytes;
+  }
+
+  long evictions() {
+    return evictions;
+  }
+
+  @Nullable Handle peek(long id) {
+    return handles.cached(id);
+  }
+
+  Handle handle(long id) {
+    Handle handle = handles.find(id);
+    admit(handle);
+    return handle;
+  }
+
+  /** Notes a use, and brings an evicted or new handle in. */
+  void use(Handle handle) {
+    handle.watched = false;
+    admit(handle);
+  }
+
+  /** Recounts a cached handle whose copy has changed. */
+  void reweigh(Handle handle) {
+    long weight = Handle.WEIGHT_BYTES + (handle.copy == null ? 0 : handle.copy.weightBytes());
+    bytes += weight - handle.cachedBytes;
+    handle.cachedBytes = weight;
+  }
+
+  void forEach(Consumer<Handle> action) {
+    List.of(fresh, probation, main).forEach(queue -> queue.forEach(action));
+  }
+
+  /** Evicts down to the capacity. {@code letGo} frees a handle's state, or refuses if in use. */
+  void trim(Predicate<Handle> letGo) {
+    handles.forgetCollected();
+    int count = fresh.size() + probation.size() + main.size();
+    // Small queues are sized as shares of a full cache at the present average weight.
+    double fullCount = (double) count * capacityBytes / Math.max(1, bytes);
+    while (fresh.size() > fullCount / FRESH_SHARE) {
+      watch(fresh.remove(), probation);
+    }
+    for (int steps = 3 * count; bytes > capacityBytes && steps > 0; steps--) {
+      boolean fromProbation = main.isEmpty() || probation.size() > fullCount / PROBATION_SHARE;
+      Handle handle = fromProbation ? probation.poll() : main.poll();
+      if (handle == null) {
+        watch(fresh.remove(), probation);
+      } else if (handle.watched && handle.pins == 0 && letGo.test(handle)) {
+        evict(handle);
+      } else {
+        watch(handle, main);
+      }
+    }
+  }
+
+  private void admit(Handle handle) {
+    if (!handle.isCached()) {
+      handles.hold(handle);
+      fresh.add(handle);
+      reweigh(handle);
+    }
+  }
+
+  private static void watch(Handle handle, ArrayDeque<Handle> queue) {
+    handle.watched = true;
+    handle.clean = null;
+    queue.add(handle);
+  }
+
+  private void evict(Handle handle) {
+    bytes -= handle.cachedBytes;
+    handle.cachedBytes = 0;
+    handle.watched = false;
+    handles.holdWeakly(handle);
+    evictions++;
+  }
+}

@@ -1,0 +1,208 @@
+package io.oneheap.node;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Want;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps copies in step with the stripe, and builds the version that a thread reads.
+ *
+ * <p>No thread sees part of a batch. Another node's batch has invalidated every copy that it
+ * changed before any of it arrives. This node's own batch keeps its objects off the lock-free path
+ * until its result is in, and the slow path waits for the mutex under which all of it lands.
+ */
+final class Copies {
+  private final StripeLink link;
+  private final Cache cache;
+  private final Lease lease;
+
+  /** The copies that have been asked for, and the strands that wait for each. */
+  private final Map<Handle, List<Strand>> fetches = new LinkedHashMap<>();
+
+  private final LongArrayList dropped = new LongArrayList();
+  private long faults;
+
+  Copies(StripeLink link, Cache cache, Lease lease) {
+    this.link = link;
+    this.cache = cache;
+    this.lease = lease;
+  }
+
+  long faults() {
+    return faults;
+  }
+
+  /** Returns the object beneath the strand's draft, or null after starting to fetch it. */
+  @Nullable Slots read(Strand strand, Handle handle) {
+    Slots fetched = strand.fetched;
+    strand.fetched = null;
+    cache.use(handle);
+    refresh(handle);
+    Slots copy = handle.goodCopy();
+    if (copy != null) {
+      return withOverlays(strand, handle, copy);
+    }
+    if (fetched == null) {
+      if (!fetches.containsKey(handle)) {
+        faults++;
+        fetch(Wants.around(handle, cache));
+      }
+      List<Strand> readers = fetches.get(handle);
+      if (readers != null && !readers.contains(strand)) {
+        readers.add(strand);
+      }
+    }
+    return fetched;
+  }
+
+  void stopWaiting(Strand strand, Handle handle) {
+    strand.fetched = null;
+    List<Strand> readers = fetches.get(handle);
+    if (readers != null) {
+      readers.remove(strand);
+    }
+  }
+
+  /** Asks for those of {@code handles} that have no good copy and are not yet asked for. */
+  void fetch(List<Handle> handles) {
+    List<Want> wants = new ArrayList<>();
+    for (Handle handle : handles) {
+      if (handle.goodCopy() == null && fetches.putIfAbsent(handle, new ArrayList<>()) == null) {
+        cache.use(handle);
+        handle.pins++;
+        wants.add(Wants.of(handle));
+      }
+    }
+    send(wants);
+  }
+
+  void fetchAgain() {
+    send(fetches.keySet().stream().map(Wants::of).toList());
+  }
+
+  void onCopy(long id, long stamp, int type, Input body) {
+    Slots slots = Slots.read(body);
+    Handle handle = cache.handle(id);
+    handle.type = type;
+    handle.creation = Handle.Creation.SAVED;
+    replace(handle, slots, stamp);
+    follow(handle, slots);
+  }
+
+  void onUnchanged(long id, long stamp) {
+    Handle handle = cache.peek(id);
+    if (handle != null && handle.copy != null && handle.stamp == stamp) {
+      follow(handle, handle.copy);
+    } else if (handle == null || !handle.followed) {
+      dropped.add(id); // It was evicted while a grant was on its way.
+    }
+  }
+
+  void onInvalidate(long id) {
+    Handle handle = cache.peek(id);
+    if (handle != null && handle.followed) {
+      handle.followed = false;
+      handle.changes = true;
+      refresh(handle);
+    }
+  }
+
+  /** Invalidations may have been lost with the old connection, so each copy needs a recheck. */
+  void unfollowAll() {
+    cache.forEach(
+        handle -> {
+          handle.followed = false;
+          handle.clean = null;
+        });
+  }
+
+  /** Sends every read to the slow path, where it waits for the lease. */
+  void hideAll() {
+    cache.forEach(handle -> handle.clean = null);
+  }
+
+  /** Notes that the stripe has the object. With {@code followed}, it is the image as created. */
+  void created(Handle handle, boolean followed, long stamp) {
+    if (handle.creation != Handle.Creation.SAVED) {
+      handle.creation = Handle.Creation.SAVED;
+      handle.followed = followed;
+      replace(handle, followed ? handle.copy : null, stamp);
+    }
+  }
+
+  /**
+   * Takes in this node's own saved edit. A followed copy has missed no other change, so with the
+   * edit it is exactly the stripe's version. Any other copy stays as it is, and will be replaced.
+   */
+  void saved(Handle handle, Edit edit, long stamp) {
+    if (handle.followed && handle.copy != null) {
+      replace(handle, edit.over(handle.copy), stamp);
+    }
+  }
+
+  /** Opens or closes the lock-free path. Call it after any change to what a thread would read. */
+  void refresh(Handle handle) {
+    boolean same = handle.drafts == 0 && handle.overlays == null;
+    Slots clean = same && !handle.watched && !lease.isSuspended() ? handle.goodCopy() : null;
+    if (handle.clean != clean) {
+      handle.clean = clean;
+    }
+  }
+
+  /** Forgets an evicted copy. An unsaved image is the only one there is, so it stays. */
+  void letGo(Handle handle) {
+    if (handle.followed) {
+      handle.followed = false;
+      dropped.add(handle.id());
+    }
+    if (handle.creation == Handle.Creation.SAVED) {
+      handle.copy = null;
+    }
+  }
+
+  void sendDrops() {
+    for (int from = 0; from < dropped.size(); from += Limits.IDS_PER_MESSAGE) {
+      int to = Math.min(dropped.size(), from + Limits.IDS_PER_MESSAGE);
+      long[] ids = dropped.subList(from, to).toLongArray();
+      link.send(stripe -> stripe.drop(ids));
+    }
+    dropped.clear();
+  }
+
+  private void send(List<Want> wants) {
+    for (int from = 0; from < wants.size(); from += Limits.IDS_PER_MESSAGE) {
+      List<Want> part = wants.subList(from, Math.min(wants.size(), from + Limits.IDS_PER_MESSAGE));
+      link.send(stripe -> stripe.fetch(part));
+    }
+  }
+
+  private void replace(Handle handle, @Nullable Slots copy, long stamp) {
+    handle.copy = copy;
+    handle.stamp = stamp;
+    cache.reweigh(handle);
+  }
+
+  /** Hands waiters their version now, or an object that keeps changing could starve them. */
+  private void follow(Handle handle, Slots copy) {
+    handle.followed = true;
+    refresh(handle);
+    List<Strand> readers = fetches.remove(handle);
+    if (readers != null) {
+      handle.pins--;
+      for (Strand reader : readers) {
+        reader.fetched = withOverlays(reader, handle, copy);
+        reader.wake();
+      }
+    }
+  }
+
+  private static Slots withOverlays(Strand strand, Handle handle, Slots copy) {
+    return handle.overlays == null ? copy : handle.overlays.over(copy, strand.dependencies);
+  }
+}

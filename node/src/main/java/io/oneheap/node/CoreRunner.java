@@ -1,0 +1,165 @@
+package io.oneheap.node;
+
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Connection;
+import io.oneheap.transport.SocketNetwork;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a node's core for many threads. Callers run it themselves, under one mutex, so work on
+ * cached data never changes thread. One network thread runs it for frames and timers, and does all
+ * the writing: whatever callers add while it is busy leaves in one frame.
+ */
+final class CoreRunner {
+  private static final long POLL_NANOS = 1_000_000;
+  private static final System.Logger LOG = System.getLogger(CoreRunner.class.getName());
+
+  private final ReentrantLock mutex = new ReentrantLock();
+  private final SocketNetwork sockets = new SocketNetwork("oneheap-node", 1);
+  private final NodeCore core;
+
+  // Guarded by the mutex.
+  private List<Thread> woken = new ArrayList<>();
+  private boolean flushScheduled;
+
+  CoreRunner(NodeSettings settings) {
+    core =
+        new NodeCore(settings, new Environment(this::dial, System::nanoTime, new SecureRandom()));
+  }
+
+  NodeCore core() {
+    return core;
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // It ends with the network; onLoop logs failures.
+  void start() {
+    sockets
+        .loop()
+        .scheduleWithFixedDelay(
+            () -> onLoop(core::tick), 0, NodeCore.TICK_NANOS, TimeUnit.NANOSECONDS);
+  }
+
+  void close() {
+    run(core::stop);
+    sockets.close();
+  }
+
+  Strand newStrand() {
+    Thread thread = Thread.currentThread();
+    return core.newStrand(() -> woken.add(thread));
+  }
+
+  <T extends @Nullable Object> T call(Supplier<T> action) {
+    mutex.lock();
+    try {
+      return action.get();
+    } finally {
+      unlock();
+    }
+  }
+
+  void run(Runnable action) {
+    mutex.lock();
+    try {
+      action.run();
+    } finally {
+      unlock();
+    }
+  }
+
+  /** Repeats a call, after each wake-up, until it gives a result. */
+  <T> T block(Supplier<@Nullable T> attempt) {
+    boolean interrupted = false;
+    try {
+      T result;
+      while ((result = call(attempt)) == null) {
+        LockSupport.park(this);
+        interrupted |= Thread.interrupted();
+      }
+      return result;
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  void blockUntil(BooleanSupplier attempt) {
+    block(() -> attempt.getAsBoolean() ? attempt : null);
+  }
+
+  /** Polls for a state of the whole node, such as having joined. */
+  boolean await(Predicate<NodeCore> condition, Duration limit) {
+    long start = System.nanoTime();
+    while (!call(() -> condition.test(core))) {
+      if (System.nanoTime() - start > limit.toNanos()) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+    return true;
+  }
+
+  /**
+   * Wakes threads only after letting go, since the first thing that each does is take the mutex.
+   */
+  private void unlock() {
+    boolean schedule = !flushScheduled && core.isUnflushed() && !core.isStopped();
+    flushScheduled |= schedule;
+    List<Thread> threads = List.of();
+    if (!woken.isEmpty()) {
+      threads = woken;
+      woken = new ArrayList<>();
+    }
+    mutex.unlock();
+    if (schedule) {
+      sockets.loop().execute(() -> onLoop(() -> flushScheduled = false));
+    }
+    threads.forEach(LockSupport::unpark);
+  }
+
+  /** A core that threw half-way cannot be trusted, so the node stops and every call fails. */
+  private void onLoop(Runnable event) {
+    mutex.lock();
+    try {
+      event.run();
+      core.flush();
+    } catch (RuntimeException | Error e) {
+      LOG.log(System.Logger.Level.ERROR, "The OneHeap node has stopped; restart this process.", e);
+      core.stop();
+    } finally {
+      unlock();
+    }
+  }
+
+  private Connection dial(Address address, Connection.Listener listener) {
+    return sockets.dial(
+        address,
+        new Connection.Listener() {
+          @Override
+          public void opened(Connection connection) {
+            onLoop(() -> listener.opened(connection));
+          }
+
+          @Override
+          public void received(Connection connection, byte[] frame) {
+            onLoop(() -> listener.received(connection, frame));
+          }
+
+          @Override
+          public void closed(Connection connection) {
+            onLoop(() -> listener.closed(connection));
+          }
+        });
+  }
+}

@@ -1,0 +1,13 @@
+package io.oneheap.node;
+
+import io.oneheap.protocol.net.Network;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+
+/**
+ * All that a node's core takes from the outside world.
+ *
+ * @param network must call its listeners as it would call the core: one call at a time
+ * @param clock monotonic, in nanoseconds
+ */
+public record Environment(Network network, LongSupplier clock, RandomGenerator random) {}

@@ -1,0 +1,69 @@
+package io.oneheap.node;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.OutcomeUnknownException;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Refusal;
+import java.util.function.Supplier;
+
+/** Why a section fails. Each is a supplier, so that every throw has its own thread's trace. */
+final class Failures {
+  static final Supplier<HeapException> EXPIRED =
+      () ->
+          new LeaseExpiredException(
+              "This node's lease expired while the thread held a shared lock, because the node was"
+                  + " paused or cut off. The thread's unsaved changes are dropped. The node rejoins"
+                  + " by itself: take the lock again and repeat the work.");
+
+  static final Supplier<HeapException> FORGOTTEN =
+      () ->
+          new OutcomeUnknownException(
+              "This node's lease expired so long ago that the stripe no longer knows whether the"
+                  + " batch was saved. Take the lock again and look before repeating the work.");
+
+  static final Supplier<HeapException> TOO_LARGE =
+      refusal(
+          "One release would publish more than "
+              + (Limits.BATCH_BYTES >> 20)
+              + " MiB. Share or change less under one lock, such as by adding to a shared"
+              + " ConcurrentHashMap entry by entry.");
+
+  private Failures() {}
+
+  static Supplier<HeapException> refused(Refusal reason) {
+    return refusal(
+        switch (reason) {
+          case STORE_FULL ->
+              "The servers' store is full. Remove data, or restart the servers one at a time with a"
+                  + " larger capacity.";
+          case OBJECT_TOO_LARGE ->
+              "An object, array or collection would pass "
+                  + (Limits.OBJECT_BYTES >> 20)
+                  + " MiB. Split it, or use a ConcurrentHashMap, which has no such limit.";
+          case DEPENDS_ON_REFUSED ->
+              "The thread may have seen another thread's changes, which were then refused. Take the"
+                  + " lock again and repeat the work.";
+        });
+  }
+
+  static Supplier<HeapException> unavailable(String cause) {
+    return () ->
+        new HeapUnavailableException(
+            cause + " The thread's unpublished changes are dropped, so the work can be repeated.");
+  }
+
+  static Supplier<HeapException> outcomeUnknown(String cause) {
+    return () ->
+        new OutcomeUnknownException(
+            cause
+                + " The thread's last batch may or may not be saved. Take the lock again and look"
+                + " before repeating the work.");
+  }
+
+  private static Supplier<HeapException> refusal(String cause) {
+    return () -> new BatchRefusedException("None of the batch was saved. " + cause);
+  }
+}

@@ -1,0 +1,108 @@
+package io.oneheap.node;
+
+import io.oneheap.protocol.Ref;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shared object's identity on this node, and the place for all that the node knows of it. An id
+ * has one handle for as long as anything refers to that handle. The public methods need no lock.
+ */
+public final class Handle extends Ref {
+  /** Estimates a handle, its table entry and its Java instance. */
+  static final int WEIGHT_BYTES = 160;
+
+  private static final AtomicReferenceFieldUpdater<Handle, Object> INSTANCE =
+      AtomicReferenceFieldUpdater.newUpdater(Handle.class, Object.class, "instance");
+
+  /** How far an object's creation has come. */
+  enum Creation {
+    /** Made here, and no batch has carried it, so no other node can know its id. */
+    PRIVATE,
+    /** Carried by a batch that is unacknowledged or was refused. */
+    SENT,
+    SAVED
+  }
+
+  private volatile @Nullable Object instance;
+
+  /** Non-null only while every thread would read exactly this. See {@link Copies#refresh}. */
+  volatile @Nullable Slots clean;
+
+  int type;
+  Creation creation;
+
+  /** The last batch that carried the creation, until that batch's result is known. */
+  @Nullable Batch carrier;
+
+  /** The version of {@link #stamp} or, until the creation is saved, the first image. */
+  @Nullable Slots copy;
+
+  long stamp;
+
+  /** Whether the stripe will invalidate {@link #copy} when it changes, on this connection. */
+  boolean followed;
+
+  /** Whether the object has been seen to change, which makes it worth bringing with a grant. */
+  boolean changes;
+
+  @Nullable Overlays overlays;
+  int drafts;
+  @Nullable Lock lock;
+
+  /** Counts the drafts, unacknowledged batches and fetches that forbid eviction. */
+  int pins;
+
+  /** What the cache counts for this; 0 while it is not in the cache. */
+  volatile long cachedBytes;
+
+  /** Set by the cache and cleared by the next use, which is how the cache hears of one. */
+  boolean watched;
+
+  Handle(long id, Creation creation) {
+    super(id);
+    this.creation = creation;
+  }
+
+  /** Starts a new object. Nothing is sent until a batch refers to it or changes it. */
+  static Handle create(long id, int type) {
+    Handle handle = new Handle(id, Creation.PRIVATE);
+    handle.type = type;
+    return handle;
+  }
+
+  /** Gives a new object its first image, before any other thread can know of its handle. */
+  void define(Slots image) {
+    copy = image;
+    clean = image;
+  }
+
+  /** Returns the object's type. It is known once the object has been read. */
+  public int type() {
+    return type;
+  }
+
+  /** Returns the version that every thread would read now, or null: then ask {@link Node#read}. */
+  public @Nullable Slots clean() {
+    return clean;
+  }
+
+  /** Returns whether the node's cache holds this now. The answer may be slightly out of date. */
+  public boolean isCached() {
+    return cachedBytes != 0;
+  }
+
+  public @Nullable Object instance() {
+    return instance;
+  }
+
+  /** Attaches the Java object for this handle, and returns the first that was ever attached. */
+  public Object attach(Object candidate) {
+    return INSTANCE.updateAndGet(this, first -> first == null ? candidate : first);
+  }
+
+  /** Returns the copy if it is known to lack no change that this node has heard of. */
+  @Nullable Slots goodCopy() {
+    return followed || creation != Creation.SAVED ? copy : null;
+  }
+}

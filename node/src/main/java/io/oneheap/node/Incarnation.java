@@ -1,0 +1,226 @@
+package io.oneheap.node;
+
+import io.oneheap.protocol.CheckIn;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.Role;
+import io.oneheap.protocol.ToNode;
+import io.oneheap.protocol.ToStripe;
+
+/**
+ * The node's membership of a stripe, and the receiver of all that the stripe says. It checks in on
+ * each new connection, keeps the lease renewed, and starts afresh when the lease has expired.
+ */
+final class Incarnation implements ToNode {
+  private static final long RENEW_NANOS = 250_000_000;
+
+  private final String name;
+  private final Environment environment;
+  final StripeLink link;
+  final Lease lease;
+  final Stalls stalls;
+  final Cache cache;
+  final Copies copies;
+  final Locks locks;
+  final Batches batches;
+  final Scans scans;
+
+  private long id;
+  private boolean joined;
+  private long connections;
+  private boolean welcomed;
+  private long highestStamp;
+  private long renewAtNanos;
+  private boolean leaving;
+  private boolean stopped;
+
+  Incarnation(NodeSettings settings, Environment environment) {
+    this.name = settings.name();
+    this.environment = environment;
+    link = new StripeLink(settings.servers(), environment);
+    lease = new Lease(environment.clock());
+    stalls = new Stalls(lease, environment.clock(), settings.timeLimit().toNanos());
+    cache = new Cache(settings.cacheBytes());
+    copies = new Copies(link, cache, lease);
+    locks = new Locks(link, cache, environment.clock());
+    batches = new Batches(link, cache, copies);
+    scans = new Scans(link, cache);
+    id = environment.random().nextLong();
+    link.deliverTo(this);
+  }
+
+  long id() {
+    return id;
+  }
+
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  boolean isStopped() {
+    return stopped;
+  }
+
+  void tick() {
+    if (stopped) {
+      return;
+    }
+    link.tick();
+    if (environment.clock().getAsLong() - renewAtNanos >= 0) {
+      renew();
+    }
+    if (lease.noticeLapse()) {
+      copies.hideAll();
+    }
+    stalls.wakeOverdue();
+  }
+
+  /** The request goes behind the unacknowledged batches, so they still get their results. */
+  void leave() {
+    leaving = true;
+    endLease();
+    link.send(ToStripe::leave);
+    stalls.wakeAll();
+    if (!joined && !link.hasActive()) {
+      stop();
+    }
+  }
+
+  void stop() {
+    leaving = true;
+    stopped = true;
+    endLease();
+    link.hangUpAll();
+    stalls.wakeAll();
+  }
+
+  @Override
+  public void role(Role role) {
+    if (!link.onRole(role)) {
+      return;
+    }
+    welcomed = false;
+    link.send(
+        stripe -> {
+          stripe.checkIn(new CheckIn(role.view(), id, !joined, ++connections, highestStamp, name));
+          locks.claimAll(stripe);
+          batches.resendAll(stripe);
+          stripe.checkedIn();
+        });
+    renew();
+    locks.requestAgain();
+    copies.fetchAgain();
+    scans.askAgain();
+    if (leaving) {
+      link.send(ToStripe::leave);
+    }
+  }
+
+  @Override
+  public void rejected(String reason) {
+    link.hangUp("rejects this node: " + reason);
+  }
+
+  @Override
+  public void welcome(long lastBatch, long leaseNanos) {
+    link.expectActive();
+    link.onWelcome();
+    joined = true;
+    welcomed = true;
+    lease.length(leaseNanos);
+    copies.unfollowAll();
+    batches.settleThrough(lastBatch);
+  }
+
+  @Override
+  public void expired(long lastBatch) {
+    link.expectActive();
+    link.hangUp("ended this node's lease");
+    endLease();
+    copies.unfollowAll();
+    batches.onExpired(lastBatch);
+    locks.onExpired();
+    id = environment.random().nextLong();
+    joined = false;
+    connections = 0;
+    stalls.wakeAll();
+    if (leaving) {
+      stop();
+    }
+  }
+
+  @Override
+  public void renewed(long sentAt) {
+    link.expectActive();
+    if (!leaving && lease.renewed(sentAt)) {
+      stalls.wakeAll();
+    }
+  }
+
+  @Override
+  public void saved(long number, long stamp) {
+    shown(stamp);
+    batches.onSaved(number, stamp);
+  }
+
+  @Override
+  public void refused(long number, Refusal reason) {
+    link.expectActive();
+    batches.onRefused(number, reason, welcomed);
+  }
+
+  @Override
+  public void grant(long lock, Mode mode, long token) {
+    link.expectActive();
+    locks.onGrant(lock, mode, token);
+  }
+
+  @Override
+  public void recall(long lock, Mode keep) {
+    link.expectActive();
+    locks.onRecall(lock, keep);
+  }
+
+  @Override
+  public void copy(long object, long stamp, int type, Input body) {
+    shown(stamp);
+    copies.onCopy(object, stamp, type, body);
+  }
+
+  @Override
+  public void unchanged(long object, long stamp) {
+    shown(stamp);
+    copies.onUnchanged(object, stamp);
+  }
+
+  @Override
+  public void invalidate(long object) {
+    link.expectActive();
+    copies.onInvalidate(object);
+  }
+
+  @Override
+  public void page(long request, long entries, long[] buckets, boolean more) {
+    link.expectActive();
+    scans.onPage(request, entries, buckets, more);
+  }
+
+  private void shown(long stamp) {
+    link.expectActive();
+    highestStamp = Math.max(highestStamp, stamp);
+  }
+
+  private void renew() {
+    long now = environment.clock().getAsLong();
+    renewAtNanos = now + RENEW_NANOS;
+    link.sendUpkeep(stripe -> stripe.renew(now));
+  }
+
+  private void endLease() {
+    lease.end();
+    if (lease.noticeLapse()) {
+      copies.hideAll();
+    }
+  }
+}

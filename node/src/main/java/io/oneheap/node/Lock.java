@@ -1,0 +1,143 @@
+package io.oneheap.node;
+
+import io.oneheap.protocol.Mode;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/** One shared lock on this node: its grant, its local holders and the threads that wait for it. */
+final class Lock {
+  /** A turn after a recall serves at most this many of the threads that were waiting... */
+  private static final int TURN_ENTRIES = 64;
+
+  /** ...and starts no further one after this long. */
+  private static final long TURN_NANOS = 5_000_000;
+
+  /** A running thread may pass sleeping ones this often in a row, which avoids convoys. */
+  private static final int MAX_BYPASSES = 64;
+
+  final Handle handle;
+  Mode granted = Mode.NONE;
+  long token;
+  Mode requested = Mode.NONE;
+
+  /** What the next holder will depend on. */
+  Dependencies dependencies = Dependencies.NONE;
+
+  /** What the stripe lets this node keep; WRITE while there is no recall. */
+  private Mode keep = Mode.WRITE;
+
+  private boolean usedSinceGrant;
+  private int turnEntries;
+  private long turnEndNanos;
+
+  /** The number of readers, or -1 for a writer. Never 0 while any strand holds the lock. */
+  private int holders;
+
+  private int bypasses;
+  private @Nullable ArrayDeque<Strand> queue;
+
+  Lock(Handle handle) {
+    this.handle = handle;
+  }
+
+  boolean isHeld() {
+    return holders != 0;
+  }
+
+  boolean isInUse() {
+    return isHeld() || queue != null || requested != Mode.NONE;
+  }
+
+  @Nullable Strand next() {
+    return queue == null ? null : queue.peek();
+  }
+
+  void enqueue(Strand strand, Mode mode) {
+    if (strand.queuedFor == Mode.NONE) {
+      if (queue == null) {
+        queue = new ArrayDeque<>(4);
+      }
+      strand.queuedFor = mode;
+      queue.add(strand);
+    }
+  }
+
+  void dequeue(Strand strand) {
+    if (queue != null && strand.queuedFor != Mode.NONE) {
+      strand.queuedFor = Mode.NONE;
+      queue.remove(strand);
+      if (queue.isEmpty()) {
+        queue = null;
+      }
+    }
+  }
+
+  boolean mayEnter(Strand strand, Mode mode) {
+    if (!granted.covers(mode) || (mode == Mode.WRITE ? holders != 0 : holders < 0)) {
+      return false;
+    }
+    if (isRecalled()) {
+      return strand == next() && turnEntries > 0;
+    }
+    return queue == null || strand == next() || bypasses < MAX_BYPASSES;
+  }
+
+  void enter(Strand strand, Mode mode) {
+    bypasses = queue == null || strand == next() ? 0 : bypasses + 1;
+    dequeue(strand);
+    holders = mode == Mode.WRITE ? -1 : holders + 1;
+    usedSinceGrant = true;
+    turnEntries = Math.max(0, turnEntries - 1);
+  }
+
+  void exit() {
+    holders = Math.max(0, holders - 1);
+  }
+
+  void grant(Mode mode, long newToken, long nowNanos) {
+    granted = mode;
+    token = newToken;
+    usedSinceGrant = false;
+    if (mode.covers(requested)) {
+      requested = Mode.NONE;
+    }
+    startTurn(nowNanos);
+  }
+
+  void recall(Mode mode, long nowNanos) {
+    if (!isRecalled()) {
+      startTurn(nowNanos);
+    }
+    if (!mode.covers(granted) && keep.covers(mode)) {
+      keep = mode;
+    }
+  }
+
+  boolean isRecalled() {
+    return keep != Mode.WRITE;
+  }
+
+  /** Ends the turn if it is over. Returns what to keep if the grant must go back now. */
+  @Nullable Mode dueBack(long nowNanos) {
+    Strand next = next();
+    boolean inTime = !usedSinceGrant || nowNanos - turnEndNanos < 0;
+    if (next == null || !granted.covers(next.queuedFor) || !inTime) {
+      turnEntries = 0;
+    }
+    return turnEntries == 0 && (holders == 0 || (holders > 0 && keep == Mode.READ)) ? keep : null;
+  }
+
+  /** Notes that the grant is now only {@code kept}. */
+  void reduce(Mode kept) {
+    granted = kept;
+    keep = Mode.WRITE;
+    if (kept == Mode.NONE) {
+      dependencies = Dependencies.NONE;
+    }
+  }
+
+  private void startTurn(long nowNanos) {
+    turnEntries = queue == null ? 0 : Math.min(TURN_ENTRIES, queue.size());
+    turnEndNanos = nowNanos + TURN_NANOS;
+  }
+}

@@ -1,0 +1,178 @@
+package io.oneheap.node;
+
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.ToStripe;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongSupplier;
+
+/**
+ * This node's grants. A grant is kept after use until it is recalled or evicted, and threads hand
+ * the lock on among themselves without waiting for one another's batches to be saved.
+ */
+final class Locks {
+  private final Set<Lock> all = new LinkedHashSet<>();
+  private final StripeLink link;
+  private final Cache cache;
+  private final LongSupplier clock;
+  private long writeAcquisitions;
+  private long writeGrants;
+
+  Locks(StripeLink link, Cache cache, LongSupplier clock) {
+    this.link = link;
+    this.cache = cache;
+    this.clock = clock;
+  }
+
+  long writeAcquisitions() {
+    return writeAcquisitions;
+  }
+
+  long writeGrants() {
+    return writeGrants;
+  }
+
+  /** Takes the lock, or queues the strand. The caller has checked the lease. */
+  boolean enter(Strand strand, Handle handle, Mode mode) {
+    Lock lock = lockOf(handle);
+    boolean entered = lock.mayEnter(strand, mode);
+    if (entered) {
+      lock.enter(strand, mode);
+      strand.add(new Strand.Hold(lock, mode));
+      strand.dependencies = strand.dependencies.plus(lock.dependencies);
+      writeAcquisitions += mode == Mode.WRITE ? 1 : 0;
+    } else {
+      lock.enqueue(strand, mode);
+    }
+    advance(lock);
+    return entered;
+  }
+
+  boolean isFreeFor(Strand strand, Handle handle, Mode mode) {
+    return handle.lock != null && handle.lock.mayEnter(strand, mode);
+  }
+
+  void exit(Strand strand, Strand.Hold hold) {
+    strand.remove(hold);
+    hold.lock.exit();
+    if (hold.mode == Mode.WRITE) {
+      // These include all that the lock had, and batches published under inner locks too.
+      hold.lock.dependencies = strand.dependencies;
+    }
+    advance(hold.lock);
+  }
+
+  void stopWaiting(Strand strand, Handle handle) {
+    Lock lock = handle.lock;
+    if (lock != null) {
+      lock.dequeue(strand);
+      advance(lock);
+    }
+  }
+
+  /** Asks for a grant that no thread waits for yet. */
+  void request(Handle handle, Mode mode) {
+    request(lockOf(handle), mode);
+  }
+
+  void onGrant(long id, Mode mode, long token) {
+    Lock lock = lockOf(cache.handle(id));
+    lock.grant(mode, token, clock.getAsLong());
+    writeGrants += mode == Mode.WRITE ? 1 : 0;
+    advance(lock);
+  }
+
+  void onRecall(long id, Mode keep) {
+    Handle handle = cache.peek(id);
+    Lock lock = handle == null ? null : handle.lock;
+    if (lock != null) { // Otherwise the recall crossed a return.
+      lock.recall(keep, clock.getAsLong());
+      advance(lock);
+    }
+  }
+
+  /** Returns an idle grant so that its handle can be evicted; false if the lock is in use. */
+  boolean letGo(Handle handle) {
+    Lock lock = handle.lock;
+    if (lock != null && !lock.isInUse()) {
+      giveBack(lock, Mode.NONE);
+      advance(lock);
+    }
+    return handle.lock == null;
+  }
+
+  /** Declares every grant, idle ones too: the stripe takes back the rest. */
+  void claimAll(ToStripe stripe) {
+    for (Lock lock : all) {
+      if (lock.granted != Mode.NONE) {
+        stripe.claim(lock.handle.id(), lock.granted, lock.token);
+      }
+    }
+  }
+
+  /** Asks again for what threads wait for, since requests die with their connection. */
+  void requestAgain() {
+    for (Lock lock : all.stream().filter(Lock::isInUse).toList()) {
+      lock.requested = Mode.NONE;
+      advance(lock);
+    }
+  }
+
+  /** Forgets every grant. Threads that were inside still keep other local threads out. */
+  void onExpired() {
+    for (Lock lock : List.copyOf(all)) {
+      lock.reduce(Mode.NONE);
+      lock.requested = Mode.NONE;
+      advance(lock);
+    }
+  }
+
+  private Lock lockOf(Handle handle) {
+    Lock lock = handle.lock;
+    if (lock == null) {
+      lock = new Lock(handle);
+      handle.lock = lock;
+      all.add(lock);
+      if (handle.creation == Handle.Creation.PRIVATE) {
+        // Nobody else can want it yet, and the claim goes ahead of any batch that reveals the id.
+        lock.grant(Mode.WRITE, 0, clock.getAsLong());
+        link.send(stripe -> stripe.claim(handle.id(), Mode.WRITE, 0));
+      }
+    }
+    return lock;
+  }
+
+  /** Does whatever the lock's state now calls for. Every change ends here. */
+  private void advance(Lock lock) {
+    Mode keep = lock.isRecalled() ? lock.dueBack(clock.getAsLong()) : null;
+    if (keep != null) {
+      giveBack(lock, keep);
+    }
+    Strand next = lock.next();
+    if (next != null && lock.mayEnter(next, next.queuedFor)) {
+      next.wake();
+    } else if (next != null) {
+      request(lock, next.queuedFor);
+    } else if (lock.granted == Mode.NONE && !lock.isInUse()) {
+      all.remove(lock);
+      lock.handle.lock = null;
+    }
+  }
+
+  private void request(Lock lock, Mode mode) {
+    if (!lock.granted.covers(mode) && !lock.requested.covers(mode)) {
+      lock.requested = mode;
+      link.send(
+          stripe -> stripe.acquire(lock.handle.id(), mode, Wants.withGrant(lock.handle, cache)));
+    }
+  }
+
+  /** The return rides behind the lock's unacknowledged batches, which saves a round trip. */
+  private void giveBack(Lock lock, Mode keep) {
+    Batch newest = lock.dependencies.newestUnsettled();
+    long afterBatch = newest == null ? 0 : newest.number;
+    link.send(stripe -> stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch));
+    lock.reduce(keep);
+  }
+}

@@ -1,0 +1,151 @@
+package io.oneheap.node;
+
+import io.oneheap.HeapSetupException;
+import io.oneheap.NodeStatistics;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Ref;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link NodeCore} for real threads: the same calls, but they block. Like {@code synchronized},
+ * they ignore interrupts and leave the flag set. Thread-safe.
+ */
+public final class Node implements AutoCloseable {
+  private static final Duration LEAVE_LIMIT = Duration.ofSeconds(2);
+
+  private final CoreRunner runner;
+  private final NodeCore core;
+  private final IdBlocks ids = new IdBlocks(this);
+
+  @SuppressWarnings("ThreadLocalUsage") // A process has one node, apart from tests.
+  private final ThreadLocal<Strand> strands = ThreadLocal.withInitial(this::newStrand);
+
+  private Node(NodeSettings settings) {
+    runner = new CoreRunner(settings);
+    core = runner.core();
+  }
+
+  /** Joins the heap, or throws {@link HeapSetupException} if no server serves it in time. */
+  public static Node connect(NodeSettings settings) {
+    Node node = new Node(settings);
+    node.runner.start();
+    if (!node.runner.await(NodeCore::hasLease, settings.connectLimit())) {
+      String servers = node.runner.call(node.core::describeServers);
+      node.runner.close();
+      throw new HeapSetupException(
+          "No OneHeap server served this node within "
+              + settings.connectLimit().toMillis()
+              + " ms ("
+              + servers
+              + "). Start a cluster with `oneheap up`, or name a running one with"
+              + " -Doneheap.servers=host:port.");
+    }
+    return node;
+  }
+
+  /** Returns the current thread's strand. */
+  public Strand strand() {
+    return strands.get();
+  }
+
+  /** Returns another strand for the current thread, whose work is apart from the thread's own. */
+  public Strand newStrand() {
+    return runner.newStrand();
+  }
+
+  public Handle handle(long id) {
+    return runner.call(() -> core.handle(id));
+  }
+
+  /** Returns the handle that a slot refers to. Only the first call for a slot takes the mutex. */
+  public Handle resolve(Slots slots, int slot) {
+    Ref ref = (Ref) Objects.requireNonNull(slots.get(slot));
+    if (ref instanceof Handle known) {
+      return known;
+    }
+    Handle handle = handle(ref.id());
+    slots.remember(slot, handle);
+    return handle;
+  }
+
+  /** Returns an id for a new object. Rarely, it waits for the stripe. */
+  public long newId(int partition) {
+    return ids.next(partition);
+  }
+
+  /** Starts a new object. It takes two steps, so that images can refer to one another. */
+  public Handle create(long id, int type) {
+    return Handle.create(id, type);
+  }
+
+  /** Gives a new object its image. The first batch that refers to the object will create it. */
+  public void define(Handle handle, Slots image) {
+    handle.define(image);
+  }
+
+  /** Returns one version of the object as this strand sees it. */
+  public Slots read(Strand strand, Handle handle) {
+    Slots clean = handle.clean();
+    return clean != null ? clean : runner.block(() -> core.read(strand, handle));
+  }
+
+  /** Asks for copies without waiting for them. */
+  public void prefetch(List<Handle> handles) {
+    runner.run(() -> core.prefetch(handles));
+  }
+
+  /** Drafts a write. The value is a slot's value, with a handle for a reference. */
+  public void set(Strand strand, Handle handle, int slot, @Nullable Object value) {
+    runner.blockUntil(() -> core.set(strand, handle, slot, value));
+  }
+
+  /** Drafts replacing {@code removed} slots with {@code inserted} nulls or zeros. */
+  public void splice(Strand strand, Handle handle, int index, int removed, int inserted) {
+    runner.blockUntil(() -> core.splice(strand, handle, index, removed, inserted));
+  }
+
+  /** Takes a lock, or re-enters it. */
+  public void acquire(Strand strand, Handle handle, Mode mode) {
+    runner.blockUntil(() -> core.acquire(strand, handle, mode));
+  }
+
+  /** Takes a lock only if its grant is here and no thread is in the way. */
+  public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
+    return runner.call(() -> core.tryAcquire(strand, handle, mode));
+  }
+
+  /** Asks for a grant without waiting for it. */
+  public void request(Handle handle, Mode mode) {
+    runner.run(() -> core.request(handle, mode));
+  }
+
+  /** See {@link NodeCore#release}. */
+  public void release(Strand strand, Handle handle) {
+    runner.blockUntil(() -> core.release(strand, handle));
+  }
+
+  /** Returns up to {@code limit} of a concurrent map's buckets with ids above {@code after}. */
+  public Page scan(Handle map, long after, int limit) {
+    Strand strand = strand();
+    return runner.block(() -> core.scan(strand, map, after, limit));
+  }
+
+  public long fencingToken(Strand strand, Handle handle) {
+    return runner.call(() -> core.fencingToken(strand, handle));
+  }
+
+  public NodeStatistics statistics() {
+    return runner.call(core::statistics);
+  }
+
+  /** Leaves the heap, which frees this node's locks at once. It waits two seconds at most. */
+  @Override
+  public void close() {
+    runner.run(core::leave);
+    runner.await(NodeCore::isStopped, LEAVE_LIMIT);
+    runner.close();
+  }
+}

@@ -1,0 +1,37 @@
+package io.oneheap.node;
+
+import java.util.ArrayList;
+import java.util.List;
+
+/** This node's unacknowledged edits of one object, oldest first. Only dependents see them. */
+final class Overlays {
+  private final List<Overlay> chain = new ArrayList<>(2);
+
+  private record Overlay(Batch batch, Edit edit) {}
+
+  void add(Batch batch, Edit edit) {
+    chain.add(new Overlay(batch, edit));
+  }
+
+  /** Results come in order, so the batch that has one is always the oldest. */
+  Edit removeOldest() {
+    return chain.remove(0).edit();
+  }
+
+  boolean isEmpty() {
+    return chain.isEmpty();
+  }
+
+  /** Each edit remembers its last result, so this is cheap while the chain's base stays put. */
+  Slots over(Slots copy, Dependencies visible) {
+    Slots version = copy;
+    int from = 0;
+    for (Overlay overlay : chain) {
+      from = visible.skipTo(overlay.batch(), from);
+      if (visible.isAt(from, overlay.batch())) {
+        version = overlay.edit().over(version);
+      }
+    }
+    return version;
+  }
+}

@@ -1,0 +1,12 @@
+package io.oneheap.node;
+
+import java.util.List;
+
+/**
+ * Part of a concurrent map.
+ *
+ * @param entries how many entries the whole map has
+ * @param buckets in id order; each may also hold entries of other maps
+ * @param more whether buckets remain after these
+ */
+public record Page(long entries, List<Handle> buckets, boolean more) {}

@@ -1,0 +1,281 @@
+package io.oneheap.node;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Ref;
+import io.oneheap.protocol.Values;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of an object's slots. It is immutable, so any thread may read it with no lock.
+ *
+ * <p>It is a tree with 64 children to a branch, and versions share what they have in common. An
+ * object of up to 64 slots is one leaf. Changing one slot of a large one copies only the path to
+ * it. A leaf is an {@code Object[]} of values or, if the body is packed, a {@code byte[]}.
+ */
+public final class Slots {
+  private static final int BITS = 6;
+  private static final int FAN = 1 << BITS;
+  private static final int MASK = FAN - 1;
+
+  private final Object root;
+  private final int length;
+  private final byte shift;
+  private final byte width;
+  private final long weight;
+
+  private Slots(Object root, int length, int width, long weight) {
+    this.root = root;
+    this.length = length;
+    this.shift = (byte) shiftFor(length);
+    this.width = (byte) width;
+    this.weight = weight;
+  }
+
+  /** Returns a body of these values. */
+  public static Slots of(@Nullable Object... values) {
+    return values(values.length, slot -> values[slot]);
+  }
+
+  /** Returns a body of values. Calls {@code value} once for each slot, in order. */
+  public static Slots values(int length, IntFunction<@Nullable Object> value) {
+    long[] weight = {0};
+    Object root =
+        build(
+            length,
+            (start, count) -> {
+              @Nullable Object[] leaf = new Object[count];
+              for (int i = 0; i < count; i++) {
+                leaf[i] = value.apply(start + i);
+                weight[0] += weigh(leaf[i]);
+              }
+              return leaf;
+            });
+    return new Slots(root, length, Body.VALUES, weight[0]);
+  }
+
+  /** Returns a packed body whose slots hold the low {@code width} bytes of {@code bits}. */
+  public static Slots packed(int width, int length, IntToLongFunction bits) {
+    Object root =
+        build(
+            length,
+            (start, count) -> {
+              byte[] leaf = new byte[count * width];
+              for (int i = 0; i < count; i++) {
+                putBits(leaf, i, width, bits.applyAsLong(start + i));
+              }
+              return leaf;
+            });
+    return new Slots(root, length, width, 0);
+  }
+
+  static Slots read(Input in) {
+    int width = Body.readWidth(in);
+    int length = Body.readLength(in);
+    if (width == Body.VALUES) {
+      return values(length, slot -> Values.read(in));
+    }
+    Object root =
+        build(
+            length,
+            (start, count) -> {
+              int at = in.skip((long) count * width);
+              return Arrays.copyOfRange(in.array(), at, at + count * width);
+            });
+    return new Slots(root, length, width, 0);
+  }
+
+  void write(Output out) {
+    Body.writeHeader(out, width, length);
+    for (int start = 0; start < length; start += FAN) {
+      Object leaf = node(0, start);
+      if (leaf instanceof byte[] bytes) {
+        out.writeBytes(bytes, 0, bytes.length);
+      } else {
+        for (Object value : (Object[]) leaf) {
+          Values.write(out, value);
+        }
+      }
+    }
+  }
+
+  public int length() {
+    return length;
+  }
+
+  /** Returns the bytes in a packed slot, or {@link Body#VALUES}. */
+  public int width() {
+    return width;
+  }
+
+  /** Returns a slot of a body of values, or null past its end. */
+  public @Nullable Object get(int slot) {
+    return slot < length ? ((Object[]) node(0, slot))[slot & MASK] : null;
+  }
+
+  /** Returns a slot of a packed body, extended with its sign. */
+  public long bits(int slot) {
+    byte[] leaf = (byte[]) node(0, Objects.checkIndex(slot, length));
+    int low = (slot & MASK) * width;
+    long bits = leaf[low + width - 1];
+    for (int i = width - 2; i >= 0; i--) {
+      bits = bits << Byte.SIZE | (leaf[low + i] & 0xFF);
+    }
+    return bits;
+  }
+
+  /**
+   * Reports, in order, each slot where two bodies of values differ or that only one has. Its cost
+   * follows the parts that they do not share.
+   */
+  public void diff(Slots other, IntConsumer changed) {
+    diff(other, Math.max(shift, other.shift), 0, changed);
+  }
+
+  private void diff(Slots other, int level, int start, IntConsumer changed) {
+    if (has(level, start)
+        && other.has(level, start)
+        && node(level, start) == other.node(level, start)) {
+      return;
+    }
+    long end = Math.min(Math.max(length, other.length), start + ((long) FAN << level));
+    for (int at = start; at < end; at += 1 << level) {
+      if (level > 0) {
+        diff(other, level - BITS, at, changed);
+      } else if (at >= length || at >= other.length || !Objects.equals(get(at), other.get(at))) {
+        changed.accept(at);
+      }
+    }
+  }
+
+  /** Estimates the heap that this keeps alive. */
+  long weightBytes() {
+    return 48 + (long) length * (width == Body.VALUES ? 4 : width) + weight;
+  }
+
+  /** Swaps a reference for the equal handle. Racing readers see one or the other. */
+  void remember(int slot, Handle handle) {
+    ((Object[]) node(0, slot))[slot & MASK] = handle;
+  }
+
+  /** Applies {@link io.oneheap.protocol.Changes.Visitor#set}. */
+  Slots with(int slot, @Nullable Object value) {
+    if (slot >= length) {
+      return splice(length, 0, slot + 1 - length).with(slot, value);
+    }
+    long gained = width == Body.VALUES ? weigh(value) - weigh(get(slot)) : 0;
+    return new Slots(copyPath(root, shift, slot, value), length, width, weight + gained);
+  }
+
+  private Object copyPath(Object node, int level, int slot, @Nullable Object value) {
+    if (node instanceof byte[] packed) {
+      byte[] leaf = packed.clone();
+      putBits(leaf, slot & MASK, width, value instanceof Long bits ? bits : 0);
+      return leaf;
+    }
+    @Nullable Object[] copy = ((Object[]) node).clone();
+    int child = (slot >>> level) & MASK;
+    copy[child] =
+        level == 0 ? value : copyPath(((Object[]) node)[child], level - BITS, slot, value);
+    return copy;
+  }
+
+  /** Applies {@link io.oneheap.protocol.Changes.Visitor#splice}. */
+  Slots splice(int wantedIndex, int wantedRemoved, int inserted) {
+    int index = Math.min(wantedIndex, length);
+    int removed = Math.min(wantedRemoved, length - index);
+    long lost = 0;
+    for (int slot = index; width == Body.VALUES && slot < index + removed; slot++) {
+      lost += weigh(get(slot));
+    }
+    int newLength = length - removed + inserted;
+    LeafMaker leaves =
+        (start, count) -> {
+          Object leaf = width == Body.VALUES ? new Object[count] : new byte[count * width];
+          copySlots(start, Math.min(start + count, index) - start, leaf, 0);
+          int tail = Math.max(start, index + inserted);
+          copySlots(tail - inserted + removed, start + count - tail, leaf, tail - start);
+          return leaf;
+        };
+    Object newRoot = build(shiftFor(newLength), 0, newLength, leaves, this, index);
+    return new Slots(newRoot, newLength, width, weight - lost);
+  }
+
+  private void copySlots(int from, int count, Object leaf, int to) {
+    int unit = Math.max(1, width);
+    for (int done = 0; done < count; ) {
+      int offset = (from + done) & MASK;
+      int run = Math.min(count - done, FAN - offset);
+      System.arraycopy(node(0, from + done), offset * unit, leaf, (to + done) * unit, run * unit);
+      done += run;
+    }
+  }
+
+  private boolean has(int level, int slot) {
+    return level <= shift && slot < length;
+  }
+
+  /** Returns the branch, or at level 0 the leaf, that holds a slot. */
+  private Object node(int level, int slot) {
+    Object node = root;
+    for (int at = shift; at > level; at -= BITS) {
+      node = ((Object[]) node)[(slot >>> at) & MASK];
+    }
+    return node;
+  }
+
+  private interface LeafMaker {
+    Object make(int start, int count);
+  }
+
+  private static Object build(int length, LeafMaker leaves) {
+    return build(shiftFor(length), 0, length, leaves, null, 0);
+  }
+
+  /** Builds a subtree, reusing each full one of {@code old} that ends by slot {@code same}. */
+  private static Object build(
+      int level, int start, int length, LeafMaker leaves, @Nullable Slots old, int same) {
+    long fullEnd = start + ((long) FAN << level);
+    if (old != null && fullEnd <= same) {
+      return old.node(level, start);
+    }
+    int count = (int) Math.min(fullEnd, length) - start;
+    if (level == 0) {
+      return leaves.make(start, count);
+    }
+    Object[] children = new Object[((count - 1) >>> level) + 1];
+    for (int i = 0; i < children.length; i++) {
+      children[i] = build(level - BITS, start + (i << level), length, leaves, old, same);
+    }
+    return children;
+  }
+
+  private static int shiftFor(int length) {
+    return length <= FAN ? 0 : (31 - Integer.numberOfLeadingZeros(length - 1)) / BITS * BITS;
+  }
+
+  private static void putBits(byte[] leaf, int index, int width, long bits) {
+    for (int i = 0; i < width; i++) {
+      leaf[index * width + i] = (byte) (bits >> (i * Byte.SIZE));
+    }
+  }
+
+  /** A reference counts for the handle that it may come to keep alive. */
+  private static long weigh(@Nullable Object value) {
+    if (value instanceof String text) {
+      return 44L + text.length();
+    } else if (value instanceof Ref) {
+      return Handle.WEIGHT_BYTES;
+    } else if (value instanceof Composite composite) {
+      return 96 + composite.parts().stream().mapToLong(Slots::weigh).sum();
+    }
+    return value == null ? 0 : 24;
+  }
+}

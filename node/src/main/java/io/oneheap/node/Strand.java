@@ -1,0 +1,97 @@
+package io.oneheap.node;
+
+import io.oneheap.HeapException;
+import io.oneheap.protocol.Mode;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread as the heap sees it: its locks, its drafts and the unsaved batches that it depends on.
+ * Its <i>section</i> runs from taking its first lock to releasing its last. One thread uses a
+ * strand, and may call the public methods with no lock.
+ */
+public final class Strand {
+  /** A lock that a strand holds. */
+  static final class Hold {
+    final Lock lock;
+    final Mode mode;
+    int depth = 1;
+
+    Hold(Lock lock, Mode mode) {
+      this.lock = lock;
+      this.mode = mode;
+    }
+  }
+
+  private final Runnable wake;
+  private final List<Hold> holds = new ArrayList<>(2);
+  private int writeHolds;
+
+  final Map<Handle, Edit> drafts = new LinkedHashMap<>();
+  Dependencies dependencies = Dependencies.NONE;
+
+  /** The incarnation in which the section began; its locks are lost if that has ended. */
+  long incarnation;
+
+  /** Once set, everything up to and including the section's last release throws this. */
+  @Nullable Supplier<HeapException> failure;
+
+  /** A batch that the strand gave up waiting for. It goes no further until that is settled. */
+  @Nullable Batch owed;
+
+  // The state of a call that has to be repeated.
+  boolean stalled;
+  long stalledSinceNanos;
+  Mode queuedFor = Mode.NONE;
+  boolean awaitingResult;
+  boolean published;
+  @Nullable Slots fetched;
+  Scans.@Nullable Scan scan;
+
+  Strand(Runnable wake) {
+    this.wake = wake;
+  }
+
+  public boolean holdsWriteLock() {
+    return writeHolds > 0;
+  }
+
+  public boolean holds(Handle handle) {
+    return holdOn(handle) != null;
+  }
+
+  int holdCount() {
+    return holds.size();
+  }
+
+  @Nullable Hold holdOn(Handle handle) {
+    // Only this strand's own calls can change the answer, so a stale read of the lock is harmless.
+    Lock lock = handle.lock;
+    if (lock != null && lock.isHeld()) {
+      for (int i = holds.size() - 1; i >= 0; i--) {
+        if (holds.get(i).lock == lock) {
+          return holds.get(i);
+        }
+      }
+    }
+    return null;
+  }
+
+  void add(Hold hold) {
+    holds.add(hold);
+    writeHolds += hold.mode == Mode.WRITE ? 1 : 0;
+  }
+
+  void remove(Hold hold) {
+    holds.remove(holds.lastIndexOf(hold));
+    writeHolds -= hold.mode == Mode.WRITE ? 1 : 0;
+  }
+
+  void wake() {
+    wake.run();
+  }
+}

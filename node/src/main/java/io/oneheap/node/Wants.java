@@ -1,0 +1,56 @@
+package io.oneheap.node;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Ref;
+import io.oneheap.protocol.Want;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Guesses what a thread will read next, so that one round trip refreshes it all. The guess is the
+ * cached objects that are close to the one at hand. For an object with no copy the stripe guesses.
+ */
+final class Wants {
+  private static final int MAX_NEIGHBOURS = 32;
+  private static final int MAX_SLOTS_SEARCHED = 64;
+
+  private Wants() {}
+
+  /** The lock's object, and neighbours that are stale or that its holder may change meanwhile. */
+  static List<Want> withGrant(Handle locked, Cache cache) {
+    List<Want> wants = new ArrayList<>();
+    for (Handle handle : around(locked, cache)) {
+      if (handle.creation == Handle.Creation.SAVED
+          && (handle.equals(locked) || !handle.followed || handle.changes)) {
+        wants.add(of(handle));
+      }
+    }
+    return wants;
+  }
+
+  static Want of(Handle handle) {
+    return new Want(handle.id(), handle.copy == null ? Want.NO_COPY : handle.stamp);
+  }
+
+  /** Returns {@code start} and then the nearest objects that have copies, good or not. */
+  static List<Handle> around(Handle start, Cache cache) {
+    List<Handle> found = new ArrayList<>();
+    found.add(start);
+    for (int i = 0; i < found.size(); i++) {
+      Slots slots = found.get(i).copy;
+      if (slots == null || slots.width() != Body.VALUES) {
+        continue;
+      }
+      int end = Math.min(slots.length(), MAX_SLOTS_SEARCHED);
+      for (int slot = 0; slot < end && found.size() < MAX_NEIGHBOURS; slot++) {
+        if (slots.get(slot) instanceof Ref ref) {
+          Handle neighbour = ref instanceof Handle known ? known : cache.peek(ref.id());
+          if (neighbour != null && neighbour.copy != null && !found.contains(neighbour)) {
+            found.add(neighbour);
+          }
+        }
+      }
+    }
+    return found;
+  }
+}

@@ -1,0 +1,44 @@
+package io.oneheap.protocol;
+
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.util.Locale;
+import java.util.Map;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/** Reads sizes and durations in settings, as people write them. */
+public final class Units {
+  private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?)\\s*([a-z]*)");
+  private static final Map<String, Long> BYTES =
+      Map.of("", 1L, "k", 1L << 10, "m", 1L << 20, "g", 1L << 30, "t", 1L << 40);
+  private static final Map<String, Long> MILLIS =
+      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "min", 60_000L, "h", 3_600_000L);
+
+  private Units() {}
+
+  /** Parses a size such as 256m, 1.5G or 64 MiB. Units are powers of 1024, as for the JVM. */
+  public static long parseBytes(String text) {
+    return parse(
+        text, unit -> BYTES.get(unit.replaceFirst("i?b$", "")), "a size, such as 256m or 2g");
+  }
+
+  public static Duration parseDuration(String text) {
+    return Duration.ofMillis(parse(text, MILLIS::get, "a duration, such as 500ms or 30s"));
+  }
+
+  private static long parse(String text, Function<String, @Nullable Long> units, String expected) {
+    Matcher quantity = QUANTITY.matcher(text.strip().toLowerCase(Locale.ROOT));
+    Long unit = quantity.matches() ? units.apply(quantity.group(2)) : null;
+    double value =
+        unit == null
+            ? 0
+            : new BigDecimal(quantity.group(1)).multiply(BigDecimal.valueOf(unit)).doubleValue();
+    if (value < 1) {
+      throw new IllegalArgumentException("\"" + text + "\" is not " + expected + ".");
+    }
+    return (long) value;
+  }
+}
