@@ -1,0 +1,49 @@
+package com.larkspur;
+
+/** Who holds each seat of one train. Its monitor guards it. */
+public final class SeatMap {
+  public static final int SEATS = 600;
+
+  /** The holder of a seat that anyone may take. Sessions have positive ids. */
+  public static final int FREE = 0;
+
+  /** The holder of a seat that staff have taken out of sale. */
+  public static final int BLOCKED = -1;
+
+  private final int[] holders = new int[SEATS];
+  private long revision;
+
+  /** How many times a seat has changed hands. */
+  public synchronized long revision() {
+    return revision;
+  }
+
+  /** A copy of each seat's holder. */
+  public synchronized int[] holders() {
+    return holders.clone();
+  }
+
+  /** Takes a free seat out of sale, or puts a blocked one back. A customer's seat stays theirs. */
+  public synchronized void toggleBlocked(int number) {
+    int holder = holders[number];
+    if (holder == FREE || holder == BLOCKED) {
+      assign(number, holder == FREE ? BLOCKED : FREE);
+    }
+  }
+
+  /** The first free seat from {@code preferred} on, wrapping around, or -1 if the train is full. */
+  int findFree(int preferred) {
+    for (int offset = 0; offset < SEATS; offset++) {
+      int number = Math.floorMod(preferred + offset, SEATS);
+      if (holders[number] == FREE) {
+        return number;
+      }
+    }
+    return -1;
+  }
+
+  void assign(int number, int holder) {
+    holders[number] = holder;
+    revision++;
+  }
+}
