@@ -10,16 +10,91 @@
   <artifactId>oneheap-system-tests</artifactId>
   <description>Tests on real processes.</description>
 
+  <properties>
+    <!-- The JDK of the servers and nodes that tests start. -->
+    <child.java.home>${java.home}</child.java.home>
+  </properties>
+
   <dependencies>
-    <dependency>
-      <groupId>io.oneheap</groupId>
-      <artifactId>oneheap-cluster</artifactId>
-      <version>${project.version}</version>
-    </dependency>
     <dependency>
       <groupId>io.oneheap</groupId>
       <artifactId>oneheap-api</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-cluster</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-larkspur</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <!-- Tests run these two jars as programs, so they must be packaged first. -->
+    <dependency>
+      <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-agent</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-cli</artifactId>
+      <version>${project.version}</version>
+      <type>pom</type>
+      <scope>test</scope>
+      <exclusions>
+        <exclusion>
+          <groupId>*</groupId>
+          <artifactId>*</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <dependency>
+      <groupId>com.google.code.gson</groupId>
+      <artifactId>gson</artifactId>
+      <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-jar-plugin</artifactId>
+        <configuration>
+          <skipIfEmpty>true</skipIfEmpty>
+        </configuration>
+      </plugin>
+      <plugin>
+        <artifactId>maven-failsafe-plugin</artifactId>
+        <configuration>
+          <classesDirectory>${project.build.outputDirectory}</classesDirectory>
+          <systemPropertyVariables>
+            <child.java.home>${child.java.home}</child.java.home>
+            <project.root>${project.basedir}/..</project.root>
+            <oneheap.agent.jar>${project.basedir}/../agent/target/oneheap-agent.jar</oneheap.agent.jar>
+          </systemPropertyVariables>
+        </configuration>
+        <executions>
+          <execution>
+            <goals>
+              <goal>integration-test</goal>
+              <goal>verify</goal>
+            </goals>
+          </execution>
+        </executions>
+      </plugin>
+    </plugins>
+  </build>
 </project>

@@ -1,0 +1,54 @@
+package io.oneheap.cluster;
+
+import io.oneheap.protocol.net.Address;
+import java.util.List;
+import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to run a {@link LocalCluster}. What is null comes from the cluster's directory, or for a new
+ * one is three servers on free ports.
+ *
+ * @param size the number of servers: 3, or 1 for development
+ * @param port the first server's port; the others follow it
+ * @param detached whether the servers go on after this JVM ends
+ * @param advertised where nodes and peers reach each server, if through proxies
+ * @param arguments more of the server's command line, by its index
+ */
+public record ClusterSpec(
+    Jvm jvm,
+    @Nullable Integer size,
+    @Nullable Integer port,
+    boolean detached,
+    @Nullable List<Address> advertised,
+    IntFunction<List<String>> arguments) {
+
+  /** Servers on this JDK that end with this JVM. */
+  public static ClusterSpec defaults() {
+    return new ClusterSpec(Jvm.current(), null, null, false, null, index -> List.of());
+  }
+
+  public ClusterSpec withJvm(Jvm newJvm) {
+    return new ClusterSpec(newJvm, size, port, detached, advertised, arguments);
+  }
+
+  public ClusterSpec withSize(@Nullable Integer newSize) {
+    return new ClusterSpec(jvm, newSize, port, detached, advertised, arguments);
+  }
+
+  public ClusterSpec withPort(@Nullable Integer newPort) {
+    return new ClusterSpec(jvm, size, newPort, detached, advertised, arguments);
+  }
+
+  public ClusterSpec detach() {
+    return new ClusterSpec(jvm, size, port, true, advertised, arguments);
+  }
+
+  public ClusterSpec withAdvertised(List<Address> addresses) {
+    return new ClusterSpec(jvm, size, port, detached, List.copyOf(addresses), arguments);
+  }
+
+  public ClusterSpec withArguments(IntFunction<List<String>> byIndex) {
+    return new ClusterSpec(jvm, size, port, detached, advertised, byIndex);
+  }
+}

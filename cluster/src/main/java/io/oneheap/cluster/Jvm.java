@@ -1,0 +1,65 @@
+package io.oneheap.cluster;
+
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to start a child JVM.
+ *
+ * @param options JVM options; of two that disagree, the later wins
+ * @param cpus a CPU list for {@code taskset}, such as {@code 0-7}, or null for any CPU
+ */
+public record Jvm(Path javaHome, List<String> options, @Nullable String cpus) {
+  public Jvm {
+    options = List.copyOf(options);
+  }
+
+  /** This JVM's JDK, with no options. */
+  public static Jvm current() {
+    return new Jvm(Path.of(System.getProperty("java.home")), List.of(), null);
+  }
+
+  public Jvm withJavaHome(Path home) {
+    return new Jvm(home, options, cpus);
+  }
+
+  public Jvm plusOptions(String... more) {
+    return plusOptions(List.of(more));
+  }
+
+  public Jvm plusOptions(List<String> more) {
+    return new Jvm(javaHome, Stream.concat(options.stream(), more.stream()).toList(), cpus);
+  }
+
+  public Jvm withCpus(@Nullable String list) {
+    return new Jvm(javaHome, options, list);
+  }
+
+  /** The {@code java} program. */
+  public Path java() {
+    return javaHome.resolve("bin/java");
+  }
+
+  static String ownClassPath() {
+    return System.getProperty("java.class.path");
+  }
+
+  /**
+   * The child gets a session of its own, so that Ctrl-C reaches only its parent, which decides what
+   * ends. Both wrappers replace themselves, so the child's pid is the JVM's.
+   */
+  ProcessBuilder launcher(String classPath, Class<?> main, List<String> arguments) {
+    List<String> command = new ArrayList<>(List.of("setsid"));
+    if (cpus != null) {
+      command.addAll(List.of("taskset", "--cpu-list", cpus));
+    }
+    command.add(java().toString());
+    command.addAll(options);
+    command.addAll(List.of("-cp", classPath, main.getName()));
+    command.addAll(arguments);
+    return new ProcessBuilder(command);
+  }
+}

@@ -1,0 +1,220 @@
+package io.oneheap.cluster;
+
+import static java.nio.file.StandardOpenOption.CREATE;
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import io.oneheap.protocol.net.Address;
+import io.oneheap.replication.Survivor;
+import io.oneheap.server.ServerStatus;
+import java.io.IOException;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+
+/**
+ * One stripe's servers as processes on the loopback address. All that it knows is in its directory,
+ * so one program may start a cluster and another stop it. Thread-safe.
+ */
+public final class LocalCluster implements AutoCloseable {
+  private static final Duration SERVING_LIMIT = Duration.ofMinutes(2);
+
+  private final Path directory;
+  private final List<Address> advertised;
+  private final List<LocalServer> servers;
+
+  private LocalCluster(Path directory, Layout layout, ClusterSpec spec) {
+    List<Address> addresses = layout.addresses();
+    this.directory = directory;
+    this.advertised = Objects.requireNonNullElse(spec.advertised(), addresses);
+    this.servers =
+        IntStream.range(0, layout.size())
+            .mapToObj(index -> new LocalServer(directory, index, addresses, spec))
+            .toList();
+  }
+
+  /** Returns whether a cluster was ever started in this directory. */
+  public static boolean existsIn(Path directory) {
+    return Layout.existsIn(directory);
+  }
+
+  /** Returns the cluster that a directory holds, and starts nothing. */
+  public static LocalCluster open(Path directory, ClusterSpec spec) {
+    if (!existsIn(directory)) {
+      throw new ClusterException(directory + " holds no cluster.");
+    }
+    try {
+      Layout layout = Layout.read(directory).matching(spec, directory);
+      return new LocalCluster(directory.toRealPath(), layout, spec);
+    } catch (IOException e) {
+      throw new ClusterException("Could not open " + directory, e);
+    }
+  }
+
+  /**
+   * Starts the servers that are not running, without waiting for them to serve. Only a directory
+   * that has never held a cluster gets an empty heap.
+   */
+  public static LocalCluster launch(Path directory, ClusterSpec spec) {
+    try {
+      Path real = Files.createDirectories(directory).toRealPath();
+      try (FileChannel turn = FileChannel.open(real.resolve("cluster.lock"), CREATE, WRITE)) {
+        turn.lock(); // Two launches at once would each start every server.
+        LocalCluster cluster = existsIn(real) ? open(real, spec) : create(real, spec);
+        cluster.startAll();
+        return cluster;
+      }
+    } catch (IOException e) {
+      throw new ClusterException("Could not set up a cluster in " + directory, e);
+    }
+  }
+
+  /** Like {@link #launch}, but returns once every server is in step. */
+  public static LocalCluster start(Path directory, ClusterSpec spec) {
+    LocalCluster cluster = launch(directory, spec);
+    cluster.awaitServing();
+    return cluster;
+  }
+
+  private static LocalCluster create(Path directory, ClusterSpec spec) throws IOException {
+    Layout layout = Layout.choose(spec);
+    LocalCluster cluster = new LocalCluster(directory, layout, spec);
+    for (LocalServer server : cluster.servers) {
+      server.requireFreePort();
+      if (Files.exists(server.directory())) {
+        throw new ClusterException(
+            server.directory()
+                + " exists, but the cluster.properties beside it is missing. Restore that file, or"
+                + " use a new directory.");
+      }
+    }
+    ServerDisks.createHeap(cluster.servers.stream().map(LocalServer::directory).toList());
+    layout.write(directory);
+    return cluster;
+  }
+
+  public Path directory() {
+    return directory;
+  }
+
+  public List<LocalServer> servers() {
+    return servers;
+  }
+
+  public LocalServer server(int index) {
+    return servers.get(index);
+  }
+
+  /** The value for {@code -Doneheap.servers}. */
+  public String addresses() {
+    return LocalServer.join(advertised);
+  }
+
+  /** Starts the servers that are not running, without waiting for them to serve. */
+  public void startAll() {
+    servers.forEach(LocalServer::start);
+  }
+
+  /** Ends every server cleanly. */
+  public void stopAll() {
+    servers.forEach(LocalServer::stop);
+  }
+
+  /** Ends every server as a crash does. */
+  public void killAll() {
+    servers.forEach(LocalServer::kill);
+  }
+
+  /**
+   * Makes one server's disk the only source of the heap, and renames the others' directories, so
+   * that they start empty. Every server must be stopped.
+   */
+  public Survivor restartFrom(int index) {
+    if (index < 0 || index >= servers.size()) {
+      throw new ClusterException(directory + " has no server " + index + ".");
+    }
+    if (servers.stream().anyMatch(LocalServer::isRunning)) {
+      throw new ClusterException("A server is still running. Stop it first with `oneheap down`.");
+    }
+    Survivor survivor = ServerDisks.restartFrom(server(index).directory());
+    for (LocalServer other : servers) {
+      Path disk = other.directory();
+      if (other.index() != index && Files.exists(disk)) {
+        try {
+          Files.move(disk, Path.of("%s.before-%016x".formatted(disk, survivor.newHeap())));
+        } catch (IOException e) {
+          throw new ClusterException("Could not move " + disk + " aside", e);
+        }
+      }
+    }
+    return survivor;
+  }
+
+  /** The server that says it is active in the highest view, if any does now. */
+  public Optional<LocalServer> findActive() {
+    return servers.stream()
+        .flatMap(
+            server ->
+                server.status().filter(ServerStatus::isActive).stream()
+                    .map(status -> Map.entry(server, status.view())))
+        .max(Comparator.comparingLong(Map.Entry::getValue))
+        .map(Map.Entry::getKey);
+  }
+
+  /** Waits until some server is active, and returns it. */
+  public LocalServer active() {
+    return Await.value(SERVING_LIMIT, this::findActive).orElseThrow(this::notServing);
+  }
+
+  /** Waits until some server is active, and returns the others. */
+  public List<LocalServer> mirrors() {
+    LocalServer active = active();
+    return servers.stream().filter(server -> !server.equals(active)).toList();
+  }
+
+  /**
+   * Waits until one server is active and all the others are its mirrors.
+   *
+   * @throws ClusterException at once if a server is not running, with the end of its log
+   */
+  public void awaitServing() {
+    if (!Await.within(SERVING_LIMIT, this::allInStep)) {
+      throw notServing();
+    }
+  }
+
+  /** The same as {@link #killAll}. */
+  @Override
+  public void close() {
+    killAll();
+  }
+
+  private boolean allInStep() {
+    for (LocalServer server : servers) {
+      if (!server.isRunning()) {
+        throw new ClusterException(server + " has stopped. " + Processes.logTail(server.log()));
+      }
+    }
+    List<ServerStatus> inStep =
+        servers.stream().flatMap(s -> s.status().stream()).filter(ServerStatus::isInStep).toList();
+    return inStep.size() == servers.size()
+        && inStep.stream().filter(ServerStatus::isActive).count() == 1;
+  }
+
+  private ClusterException notServing() {
+    String roles =
+        servers.stream()
+            .map(s -> s + " is " + s.status().map(ServerStatus::role).orElse("not answering"))
+            .collect(Collectors.joining(", "));
+    return new ClusterException(
+        "The cluster is not ready after %d s: %s. The logs are in %s."
+            .formatted(SERVING_LIMIT.toSeconds(), roles, directory));
+  }
+}

@@ -1,0 +1,146 @@
+package io.oneheap.cluster;
+
+import io.oneheap.protocol.net.Address;
+import io.oneheap.server.ServerMain;
+import io.oneheap.server.ServerStatus;
+import io.oneheap.server.StatusClient;
+import java.io.IOException;
+import java.lang.ProcessBuilder.Redirect;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Collectors;
+
+/** One server of a {@link LocalCluster}: its files, and its process if it has one. Thread-safe. */
+public final class LocalServer {
+  private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
+  private static final Duration STOP_LIMIT = Duration.ofSeconds(15);
+
+  private final int index;
+  private final List<Address> addresses;
+  private final ClusterSpec spec;
+  private final Path directory;
+  private final Path log;
+  private final PidFile pidFile;
+
+  LocalServer(Path clusterDirectory, int index, List<Address> addresses, ClusterSpec spec) {
+    this.index = index;
+    this.addresses = addresses;
+    this.spec = spec;
+    this.directory = clusterDirectory.resolve("server-" + index);
+    this.log = clusterDirectory.resolve("server-" + index + ".log");
+    this.pidFile = new PidFile(clusterDirectory.resolve("server-" + index + ".pid"));
+  }
+
+  public int index() {
+    return index;
+  }
+
+  /** Where the server listens. */
+  public Address address() {
+    return addresses.get(index);
+  }
+
+  /** The server's disk. */
+  public Path directory() {
+    return directory;
+  }
+
+  public Path log() {
+    return log;
+  }
+
+  public boolean isRunning() {
+    return pidFile.process().isPresent();
+  }
+
+  /** What the server says of itself, or nothing if it is down or does not answer in a second. */
+  public Optional<ServerStatus> status() {
+    return pidFile.process().flatMap(this::askProcess);
+  }
+
+  /** Starts the process unless it runs, without waiting for it to serve. */
+  public synchronized void start() {
+    if (isRunning()) {
+      return;
+    }
+    requireFreePort();
+    Class<?> main = spec.detached() ? ServerMain.class : TetheredServer.class;
+    ProcessBuilder launcher =
+        spec.jvm()
+            .launcher(Jvm.ownClassPath(), main, arguments())
+            .redirectErrorStream(true)
+            .redirectOutput(Redirect.appendTo(log.toFile()));
+    pidFile.write(
+        (spec.detached() ? Processes.start(launcher) : Processes.startTethered(launcher)).pid());
+  }
+
+  /** Asks the server to end, kills it if it does not, and waits until it is gone. */
+  public synchronized void stop() {
+    pidFile.process().ifPresent(ProcessHandle::destroy);
+    thaw();
+    Await.within(STOP_LIMIT, () -> !isRunning());
+    kill();
+  }
+
+  /** Ends the server as a crash does, and waits until it is gone. */
+  public synchronized void kill() {
+    pidFile.process().ifPresent(ProcessHandle::destroyForcibly);
+    if (!Await.within(STOP_LIMIT, () -> !isRunning())) {
+      throw new ClusterException(this + " was killed but has not ended. Its disk may be stuck.");
+    }
+  }
+
+  /** Halts every thread, with the sockets left open, until {@link #thaw}. */
+  public void freeze() {
+    pidFile.process().ifPresent(process -> Processes.freeze(process.pid()));
+  }
+
+  public void thaw() {
+    pidFile.process().ifPresent(process -> Processes.thaw(process.pid()));
+  }
+
+  /** Kills the server and erases its disk. When started again, it recovers from the others. */
+  public synchronized void wipe() {
+    kill();
+    Directories.delete(directory);
+  }
+
+  @Override
+  public String toString() {
+    return "server " + index + " (" + address() + ")";
+  }
+
+  void requireFreePort() {
+    if (!Ports.isFree(address().port())) {
+      throw new ClusterException(
+          "Cannot listen on " + address() + ". Stop what uses that port, or choose another.");
+    }
+  }
+
+  private Optional<ServerStatus> askProcess(ProcessHandle process) {
+    try {
+      return Optional.of(StatusClient.ask(address(), STATUS_LIMIT))
+          .filter(status -> status.pid() == process.pid());
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+
+  private List<String> arguments() {
+    List<String> arguments = new ArrayList<>();
+    arguments.add("--dir=" + directory);
+    arguments.add("--index=" + index);
+    arguments.add("--servers=" + join(Objects.requireNonNullElse(spec.advertised(), addresses)));
+    arguments.add("--listen=" + address());
+    arguments.addAll(spec.arguments().apply(index));
+    return arguments;
+  }
+
+  static String join(List<Address> addresses) {
+    return addresses.stream().map(Address::toString).collect(Collectors.joining(","));
+  }
+}

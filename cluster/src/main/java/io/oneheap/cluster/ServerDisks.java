@@ -1,0 +1,43 @@
+package io.oneheap.cluster;
+
+import io.oneheap.replication.DataDirectory;
+import io.oneheap.replication.Survivor;
+import io.oneheap.replication.disk.FileDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.security.SecureRandom;
+import java.util.List;
+
+/** The two ways in which a heap begins. Both work on the directories of stopped servers. */
+public final class ServerDisks {
+  private static final SecureRandom RANDOM = new SecureRandom();
+
+  private ServerDisks() {}
+
+  static void createHeap(List<Path> directories) throws IOException {
+    long heap = newHeapId();
+    for (Path path : directories) {
+      try (FileDirectory directory = FileDirectory.open(path)) {
+        DataDirectory.createHeap(directory, heap);
+      }
+    }
+  }
+
+  /** Makes one server's directory the only source of a new heap. What it lacks is lost. */
+  public static Survivor restartFrom(Path survivor) {
+    if (!Files.isDirectory(survivor)) {
+      throw new ClusterException(survivor + " is not a server's directory.");
+    }
+    try (FileDirectory directory = FileDirectory.open(survivor)) {
+      return DataDirectory.restartFromSurvivor(directory, newHeapId());
+    } catch (IOException e) {
+      throw new ClusterException("Could not restart from " + survivor, e);
+    }
+  }
+
+  /** Never 0, which stands for no heap. */
+  private static long newHeapId() {
+    return RANDOM.nextLong(1, Long.MAX_VALUE);
+  }
+}

@@ -1,0 +1,92 @@
+package io.oneheap.systemtests.harness;
+
+import io.oneheap.cluster.NodeProcess;
+import io.oneheap.systemtests.harness.Parcels.Reply;
+import io.oneheap.systemtests.harness.Parcels.Request;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * A node JVM that runs a test's lambdas, each on a new thread. It connects on its first task. Its
+ * static fields are its own, and last from one task to the next. Thread-safe.
+ */
+public final class TestNode {
+  private final NodeProcess process;
+  private final Map<Long, CompletableFuture<Object>> running = new HashMap<>();
+  private long lastId;
+  private RuntimeException ended;
+
+  TestNode(NodeProcess process) {
+    this.process = process;
+    Thread reader = new Thread(this::readReplies, "test-node-" + process.pid());
+    reader.setDaemon(true);
+    reader.start();
+  }
+
+  /** Runs a task and returns its result, or throws what it threw. */
+  public <T> T call(Task<T> task) {
+    return submit(task).get();
+  }
+
+  /** Runs an action, and throws what it threw. */
+  public void run(Task.Action action) {
+    start(action).get();
+  }
+
+  /** Starts an action without waiting for it. */
+  public Pending<Void> start(Task.Action action) {
+    return submit(
+        heap -> {
+          action.run(heap);
+          return null;
+        });
+  }
+
+  /** Starts a task without waiting for it. */
+  @SuppressWarnings("unchecked") // The reply with this id holds this task's result.
+  public <T> Pending<T> submit(Task<T> task) {
+    CompletableFuture<Object> outcome = new CompletableFuture<>();
+    process.send(Parcels.pack(new Request(register(outcome), task)));
+    return new Pending<>((CompletableFuture<T>) outcome);
+  }
+
+  /** The process, to kill, stop, freeze or thaw. */
+  public NodeProcess process() {
+    return process;
+  }
+
+  private synchronized long register(CompletableFuture<Object> outcome) {
+    if (ended != null) {
+      throw ended;
+    }
+    running.put(++lastId, outcome);
+    return lastId;
+  }
+
+  private void readReplies() {
+    try {
+      while (true) {
+        process.poll(Duration.ofDays(1)).ifPresent(this::complete);
+      }
+    } catch (RuntimeException e) {
+      failAll(e);
+    }
+  }
+
+  private synchronized void complete(String line) {
+    Reply reply = Parcels.unpack(line, Reply.class);
+    CompletableFuture<Object> outcome = running.remove(reply.id());
+    if (reply.failure() == null) {
+      outcome.complete(reply.result());
+    } else {
+      outcome.completeExceptionally(reply.failure());
+    }
+  }
+
+  private synchronized void failAll(RuntimeException cause) {
+    ended = cause;
+    running.values().forEach(outcome -> outcome.completeExceptionally(cause));
+  }
+}

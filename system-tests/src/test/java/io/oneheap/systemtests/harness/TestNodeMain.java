@@ -1,0 +1,37 @@
+package io.oneheap.systemtests.harness;
+
+import io.oneheap.Heap;
+import io.oneheap.cluster.CommandChannel;
+import io.oneheap.systemtests.harness.Parcels.Reply;
+import io.oneheap.systemtests.harness.Parcels.Request;
+
+/** The node's side of a {@link TestNode}. Each task gets a new thread. */
+final class TestNodeMain {
+  private TestNodeMain() {}
+
+  public static void main(String[] args) throws InterruptedException {
+    CommandChannel channel = CommandChannel.open();
+    while (true) {
+      Request request = Parcels.unpack(channel.receive(), Request.class);
+      new Thread(() -> channel.send(answer(request)), "task-" + request.id()).start();
+    }
+  }
+
+  private static String answer(Request request) {
+    try {
+      return Parcels.pack(new Reply(request.id(), request.task().call(Heap.connect()), null));
+    } catch (Throwable failure) {
+      return Parcels.pack(new Reply(request.id(), null, portable(failure)));
+    }
+  }
+
+  /** Some assertion errors hold the values that they compared, which may not be serializable. */
+  private static Throwable portable(Throwable failure) {
+    if (!(failure instanceof AssertionError)) {
+      return failure;
+    }
+    AssertionError copy = new AssertionError(failure.getMessage(), failure.getCause());
+    copy.setStackTrace(failure.getStackTrace());
+    return copy;
+  }
+}
