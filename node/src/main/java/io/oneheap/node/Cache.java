@@ -1,5 +1,6 @@
 package io.oneheap.node;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * use. It is then <i>watched</i> on probation. If it is used there it moves to the main queue, and
  * otherwise it is evicted, so a scan displaces only probation. Watching hides the handle's clean
  * version: the next read takes the slow path once, and the fast path needs no bookkeeping.
+ *
+ * <p>An object that comes back soon after its eviction goes straight to the main queue. Without
+ * that, a working set larger than probation could never displace an old one.
  */
 final class Cache {
   private static final int FRESH_SHARE = 50;
@@ -23,6 +27,10 @@ final class Cache {
   private final ArrayDeque<Handle> probation = new ArrayDeque<>();
   private final ArrayDeque<Handle> main = new ArrayDeque<>();
   private final long capacityBytes;
+
+  /** The ids of recent evictions, each overwriting whichever had its place. */
+  private long[] ghosts = new long[1];
+
   private long bytes;
   private long evictions;
 
@@ -80,7 +88,7 @@ final class Cache {
       if (handle == null) {
         watch(fresh.remove(), probation);
       } else if (handle.watched && handle.pins == 0 && letGo.test(handle)) {
-        evict(handle);
+        evict(handle, count);
       } else {
         watch(handle, main);
       }
@@ -90,7 +98,7 @@ final class Cache {
   private void admit(Handle handle) {
     if (!handle.isCached()) {
       handles.hold(handle);
-      fresh.add(handle);
+      (ghosts[ghostIndex(handle)] == handle.id() ? main : fresh).add(handle);
       reweigh(handle);
     }
   }
@@ -101,7 +109,15 @@ final class Cache {
     queue.add(handle);
   }
 
-  private void evict(Handle handle) {
+  private int ghostIndex(Handle handle) {
+    return (int) HashCommon.mix(handle.id()) & (ghosts.length - 1);
+  }
+
+  private void evict(Handle handle, int cachedCount) {
+    if (ghosts.length < cachedCount / 2) {
+      ghosts = new long[Integer.highestOneBit(cachedCount)];
+    }
+    ghosts[ghostIndex(handle)] = handle.id();
     bytes -= handle.cachedBytes;
     handle.cachedBytes = 0;
     handle.watched = false;

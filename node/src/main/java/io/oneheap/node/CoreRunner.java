@@ -30,11 +30,12 @@ final class CoreRunner {
 
   // Guarded by the mutex.
   private List<Thread> woken = new ArrayList<>();
+  private List<Runnable> sends = new ArrayList<>();
   private boolean flushScheduled;
 
   CoreRunner(NodeSettings settings) {
     core =
-        new NodeCore(settings, new Environment(this::dial, System::nanoTime, new SecureRandom()));
+        new NodeCore(settings, new Environment(Socket::new, System::nanoTime, new SecureRandom()));
   }
 
   NodeCore core() {
@@ -116,11 +117,7 @@ final class CoreRunner {
   private void unlock() {
     boolean schedule = !flushScheduled && core.isUnflushed() && !core.isStopped();
     flushScheduled |= schedule;
-    List<Thread> threads = List.of();
-    if (!woken.isEmpty()) {
-      threads = woken;
-      woken = new ArrayList<>();
-    }
+    List<Thread> threads = takeWoken();
     mutex.unlock();
     if (schedule) {
       sockets.loop().execute(() -> onLoop(() -> flushScheduled = false));
@@ -130,36 +127,75 @@ final class CoreRunner {
 
   /** A core that threw half-way cannot be trusted, so the node stops and every call fails. */
   private void onLoop(Runnable event) {
+    List<Runnable> due = List.of();
+    List<Thread> threads;
     mutex.lock();
     try {
       event.run();
       core.flush();
+      if (!sends.isEmpty()) {
+        due = sends;
+        sends = new ArrayList<>();
+      }
     } catch (RuntimeException | Error e) {
       LOG.log(System.Logger.Level.ERROR, "The OneHeap node has stopped; restart this process.", e);
       core.stop();
     } finally {
-      unlock();
+      threads = takeWoken();
+      mutex.unlock();
     }
+    due.forEach(Runnable::run);
+    threads.forEach(LockSupport::unpark);
   }
 
-  private Connection dial(Address address, Connection.Listener listener) {
-    return sockets.dial(
-        address,
-        new Connection.Listener() {
-          @Override
-          public void opened(Connection connection) {
-            onLoop(() -> listener.opened(connection));
-          }
+  private List<Thread> takeWoken() {
+    if (woken.isEmpty()) {
+      return List.of();
+    }
+    List<Thread> threads = woken;
+    woken = new ArrayList<>();
+    return threads;
+  }
 
-          @Override
-          public void received(Connection connection, byte[] frame) {
-            onLoop(() -> listener.received(connection, frame));
-          }
+  /** A socket as the core sees it. Its writes wait until the network thread has left the mutex. */
+  private final class Socket implements Connection {
+    private final Connection real;
 
-          @Override
-          public void closed(Connection connection) {
-            onLoop(() -> listener.closed(connection));
-          }
-        });
+    Socket(Address address, Listener listener) {
+      real =
+          sockets.dial(
+              address,
+              new Listener() {
+                @Override
+                public void opened(Connection connection) {
+                  onLoop(() -> listener.opened(Socket.this));
+                }
+
+                @Override
+                public void received(Connection connection, byte[] frame) {
+                  onLoop(() -> listener.received(Socket.this, frame));
+                }
+
+                @Override
+                public void closed(Connection connection) {
+                  onLoop(() -> listener.closed(Socket.this));
+                }
+              });
+    }
+
+    @Override
+    public void send(byte[] frame) {
+      sends.add(() -> real.send(frame));
+    }
+
+    @Override
+    public long queuedBytes() {
+      return real.queuedBytes();
+    }
+
+    @Override
+    public void close() {
+      real.close();
+    }
   }
 }

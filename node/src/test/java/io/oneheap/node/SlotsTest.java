@@ -1,0 +1,107 @@
+package io.oneheap.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.protocol.Output;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class SlotsTest {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1, 2, 4, 8})
+  void randomStepsMatchAPlainListAndLeaveOldVersionsAlone(int width) {
+    for (int seed = 0; seed < 40; seed++) {
+      Random random = new Random(seed);
+      int scale = new int[] {3, 70, 5_000}[seed % 3];
+      Slots slots = width == 0 ? Slots.of() : Slots.packed(width, 0, slot -> 0);
+      List<Long> twin = new ArrayList<>();
+      Long blank = width == 0 ? null : 0L;
+      for (int step = 0; step < 60; step++) {
+        Slots before = slots;
+        List<Long> twinBefore = new ArrayList<>(twin);
+        int index = random.nextInt(twin.size() + scale);
+        if (random.nextBoolean()) {
+          long value = random.nextLong() >> (width == 0 ? 0 : Long.SIZE - Byte.SIZE * width);
+          slots = slots.with(index, value);
+          twin.addAll(Collections.nCopies(Math.max(0, index + 1 - twin.size()), blank));
+          twin.set(index, value);
+        } else {
+          int removed = random.nextInt(2 * scale);
+          int inserted = random.nextInt(scale);
+          slots = slots.splice(index, removed, inserted);
+          int at = Math.min(index, twin.size());
+          twin.subList(at, Math.min(twin.size(), at + removed)).clear();
+          twin.addAll(at, Collections.nCopies(inserted, blank));
+        }
+        assertThat(contents(slots)).isEqualTo(twin);
+        assertThat(contents(before)).isEqualTo(twinBefore);
+        if (width == 0) {
+          assertThat(diff(before, slots)).isEqualTo(differences(twinBefore, twin));
+        }
+      }
+      Output out = new Output();
+      slots.write(out);
+      Slots decoded = Slots.read(out.toInput());
+      assertThat(contents(decoded)).isEqualTo(twin);
+      assertThat(decoded.weightBytes()).isEqualTo(slots.weightBytes());
+    }
+  }
+
+  @Test
+  void appendingGrowsThroughEveryLevel() {
+    Slots slots = Slots.of();
+    for (long i = 0; i < 270_000; i++) {
+      slots = slots.with(slots.length(), i);
+    }
+    assertThat(contents(slots))
+        .isEqualTo(IntStream.range(0, 270_000).mapToObj(i -> (long) i).toList());
+    assertThat(slots.get(270_000)).isNull();
+  }
+
+  @Test
+  void anEditShipsOnlyTheLastValueOfEachSlotAndReplaysOverANewVersion() {
+    Edit edit = new Edit(Slots.values(100, slot -> 0L));
+    for (long round = 0; round < 1_000; round++) {
+      for (int slot = 0; slot < 20; slot++) {
+        edit.set(slot, round);
+      }
+    }
+    edit.splice(0, 1, 0);
+    edit.set(0, -1L);
+
+    List<Object> stored = new ArrayList<>();
+    edit.write(new Output(), stored::add);
+    assertThat(stored).hasSize(21);
+    Slots replayed = edit.over(Slots.values(30, slot -> 7L));
+    assertThat(contents(replayed)).hasSize(29).startsWith(-1L, 999L).endsWith(7L);
+  }
+
+  private static List<Object> contents(Slots slots) {
+    List<Object> contents = new ArrayList<>();
+    for (int slot = 0; slot < slots.length(); slot++) {
+      contents.add(slots.width() == 0 ? slots.get(slot) : (Object) slots.bits(slot));
+    }
+    return contents;
+  }
+
+  private static List<Integer> diff(Slots one, Slots other) {
+    List<Integer> changed = new ArrayList<>();
+    one.diff(other, changed::add);
+    return changed;
+  }
+
+  private static List<Integer> differences(List<Long> one, List<Long> other) {
+    int common = Math.min(one.size(), other.size());
+    return IntStream.range(0, Math.max(one.size(), other.size()))
+        .filter(i -> i >= common || !Objects.equals(one.get(i), other.get(i)))
+        .boxed()
+        .toList();
+  }
+}
