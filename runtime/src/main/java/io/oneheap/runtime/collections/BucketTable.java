@@ -1,0 +1,176 @@
+package io.oneheap.runtime.collections;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Ref;
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One map's entries, each in the bucket that its key hashes to, as slot values. A bucket is read
+ * under its read lock, so it is never stale, and written under its write lock. An entry is named by
+ * its first slot.
+ */
+public final class BucketTable {
+  static final int ABSENT = -1;
+  static final int KEY = 1;
+  static final int VALUE = 2;
+  static final int ENTRY_SLOTS = 3;
+
+  /** How many buckets a bulk call asks for at once, and so the most in one of its batches. */
+  static final int BATCH_BUCKETS = 512;
+
+  private final Node node;
+  private final Handle map;
+
+  /** Only the id of {@code map} matters: it need not exist as an object. */
+  public BucketTable(Node node, Handle map) {
+    this.node = node;
+    this.map = map;
+  }
+
+  /** Returns the slot value under a name, with a reference as its handle, or null. */
+  public @Nullable Object get(Strand strand, String name) {
+    return valueOf(read(strand, bucket(StableHash.ofText(name))), name);
+  }
+
+  /** Returns the slot value under a name. If there is none, saves one made for the partition. */
+  public Object computeIfAbsent(Strand strand, String name, IntFunction<Object> make) {
+    Object present = get(strand, name);
+    if (present != null) {
+      return present;
+    }
+    Handle bucket = bucket(StableHash.ofText(name));
+    return write(
+        strand,
+        bucket,
+        version -> {
+          Object value = valueOf(version, name);
+          if (value == null) {
+            value = make.apply(Ids.partition(bucket.id()));
+            append(strand, bucket, name, value);
+          }
+          return value;
+        });
+  }
+
+  private @Nullable Object valueOf(Slots version, String name) {
+    int entry = find(version, at -> name.equals(version.get(at + KEY)));
+    if (entry == ABSENT) {
+      return null;
+    }
+    Object value = version.get(entry + VALUE);
+    return value instanceof Ref ? node.resolve(version, entry + VALUE) : value;
+  }
+
+  Handle bucket(long keyHash) {
+    return node.handle(Ids.bucket(StableHash.combine(keyHash, map.id())));
+  }
+
+  /** Returns the first of this map's entries that {@code matches}, or {@link #ABSENT}. */
+  int find(Slots version, IntPredicate matches) {
+    for (int entry = 0; entry < version.length(); entry += ENTRY_SLOTS) {
+      if (isOurs(version, entry) && matches.test(entry)) {
+        return entry;
+      }
+    }
+    return ABSENT;
+  }
+
+  /** Returns this map's entries, leaving out those of maps whose hashes collide. */
+  int[] entries(Slots version) {
+    return IntStream.iterate(0, entry -> entry < version.length(), entry -> entry + ENTRY_SLOTS)
+        .filter(entry -> isOurs(version, entry))
+        .toArray();
+  }
+
+  private boolean isOurs(Slots version, int entry) {
+    return version.get(entry) instanceof Ref owner && owner.id() == map.id();
+  }
+
+  Slots read(Strand strand, Handle bucket) {
+    node.acquire(strand, bucket, Mode.READ);
+    try {
+      return node.read(strand, bucket);
+    } finally {
+      node.release(strand, bucket);
+    }
+  }
+
+  /** Runs {@code change} under a bucket's write lock, and publishes what the strand has written. */
+  <T extends @Nullable Object> T write(Strand strand, Handle bucket, Function<Slots, T> change) {
+    node.acquire(strand, bucket, Mode.WRITE);
+    try {
+      return change.apply(node.read(strand, bucket));
+    } finally {
+      node.release(strand, bucket);
+    }
+  }
+
+  /**
+   * Makes many changes in few batches. It waits for a lock only while it holds none of the others,
+   * so it cannot deadlock where one change at a time would not. The grants that arrive while one
+   * batch is being saved make up the next.
+   *
+   * @param change hears each position in {@code buckets}, in order, and that bucket's version
+   */
+  void writeAll(Strand strand, List<Handle> buckets, BiConsumer<Integer, Slots> change) {
+    int requested = 0;
+    for (int first = 0; first < buckets.size(); ) {
+      while (requested < Math.min(buckets.size(), first + BATCH_BUCKETS)) {
+        node.request(buckets.get(requested++), Mode.WRITE);
+      }
+      node.acquire(strand, buckets.get(first), Mode.WRITE);
+      int end = first + 1;
+      try {
+        while (end < requested && node.tryAcquire(strand, buckets.get(end), Mode.WRITE)) {
+          end++;
+        }
+        for (int i = first; i < end; i++) {
+          change.accept(i, node.read(strand, buckets.get(i)));
+        }
+      } finally {
+        releaseAll(strand, buckets.subList(first, end));
+      }
+      first = end;
+    }
+  }
+
+  private void releaseAll(Strand strand, List<Handle> buckets) {
+    RuntimeException failure = null;
+    for (Handle bucket : buckets) {
+      try {
+        node.release(strand, bucket);
+      } catch (RuntimeException e) {
+        failure = failure == null ? e : failure;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  void append(Strand strand, Handle bucket, @Nullable Object key, @Nullable Object value) {
+    int entry = node.read(strand, bucket).length();
+    node.set(strand, bucket, entry, map);
+    node.set(strand, bucket, entry + KEY, key);
+    node.set(strand, bucket, entry + VALUE, value);
+  }
+
+  void replace(Strand strand, Handle bucket, int entry, @Nullable Object value) {
+    node.set(strand, bucket, entry + VALUE, value);
+  }
+
+  void remove(Strand strand, Handle bucket, int entry) {
+    node.splice(strand, bucket, entry, ENTRY_SLOTS, 0);
+  }
+}

@@ -1,0 +1,5 @@
+/** Collections that can be shared. */
+@NullMarked
+package io.oneheap.runtime.collections;
+
+import org.jspecify.annotations.NullMarked;
