@@ -1,6 +1,8 @@
 package io.oneheap.protocol;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -163,11 +165,12 @@ public final class Values {
 
   private static Composite readComposite(Input in, int depth) {
     int type = in.readInt(Integer.MAX_VALUE);
-    @Nullable Object[] parts = new Object[readPartCount(in, depth)];
-    for (int i = 0; i < parts.length; i++) {
-      parts[i] = read(in, depth + 1);
+    // Grows as parts arrive, since each level of nesting could claim all the input that is left.
+    List<@Nullable Object> parts = new ArrayList<>();
+    for (int left = readPartCount(in, depth); left > 0; left--) {
+      parts.add(read(in, depth + 1));
     }
-    return new Composite(type, parts);
+    return new Composite(type, parts.toArray());
   }
 
   private static int readPartCount(Input in, int depth) {
