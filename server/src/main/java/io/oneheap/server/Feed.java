@@ -1,0 +1,90 @@
+package io.oneheap.server;
+
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Want;
+import io.oneheap.server.Outboxes.Outbox;
+import java.util.ArrayDeque;
+import java.util.List;
+
+/**
+ * What a welcomed connection is sent. It is also the follower of that node's copies.
+ *
+ * <p>A few bytes of request can ask for gigabytes. So an answer is made only when the connection
+ * has room for it, from the state at that moment, and until then waits in a backlog. Grants and
+ * recalls go through the same backlog, to stay behind the copies that come with a grant. Results,
+ * renewals and invalidations do not wait.
+ */
+final class Feed {
+  /** No answer is made while this much is queued. */
+  static final long ROOM_BYTES = 4 << 20;
+
+  static final int MAX_BACKLOG = 1 << 20;
+
+  final int number;
+  final Outbox outbox;
+
+  /** How many copies are followed for this connection. */
+  long followed;
+
+  private final Copies copies;
+  private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
+
+  Feed(int number, Outbox outbox, Copies copies) {
+    this.number = number;
+    this.outbox = outbox;
+    this.copies = copies;
+  }
+
+  /** Throws if the node asks for more while it is too far behind in reading. */
+  void checkBacklog() {
+    if (backlog.size() > MAX_BACKLOG) {
+      throw new MalformedException("it has more than " + MAX_BACKLOG + " answers to read");
+    }
+  }
+
+  void fetch(List<Want> wants) {
+    for (Want want : wants) {
+      submit(() -> copies.answer(this, want));
+    }
+  }
+
+  void scan(long request, long map, long afterBucket, int limit) {
+    submit(() -> copies.page(this, request, map, afterBucket, limit));
+  }
+
+  void grant(long lock, Mode mode, long token, List<Want> wants) {
+    for (Want want : wants) {
+      submit(() -> copies.answerUnlessFollowed(this, want));
+    }
+    submit(() -> outbox.now().grant(lock, mode, token));
+  }
+
+  void recall(long lock, Mode keep) {
+    submit(() -> outbox.now().recall(lock, keep));
+  }
+
+  /** Works on the backlog for a bounded time. Returns whether it is now empty. */
+  boolean catchUp() {
+    long enough = outbox.bytesSent() + ROOM_BYTES;
+    while (!backlog.isEmpty() && hasRoom() && outbox.bytesSent() < enough) {
+      backlog.removeFirst().run();
+    }
+    return backlog.isEmpty();
+  }
+
+  private void submit(Runnable answer) {
+    if (backlog.isEmpty()) {
+      if (hasRoom()) {
+        answer.run();
+        return;
+      }
+      copies.fellBehind(this);
+    }
+    backlog.add(answer);
+  }
+
+  private boolean hasRoom() {
+    return outbox.queuedBytes() < ROOM_BYTES;
+  }
+}

@@ -1,0 +1,124 @@
+package io.oneheap.server;
+
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.function.IntPredicate;
+
+/**
+ * For each id, a set of positive numbers: the holders of a lock, or the followers of an object.
+ *
+ * <p>Nearly every id has one number, which takes a slot in a primitive table and no object. The
+ * tables are sharded so that growing or sweeping one is a short pause, whatever the total.
+ */
+final class IdIndex {
+  static final int NONE = 0;
+  static final int SEVERAL = -1;
+  private static final int SHARD_BITS = 9;
+  private static final int[] EMPTY = {};
+
+  private final Long2IntOpenHashMap[] shards = new Long2IntOpenHashMap[1 << SHARD_BITS];
+  private final Long2ObjectOpenHashMap<IntSet> several = new Long2ObjectOpenHashMap<>();
+  private int nextSweep;
+  private long size;
+
+  /** Returns how many pairs of id and number there are. */
+  long size() {
+    return size;
+  }
+
+  /** Returns the id's only number, or else {@link #NONE} or {@link #SEVERAL}. */
+  int sole(long id) {
+    return shard(id).get(id);
+  }
+
+  boolean contains(long id, int number) {
+    int sole = sole(id);
+    return sole == number || (sole == SEVERAL && several(id).contains(number));
+  }
+
+  int[] numbers(long id) {
+    int sole = sole(id);
+    return sole == NONE ? EMPTY : sole == SEVERAL ? several(id).toIntArray() : new int[] {sole};
+  }
+
+  /** Returns whether the pair is new. */
+  boolean add(long id, int number) {
+    Long2IntOpenHashMap shard = shard(id);
+    int sole = shard.putIfAbsent(id, number);
+    if (sole == number || (sole == SEVERAL && !several(id).add(number))) {
+      return false;
+    }
+    if (sole > 0) {
+      shard.put(id, SEVERAL);
+      several.put(id, IntOpenHashSet.of(sole, number));
+    }
+    size++;
+    return true;
+  }
+
+  /** Returns whether the pair was there. */
+  boolean remove(long id, int number) {
+    Long2IntOpenHashMap shard = shard(id);
+    int sole = shard.get(id);
+    if (sole == number) {
+      shard.remove(id);
+    } else if (sole != SEVERAL || !several(id).remove(number)) {
+      return false;
+    } else if (several(id).size() == 1) {
+      shard.put(id, several.remove(id).iterator().nextInt());
+    }
+    size--;
+    return true;
+  }
+
+  /** Removes all of an id's numbers but {@code kept}, and reports each. */
+  void removeOthers(long id, int kept, IntConsumer removed) {
+    Long2IntOpenHashMap shard = shard(id);
+    int sole = shard.get(id);
+    if (sole == NONE || sole == kept) {
+      return;
+    }
+    shard.remove(id);
+    for (int number : sole == SEVERAL ? several.remove(id).toIntArray() : new int[] {sole}) {
+      if (number == kept) {
+        shard.put(id, kept);
+      } else {
+        size--;
+        removed.accept(number);
+      }
+    }
+  }
+
+  /** Removes the matching numbers from one shard; successive calls go round them all. */
+  void sweepNextShard(IntPredicate matches) {
+    Long2IntOpenHashMap shard = shards[nextSweep];
+    nextSweep = (nextSweep + 1) % shards.length;
+    if (shard == null) {
+      return;
+    }
+    for (long id : shard.keySet().toLongArray()) {
+      for (int number : numbers(id)) {
+        if (matches.test(number)) {
+          remove(id, number);
+        }
+      }
+    }
+  }
+
+  private IntSet several(long id) {
+    return Objects.requireNonNull(several.get(id));
+  }
+
+  private Long2IntOpenHashMap shard(long id) {
+    // Not the multiplier that the tables use, or each shard's ids would crowd into a few slots.
+    int index = (int) ((id * 0xD6E8_FEB8_6659_FD93L) >>> (Long.SIZE - SHARD_BITS));
+    if (shards[index] == null) {
+      shards[index] = new Long2IntOpenHashMap();
+    }
+    return shards[index];
+  }
+}

@@ -1,0 +1,66 @@
+package io.oneheap.server;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.ToNode;
+import java.util.ArrayDeque;
+
+/** What is saved about one incarnation: enough to give the result of every batch it may resend. */
+final class Incarnation {
+  private record Refused(long batch, Refusal reason) {}
+
+  final long id;
+  final String name;
+  private final ArrayDeque<Refused> unconfirmed = new ArrayDeque<>(0);
+  private long lastBatch;
+
+  /** Outlives its confirmation, since a batch that depends on it may be resent after that. */
+  private long lastRefused;
+
+  Incarnation(long id, String name) {
+    this.id = id;
+    this.name = name;
+  }
+
+  long lastBatch() {
+    return lastBatch;
+  }
+
+  boolean hasRefusedSince(long batch) {
+    return lastRefused >= batch;
+  }
+
+  /** Counts the next batch, and forgets the refusals up to {@code confirmed}. */
+  void advance(long confirmed) {
+    lastBatch++;
+    while (!unconfirmed.isEmpty() && unconfirmed.getFirst().batch() <= confirmed) {
+      unconfirmed.removeFirst();
+    }
+  }
+
+  void refuseLast(Refusal reason) {
+    lastRefused = lastBatch;
+    unconfirmed.add(new Refused(lastBatch, reason));
+  }
+
+  void tellRefusals(ToNode node) {
+    unconfirmed.forEach(refused -> node.refused(refused.batch(), refused.reason()));
+  }
+
+  void write(Output out) {
+    out.writeFixed(id).writeText(name).writeVar(lastBatch).writeVar(lastRefused);
+    out.writeVar(unconfirmed.size());
+    unconfirmed.forEach(refused -> out.writeVar(refused.batch()).writeChoice(refused.reason()));
+  }
+
+  static Incarnation read(Input in) {
+    Incarnation incarnation = new Incarnation(in.readFixed(), in.readText());
+    incarnation.lastBatch = in.readVar();
+    incarnation.lastRefused = in.readVar();
+    for (int count = in.readCount(Integer.MAX_VALUE); count > 0; count--) {
+      incarnation.unconfirmed.add(new Refused(in.readVar(), Refusal.read(in)));
+    }
+    return incarnation;
+  }
+}

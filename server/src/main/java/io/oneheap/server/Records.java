@@ -1,0 +1,110 @@
+package io.oneheap.server;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+
+/** The records in a stripe's log. Each begins with the format's version and its kind. */
+final class Records {
+  private static final int VERSION = 1;
+  private static final int NO_OP = 0;
+  private static final int JOIN = 1;
+  private static final int BATCH = 2;
+  private static final int EXPIRY = 3;
+  private static final int TOKEN_ERA = 4;
+
+  private Records() {}
+
+  /**
+   * A node's batch, with all that decides its result.
+   *
+   * @param storeFull whether the active's store was full when it logged the batch
+   */
+  record Batch(
+      long incarnation,
+      long number,
+      long confirmed,
+      long dependsFrom,
+      long stamp,
+      boolean storeFull,
+      Input changes) {}
+
+  /** Hears the records that change something. */
+  interface Visitor {
+    void join(long incarnation, String name);
+
+    void batch(Batch batch);
+
+    void expiry(long incarnation);
+
+    void tokenEra(long era);
+  }
+
+  static void noOp(Output out) {
+    begin(out, NO_OP);
+  }
+
+  static void join(Output out, long incarnation, String name) {
+    begin(out, JOIN).writeFixed(incarnation).writeText(name);
+  }
+
+  static void batch(Output out, Batch batch) {
+    begin(out, BATCH)
+        .writeFixed(batch.incarnation())
+        .writeVar(batch.number())
+        .writeVar(batch.number() - batch.confirmed())
+        .writeVar(batch.dependsFrom())
+        .writeVar(batch.stamp())
+        .writeBoolean(batch.storeFull())
+        .writeBytes(batch.changes());
+  }
+
+  static void expiry(Output out, long incarnation) {
+    begin(out, EXPIRY).writeFixed(incarnation);
+  }
+
+  static void tokenEra(Output out, long era) {
+    begin(out, TOKEN_ERA).writeVar(era);
+  }
+
+  static void read(Input in, Visitor to) {
+    int kind = readKind(in);
+    switch (kind) {
+      case NO_OP -> {}
+      case JOIN -> to.join(in.readFixed(), in.readText());
+      case BATCH -> to.batch(readBatch(in));
+      case EXPIRY -> to.expiry(in.readFixed());
+      case TOKEN_ERA -> to.tokenEra(in.readVar());
+      default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
+    }
+  }
+
+  private static Batch readBatch(Input in) {
+    long incarnation = in.readFixed();
+    long number = in.readVar();
+    return new Batch(
+        incarnation,
+        number,
+        number - in.readVar(),
+        in.readVar(),
+        in.readVar(),
+        in.readBoolean(),
+        in);
+  }
+
+  /** Starts a record, or a snapshot's chunk. */
+  static Output begin(Output out, int kind) {
+    return out.writeByte(VERSION).writeByte(kind);
+  }
+
+  /** Reads what {@link #begin} wrote. */
+  static int readKind(Input in) {
+    int version = in.readByte();
+    if (version != VERSION) {
+      throw new IllegalStateException(
+          ("The heap's data has format version %d, and this server reads version %d."
+                  + " Run the release of OneHeap that wrote it.")
+              .formatted(version, VERSION));
+    }
+    return in.readByte();
+  }
+}

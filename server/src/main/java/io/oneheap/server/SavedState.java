@@ -1,0 +1,164 @@
+package io.oneheap.server;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Invariants;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Refusal;
+import io.oneheap.replication.StateMachine;
+import io.oneheap.store.ObjectStore;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the saved records add up to: the objects, the incarnations, the last stamp and the era of
+ * tokens. It depends on nothing but the records, so it is the same on every server.
+ */
+final class SavedState implements Records.Visitor {
+  private static final int CLOCKS_CHUNK = 0;
+  private static final int ROSTER_CHUNK = 1;
+  private static final int OBJECTS_CHUNK = 2;
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** Hears what each record did, once it has done it. */
+  interface Observer {
+    void resultSaved(Records.Batch batch, ObjectStore.Outcome outcome);
+
+    void expired(Incarnation incarnation);
+
+    void tokenEra(long era);
+  }
+
+  private final ObjectStore store;
+  private final Counters counters;
+  private Roster roster = new Roster();
+  private long lastStamp;
+  private long tokenEra;
+  private @Nullable Observer observer;
+
+  SavedState(ObjectStore store, Counters counters) {
+    this.store = store;
+    this.counters = counters;
+  }
+
+  ObjectStore store() {
+    return store;
+  }
+
+  Roster roster() {
+    return roster;
+  }
+
+  long lastStamp() {
+    return lastStamp;
+  }
+
+  long tokenEra() {
+    return tokenEra;
+  }
+
+  void apply(Input record, @Nullable Observer watching) {
+    observer = watching;
+    Records.read(record, this);
+  }
+
+  @Override
+  public void join(long incarnation, String name) {
+    roster.join(incarnation, name);
+  }
+
+  @Override
+  public void batch(Records.Batch batch) {
+    Incarnation sender = roster.live(batch.incarnation());
+    Invariants.check(batch.number() == sender.lastBatch() + 1, "batches are logged once, in order");
+    Invariants.check(batch.stamp() > lastStamp, "stamps rise");
+    lastStamp = batch.stamp();
+    sender.advance(batch.confirmed());
+    ObjectStore.Outcome outcome =
+        batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom())
+            ? new ObjectStore.Outcome(Refusal.DEPENDS_ON_REFUSED, LongList.of(), LongList.of())
+            : store.apply(batch.changes(), batch.stamp(), batch.storeFull());
+    Refusal refusal = outcome.refusal();
+    if (refusal != null) {
+      sender.refuseLast(refusal);
+    }
+    counters.batches++;
+    if (observer != null) {
+      observer.resultSaved(batch, outcome);
+    }
+  }
+
+  @Override
+  public void expiry(long incarnation) {
+    Incarnation expired = roster.expire(incarnation);
+    if (observer != null) {
+      observer.expired(expired);
+    }
+  }
+
+  @Override
+  public void tokenEra(long era) {
+    Invariants.check(era > tokenEra, "tokens rise");
+    tokenEra = era;
+    if (observer != null) {
+      observer.tokenEra(era);
+    }
+  }
+
+  /** Copies all but the objects at once, which is little. The store keeps its own part exact. */
+  StateMachine.Snapshot snapshot() {
+    ArrayDeque<Output> copied = new ArrayDeque<>();
+    copied.add(Records.begin(new Output(), CLOCKS_CHUNK).writeVar(lastStamp).writeVar(tokenEra));
+    copied.add(Records.begin(new Output(), ROSTER_CHUNK));
+    roster.write(
+        () -> {
+          if (copied.getLast().size() >= CHUNK_BYTES) {
+            copied.add(Records.begin(new Output(), ROSTER_CHUNK));
+          }
+          return copied.getLast();
+        });
+    store.beginSnapshot();
+    return new StateMachine.Snapshot() {
+      private final Output chunk = new Output();
+      private boolean objectsRemain = true;
+
+      @Override
+      public byte @Nullable [] nextChunk() {
+        if (!copied.isEmpty()) {
+          return copied.removeFirst().toArray();
+        }
+        if (!objectsRemain) {
+          return null;
+        }
+        chunk.clear();
+        objectsRemain = store.nextChunk(Records.begin(chunk, OBJECTS_CHUNK));
+        return chunk.toArray();
+      }
+
+      @Override
+      public void close() {
+        store.abandonSnapshot();
+      }
+    };
+  }
+
+  void reset() {
+    store.clear();
+    roster = new Roster();
+    lastStamp = 0;
+    tokenEra = 0;
+  }
+
+  void restore(Input chunk) {
+    int kind = Records.readKind(chunk);
+    switch (kind) {
+      case CLOCKS_CHUNK -> {
+        lastStamp = chunk.readVar();
+        tokenEra = chunk.readVar();
+      }
+      case ROSTER_CHUNK -> roster.restore(chunk);
+      case OBJECTS_CHUNK -> store.restore(chunk);
+      default -> throw new IllegalStateException("A snapshot has a chunk of unknown kind " + kind);
+    }
+  }
+}

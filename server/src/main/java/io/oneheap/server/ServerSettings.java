@@ -1,0 +1,39 @@
+package io.oneheap.server;
+
+import io.oneheap.protocol.net.Address;
+import io.oneheap.replication.ReplicaSettings;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * How one server is set up.
+ *
+ * @param servers the stripe's three servers as nodes reach them, in the same order on each; or one,
+ *     for development
+ * @param self this server's index in {@code servers}
+ * @param capacityBytes while this server is active and its store is this large, batches that would
+ *     grow the store are refused
+ */
+public record ServerSettings(
+    List<Address> servers, int self, long capacityBytes, ReplicaSettings replica) {
+  /** Every view gives the same lease, so a new active knows how long its predecessor's can last. */
+  public static final long LEASE_NANOS = 3_000_000_000L;
+
+  public ServerSettings {
+    servers = List.copyOf(servers);
+    if (servers.size() != 1 && servers.size() != 3) {
+      throw new IllegalArgumentException(
+          "A stripe has three servers, or one for development, not " + servers.size() + ".");
+    }
+    if (Set.copyOf(servers).size() != servers.size()) {
+      throw new IllegalArgumentException("Each server needs its own address: " + servers);
+    }
+    if (self < 0 || self >= servers.size()) {
+      throw new IllegalArgumentException(
+          "The index must be from 0 to " + (servers.size() - 1) + ", not " + self + ".");
+    }
+    if (capacityBytes <= 0) {
+      throw new IllegalArgumentException("The capacity must be positive.");
+    }
+  }
+}
