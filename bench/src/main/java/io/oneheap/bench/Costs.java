@@ -1,0 +1,91 @@
+package io.oneheap.bench;
+
+import io.oneheap.cluster.ClusterException;
+import io.oneheap.cluster.LocalCluster;
+import io.oneheap.cluster.NodeProcess;
+import io.oneheap.server.ServerStatus;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What the processes have used since the first sample. Counters end with their process, so sample
+ * just before killing one too.
+ */
+final class Costs {
+  /** Adds up the growth of one counter in each of several processes. */
+  private static final class Growth {
+    private final Map<Long, Long> latest = new HashMap<>();
+    private long total;
+
+    /** A process that the first sample did not see has started since, from zero. */
+    void see(long pid, long value, boolean first) {
+      total += first ? 0 : value - latest.getOrDefault(pid, 0L);
+      latest.put(pid, value);
+    }
+  }
+
+  private final LocalCluster cluster;
+  private final List<NodeProcess> nodes;
+  private final Growth serverCpuNanos = new Growth();
+  private final Growth serverBytesSent = new Growth();
+  private final Growth nodeCpuNanos = new Growth();
+  private final Growth loopbackBytes = new Growth();
+  private boolean first = true;
+
+  Costs(LocalCluster cluster, List<NodeProcess> nodes) {
+    this.cluster = cluster;
+    this.nodes = nodes;
+  }
+
+  void sample() {
+    loopbackBytes.see(0, readLoopbackBytes(), first);
+    cluster.servers().forEach(server -> server.status().ifPresent(this::see));
+    for (NodeProcess node : nodes) {
+      ProcessHandle.of(node.pid())
+          .filter(unused -> node.isRunning())
+          .flatMap(process -> process.info().totalCpuDuration())
+          .ifPresent(cpu -> nodeCpuNanos.see(node.pid(), cpu.toNanos(), first));
+    }
+    first = false;
+  }
+
+  long serverCpuNanos() {
+    return serverCpuNanos.total;
+  }
+
+  long serverBytesSent() {
+    return serverBytesSent.total;
+  }
+
+  long nodeCpuNanos() {
+    return nodeCpuNanos.total;
+  }
+
+  /** All traffic on the loopback interface, with TCP/IP headers, other programs' included. */
+  long loopbackBytes() {
+    return loopbackBytes.total;
+  }
+
+  private void see(ServerStatus status) {
+    ServerStatus.Counters counters = status.counters();
+    serverCpuNanos.see(status.pid(), status.cpuNanos(), first);
+    serverBytesSent.see(status.pid(), counters.nodeBytesSent() + counters.peerBytesSent(), first);
+  }
+
+  private static long readLoopbackBytes() {
+    Path table = Path.of("/proc/net/dev");
+    try {
+      return Files.readAllLines(table).stream()
+          .map(line -> line.strip().split("[:\\s]+", -1))
+          .filter(fields -> fields[0].equals("lo"))
+          .mapToLong(fields -> Long.parseLong(fields[1]))
+          .sum();
+    } catch (IOException e) {
+      throw new ClusterException("Could not read " + table, e);
+    }
+  }
+}

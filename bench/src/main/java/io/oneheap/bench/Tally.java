@@ -1,0 +1,95 @@
+package io.oneheap.bench;
+
+import io.oneheap.bench.node.Second;
+import io.oneheap.bench.workload.RequestClass;
+import java.util.EnumMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
+import org.HdrHistogram.Histogram;
+
+/** The sum of some of the nodes' {@link Second}s. */
+final class Tally {
+  /** In the percentiles, a request that threw or was never served took this long. */
+  private static final long MISS_MICROS = TimeUnit.MINUTES.toMicros(1);
+
+  private static final int SIGNIFICANT_DIGITS = 2;
+
+  private final Map<RequestClass, Histogram> servedMicros = new EnumMap<>(RequestClass.class);
+  private final Map<String, Long> exceptions = new TreeMap<>();
+  private long failed;
+  private long unserved;
+  private long longestMicros;
+  private long handOffs;
+  private long bytesSent;
+
+  void add(Second second) {
+    second.servedMicros().forEach(this::addServed);
+    second.exceptions().forEach((name, count) -> exceptions.merge(name, count, Long::sum));
+    failed += second.failedMicros().getTotalCount();
+    longestMicros = Math.max(longestMicros, second.failedMicros().getMaxValue());
+    unserved += second.unserved();
+    handOffs += second.handOffs();
+    bytesSent += second.bytesSent();
+  }
+
+  private void addServed(RequestClass kind, Histogram micros) {
+    if (micros.getTotalCount() > 0) {
+      servedMicros.computeIfAbsent(kind, unused -> new Histogram(SIGNIFICANT_DIGITS)).add(micros);
+      longestMicros = Math.max(longestMicros, micros.getMaxValue());
+    }
+  }
+
+  long requests() {
+    return servedMicros.values().stream().mapToLong(Histogram::getTotalCount).sum();
+  }
+
+  long acquisitions() {
+    return servedMicros.entrySet().stream()
+        .mapToLong(entry -> entry.getKey().acquisitions() * entry.getValue().getTotalCount())
+        .sum();
+  }
+
+  /** The latencies of all requests, misses included. */
+  Latencies latencies() {
+    Histogram all = new Histogram(SIGNIFICANT_DIGITS);
+    servedMicros.values().forEach(all::add);
+    if (failed + unserved > 0) {
+      all.recordValueWithCount(MISS_MICROS, failed + unserved);
+    }
+    return Latencies.of(all);
+  }
+
+  /** The latencies of the requests that were served. */
+  Map<String, Latencies> latenciesByClass() {
+    Map<String, Latencies> byLabel = new LinkedHashMap<>();
+    servedMicros.forEach((kind, micros) -> byLabel.put(kind.label(), Latencies.of(micros)));
+    return byLabel;
+  }
+
+  /** The longest that a caller really waited, whether for a result or an exception. */
+  double longestMillis() {
+    return longestMicros / 1000.0;
+  }
+
+  Map<String, Long> exceptions() {
+    return exceptions;
+  }
+
+  long failed() {
+    return failed;
+  }
+
+  long unserved() {
+    return unserved;
+  }
+
+  long handOffs() {
+    return handOffs;
+  }
+
+  long bytesSent() {
+    return bytesSent;
+  }
+}

@@ -1,0 +1,13 @@
+package io.oneheap.bench.node;
+
+import io.oneheap.bench.workload.Scale;
+import io.oneheap.bench.workload.WorkloadKind;
+
+/**
+ * The first message to a node.
+ *
+ * @param directory where the ledgers are
+ * @param index this node's place among {@code peers}, which divide the items among themselves
+ */
+public record Assignment(
+    WorkloadKind workload, Scale scale, String directory, int index, int peers) {}

@@ -1,0 +1,80 @@
+package io.oneheap.bench.node;
+
+import io.oneheap.Heap;
+import io.oneheap.NodeStatistics;
+import io.oneheap.bench.workload.RequestClass;
+import java.util.Arrays;
+import java.util.EnumMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import org.HdrHistogram.Histogram;
+import org.HdrHistogram.Recorder;
+
+/** Files each request under the second in which it ended. Any thread records; one collects. */
+final class Meter {
+  /** Seconds that may wait to be collected; more than any freeze lasts. */
+  private static final int RING_SECONDS = 16;
+
+  private static final int SIGNIFICANT_DIGITS = 2;
+  private static final int STACK_TRACES_LOGGED = 5;
+
+  private static final class Slot {
+    final Map<RequestClass, Recorder> served = new EnumMap<>(RequestClass.class);
+    final Recorder failed = new Recorder(SIGNIFICANT_DIGITS);
+
+    Slot() {
+      for (RequestClass kind : RequestClass.values()) {
+        served.put(kind, new Recorder(SIGNIFICANT_DIGITS));
+      }
+    }
+  }
+
+  private final Heap heap;
+  private final Slot[] ring = new Slot[RING_SECONDS];
+  private Map<String, Long> exceptions = new TreeMap<>(); // Guarded by this.
+  private int stackTraces; // Guarded by this.
+  private NodeStatistics before;
+
+  Meter(Heap heap) {
+    this.heap = heap;
+    this.before = heap.statistics();
+    Arrays.setAll(ring, unused -> new Slot());
+  }
+
+  void served(int second, RequestClass kind, long nanos) {
+    Objects.requireNonNull(ring[second % RING_SECONDS].served.get(kind)).recordValue(nanos / 1000);
+  }
+
+  synchronized void failed(int second, RuntimeException failure, long nanos) {
+    ring[second % RING_SECONDS].failed.recordValue(nanos / 1000);
+    exceptions.merge(failure.getClass().getSimpleName(), 1L, Long::sum);
+    if (stackTraces < STACK_TRACES_LOGGED) {
+      stackTraces++;
+      failure.printStackTrace();
+    }
+  }
+
+  synchronized Second collect(int second, long unserved) {
+    Slot slot = ring[second % RING_SECONDS];
+    Map<RequestClass, Histogram> served = new EnumMap<>(RequestClass.class);
+    slot.served.forEach((kind, recorder) -> served.put(kind, recorder.getIntervalHistogram()));
+    NodeStatistics now = heap.statistics();
+    Second collected =
+        new Second(
+            second,
+            served,
+            slot.failed.getIntervalHistogram(),
+            exceptions,
+            unserved,
+            now.grants() - before.grants(),
+            allBytesSent(now) - allBytesSent(before));
+    before = now;
+    exceptions = new TreeMap<>();
+    return collected;
+  }
+
+  private static long allBytesSent(NodeStatistics statistics) {
+    return statistics.bytesSent() + statistics.upkeepBytesSent();
+  }
+}

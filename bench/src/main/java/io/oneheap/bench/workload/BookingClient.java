@@ -1,0 +1,115 @@
+package io.oneheap.bench.workload;
+
+import com.larkspur.BookingService;
+import com.larkspur.Seat;
+import com.larkspur.SeatMap;
+import java.util.ArrayDeque;
+import java.util.Optional;
+import java.util.Queue;
+import java.util.SplittableRandom;
+
+/**
+ * One thread's booking requests: 30% read a session, 60% also change three fields, and 10% also
+ * take or free a seat. One in ten is for a session whose home is another node.
+ *
+ * <p>A thread frees the seats that it took, oldest first. If seats were freed at random, the
+ * popular trains would sell out in a second and their requests would stop writing.
+ */
+final class BookingClient implements Workload.Client {
+  /** Held by all threads together. The busiest train gets 12% of them, well under its seats. */
+  private static final int SEATS_HELD = 2048;
+
+  private static final int STEPS = 7;
+
+  private record Hold(int item, Seat seat) {}
+
+  private final BookingService service;
+  private final Scale scale;
+  private final Zipf trains;
+  private final int node;
+  private final Ledger ledger;
+  private final SplittableRandom random;
+  private final SummingPage page = new SummingPage();
+  private final Queue<Hold> holds = new ArrayDeque<>();
+  private final int maxHolds;
+
+  BookingClient(
+      BookingService service,
+      Scale scale,
+      Zipf trains,
+      int node,
+      Ledger ledger,
+      SplittableRandom random) {
+    this.service = service;
+    this.scale = scale;
+    this.trains = trains;
+    this.node = node;
+    this.ledger = ledger;
+    this.random = random;
+    // A small run holds fewer, so that carts do not fill up.
+    int seatsHeld = Math.min(SEATS_HELD, scale.sessions());
+    this.maxHolds = Math.max(1, seatsHeld / (scale.nodes() * scale.threads()));
+  }
+
+  @Override
+  public RequestClass request() {
+    int tenth = random.nextInt(10);
+    if (tenth < 3) {
+      return read(pickSession());
+    }
+    if (tenth < 9) {
+      return change(pickSession());
+    }
+    return holds.size() < maxHolds ? take(pickSession()) : free(holds.remove());
+  }
+
+  private RequestClass read(int item) {
+    service.view(item + 1, page);
+    return isHome(item) ? RequestClass.READ : RequestClass.AWAY_READ;
+  }
+
+  private RequestClass change(int item) {
+    ledger.begin(item);
+    service.advance(item + 1, random.nextInt(STEPS), page);
+    ledger.end(item, true);
+    return isHome(item) ? RequestClass.CHANGE : RequestClass.AWAY_CHANGE;
+  }
+
+  private RequestClass take(int item) {
+    Seat preferred = new Seat(trains.next(random), random.nextInt(SeatMap.SEATS));
+    beginSeatStep(item, preferred);
+    Optional<Seat> taken = service.takeSeat(item + 1, random.nextInt(STEPS), preferred, page);
+    taken.ifPresent(seat -> holds.add(new Hold(item, seat)));
+    return endSeatStep(item, preferred, taken.isPresent());
+  }
+
+  private RequestClass free(Hold hold) {
+    beginSeatStep(hold.item(), hold.seat());
+    service.freeSeat(hold.item() + 1, random.nextInt(STEPS), hold.seat(), page);
+    // The take was acknowledged. If the cart has lost the seat, the audit finds the map one short.
+    return endSeatStep(hold.item(), hold.seat(), true);
+  }
+
+  private void beginSeatStep(int item, Seat seat) {
+    ledger.begin(item);
+    ledger.begin(scale.sessions() + seat.train());
+  }
+
+  private RequestClass endSeatStep(int item, Seat seat, boolean seatChanged) {
+    ledger.end(item, true);
+    ledger.end(scale.sessions() + seat.train(), seatChanged);
+    return isHome(item) ? RequestClass.SEAT : RequestClass.AWAY_SEAT;
+  }
+
+  private int pickSession() {
+    int nodes = scale.nodes();
+    boolean away = nodes > 1 && random.nextInt(10) == 0;
+    int home = away ? (node + random.nextInt(1, nodes)) % nodes : node;
+    int sessionsThere = (scale.sessions() - home + nodes - 1) / nodes;
+    return home + nodes * random.nextInt(sessionsThere);
+  }
+
+  private boolean isHome(int item) {
+    return item % scale.nodes() == node;
+  }
+}

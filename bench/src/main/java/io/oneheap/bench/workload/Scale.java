@@ -1,0 +1,9 @@
+package io.oneheap.bench.workload;
+
+/**
+ * The size of a run.
+ *
+ * @param threads on each node
+ * @param seed decides the data, and each thread's requests
+ */
+public record Scale(int nodes, int threads, int sessions, long seed) {}

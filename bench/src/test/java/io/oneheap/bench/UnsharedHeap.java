@@ -1,0 +1,23 @@
+package io.oneheap.bench;
+
+import io.oneheap.Heap;
+import io.oneheap.NodeStatistics;
+import java.util.function.Supplier;
+
+/** Lets the driver's parts run in one JVM, with no agent and no servers. */
+public final class UnsharedHeap implements Heap {
+  @Override
+  public <T> T root(String name, Supplier<? extends T> initial) {
+    return initial.get();
+  }
+
+  @Override
+  public long fencingToken(Object shared) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public NodeStatistics statistics() {
+    return new NodeStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0);
+  }
+}

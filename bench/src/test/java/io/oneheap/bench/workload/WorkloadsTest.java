@@ -1,0 +1,129 @@
+package io.oneheap.bench.workload;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.withinPercentage;
+
+import com.larkspur.BookingService;
+import com.larkspur.Page;
+import com.larkspur.Seat;
+import com.larkspur.SeatMap;
+import io.oneheap.bench.UnsharedHeap;
+import io.oneheap.bench.node.Messages;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.EnumMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Runs the workloads in one JVM, and shows that the audit catches what it claims to. */
+class WorkloadsTest {
+  private static final Scale SCALE = new Scale(4, 1, 2001, 7);
+  private static final Seat SEAT = new Seat(3, 4);
+
+  @TempDir Path directory;
+  private final BookingService service = new BookingService(new UnsharedHeap());
+  private final Page page = new SummingPage();
+  private Workload workload;
+  private Ledger ledger;
+
+  @Test
+  void bookingHasTheStatedMixAndNoTrainSellsOut() throws IOException {
+    load(new Booking(service, SCALE));
+    Map<RequestClass, Integer> counts = run(400_000);
+
+    Map.of(
+            RequestClass.READ, 108_000,
+            RequestClass.CHANGE, 216_000,
+            RequestClass.SEAT, 36_000,
+            RequestClass.AWAY_READ, 12_000,
+            RequestClass.AWAY_CHANGE, 24_000,
+            RequestClass.AWAY_SEAT, 4_000)
+        .forEach((kind, n) -> assertThat(counts.get(kind)).isCloseTo(n, withinPercentage(8)));
+    long seatChanges =
+        IntStream.range(0, Booking.TRAINS).mapToLong(t -> service.seatMap(t).revision()).sum();
+    assertThat(seatChanges)
+        .isEqualTo(counts.get(RequestClass.SEAT) + counts.get(RequestClass.AWAY_SEAT));
+    assertThat(service.seatMap(0).revision()).isCloseTo(4_700, withinPercentage(8));
+    assertThat(audit()).isEmpty();
+  }
+
+  @Test
+  void auditFindsALostChange() throws IOException {
+    load(new Booking(service, SCALE));
+    ledger.begin(0);
+    ledger.end(0, true);
+    assertThat(audit()).singleElement().asString().startsWith("lost: session 1 holds 0 changes");
+  }
+
+  @Test
+  void changeInDoubtMayTakeEffectOnceButNotTwice() throws IOException {
+    load(new Booking(service, SCALE));
+    ledger.begin(0);
+    assertThat(audit()).isEmpty();
+    service.advance(1, 0, page);
+    assertThat(audit()).isEmpty();
+    service.advance(1, 0, page);
+    assertThat(audit()).singleElement().asString().startsWith("doubled: session 1");
+  }
+
+  @Test
+  void auditFindsDamagedData() throws IOException {
+    load(new Booking(service, SCALE));
+    service.session(9).loyalty.tier = "gold";
+    assertThat(audit()).singleElement().asString().startsWith("damaged: session 9");
+  }
+
+  @Test
+  void seatsAndCartsMustMatchBothWays() {
+    Findings findings = new Findings();
+    findings.inCart(SEAT, 1);
+    findings.inCart(SEAT, 2);
+    findings.inSeatMap(SEAT, 1);
+    findings.inSeatMap(new Seat(5, 6), 1);
+
+    Findings sent = Messages.read(Messages.write(findings), Findings.class);
+    assertThat(sent.conclude())
+        .extracting(problem -> problem.substring(0, problem.indexOf(':')))
+        .containsExactly(
+            "sold twice", "in a cart but not in its seat map", "in a seat map but not in its cart");
+  }
+
+  @Test
+  void hotAuditFindsAChangeToTheWrongSeat() throws IOException {
+    load(new Hot(service));
+    run(10_000);
+    assertThat(audit()).isEmpty();
+
+    SeatMap seatMap = service.seatMap(0);
+    ledger.begin(1);
+    seatMap.toggleBlocked(2);
+    ledger.end(1, true);
+    assertThat(audit()).hasSize(2).allMatch(problem -> problem.startsWith("lost or doubled"));
+  }
+
+  private void load(Workload chosen) throws IOException {
+    workload = chosen;
+    ledger = Ledger.open(directory, 0, workload.counters());
+    IntStream.range(0, workload.items()).forEach(workload::load);
+  }
+
+  private Map<RequestClass, Integer> run(int requests) {
+    Workload.Client client = workload.client(0, ledger, new SplittableRandom(1));
+    Map<RequestClass, Integer> counts = new EnumMap<>(RequestClass.class);
+    for (int i = 0; i < requests; i++) {
+      counts.merge(client.request(), 1, Integer::sum);
+    }
+    return counts;
+  }
+
+  private List<String> audit() throws IOException {
+    Ledgers ledgers = new Ledgers(directory, SCALE.nodes(), workload.counters());
+    Findings findings = new Findings();
+    IntStream.range(0, workload.items()).forEach(item -> workload.audit(item, ledgers, findings));
+    return findings.conclude();
+  }
+}
