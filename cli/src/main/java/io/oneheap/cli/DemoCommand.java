@@ -1,0 +1,22 @@
+package io.oneheap.cli;
+
+import io.oneheap.bench.Demo;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "demo",
+    description = "Books seats on a local cluster, kills a node and the active, and audits.")
+final class DemoCommand extends Subcommand {
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description = "Where to make the temporary directory. Default: ${DEFAULT-VALUE}.")
+  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Override
+  boolean run() {
+    return Demo.run(parent, this::print);
+  }
+}

@@ -1,0 +1,72 @@
+package io.oneheap.cli;
+
+import io.oneheap.cluster.ClusterException;
+import java.io.PrintWriter;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.ParseResult;
+import picocli.CommandLine.ScopeType;
+import picocli.CommandLine.UnmatchedArgumentException;
+
+/** The entry point, and what all the commands have in common. */
+@Command(
+    name = "oneheap",
+    description = "A shared object heap for Java programs on many machines.",
+    synopsisSubcommandLabel = "COMMAND",
+    subcommands = {
+      DemoCommand.class,
+      UpCommand.class,
+      DownCommand.class,
+      StatusCommand.class,
+      AgentPathCommand.class,
+      BenchCommand.class,
+      RecoverCommand.class
+    },
+    exitCodeListHeading = "%nExit codes:%n",
+    exitCodeList = {"0:Success.", "1:The command failed.", "2:The command line is wrong."})
+public final class OneHeapCommand {
+  @Option(
+      names = {"-h", "--help"},
+      usageHelp = true,
+      scope = ScopeType.INHERIT,
+      description = "Shows this help.")
+  boolean help;
+
+  public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  static CommandLine commandLine() {
+    return new CommandLine(new OneHeapCommand())
+        .setExpandAtFiles(false) // A directory's name may start with @.
+        .setUsageHelpWidth(100)
+        .setParameterExceptionHandler(OneHeapCommand::explainUsage)
+        .setExecutionExceptionHandler(OneHeapCommand::explainFailure);
+  }
+
+  private static int explainUsage(ParameterException mistake, String[] args) {
+    CommandLine command = mistake.getCommandLine();
+    PrintWriter err = command.getErr();
+    if (args.length == 0) {
+      command.usage(err);
+    } else {
+      err.println("oneheap: " + mistake.getMessage());
+      UnmatchedArgumentException.printSuggestions(mistake, err);
+      err.println("See `" + command.getCommandSpec().qualifiedName() + " --help`.");
+    }
+    return ExitCode.USAGE;
+  }
+
+  /** Any other exception is a bug here, so it keeps its stack trace. */
+  private static int explainFailure(Exception failure, CommandLine command, ParseResult parsed)
+      throws Exception {
+    if (!(failure instanceof ClusterException)) {
+      throw failure;
+    }
+    command.getErr().println("oneheap: " + failure.getMessage());
+    return ExitCode.SOFTWARE;
+  }
+}

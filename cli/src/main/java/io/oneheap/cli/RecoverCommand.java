@@ -1,0 +1,62 @@
+package io.oneheap.cli;
+
+import io.oneheap.cluster.ClusterSpec;
+import io.oneheap.cluster.LocalCluster;
+import io.oneheap.cluster.ServerDisks;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "recover",
+    sortOptions = false,
+    description = {
+      "Restarts a heap from one server's disk, when the other two are lost for good.",
+      "Acknowledged changes may be lost. Without --accept-data-loss it only explains that."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the required option
+final class RecoverCommand extends Subcommand {
+  private static final String WARNING =
+      """
+      A change is acknowledged once two of the three servers hold it, so one survivor may lack \
+      some.
+      Whatever the other two saved without it is lost for good, and it cannot tell how much that is.
+      The heap gets a new identity, so every node must be restarted.
+      If either of the other disks can be brought back, do that instead.
+      Nothing was changed. To go ahead, stop all the servers and add --accept-data-loss.""";
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "The directory that `up` was given, or else the survivor's data directory.")
+  Path directory;
+
+  @Option(
+      names = "--survivor",
+      paramLabel = "N",
+      description = "Which server of a local cluster survives: 0, 1 or 2.")
+  @Nullable Integer survivor;
+
+  @Option(names = "--accept-data-loss", description = "Goes ahead.")
+  boolean accepted;
+
+  @Override
+  boolean run() {
+    require(
+        survivor != null || !LocalCluster.existsIn(directory),
+        "Say which server of this cluster survives, with --survivor");
+    if (!accepted) {
+      remark(WARNING);
+      return false;
+    }
+    if (survivor == null) {
+      print(ServerDisks.restartFrom(directory).report());
+    } else {
+      print(LocalCluster.open(directory, ClusterSpec.defaults()).restartFrom(survivor).report());
+      print("The other servers' directories are moved aside. `oneheap up` starts the cluster.");
+    }
+    return true;
+  }
+}

@@ -1,0 +1,93 @@
+package io.oneheap.cli;
+
+import com.google.gson.Gson;
+import com.google.gson.JsonObject;
+import io.oneheap.cli.StripeSurvey.Answer;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.server.ServerStatus;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "status",
+    sortOptions = false,
+    description = "Shows each server's role and contents. Fails if none is active.")
+final class StatusCommand extends Subcommand {
+  private static final String DOWN = "down";
+
+  @Option(
+      names = "--servers",
+      paramLabel = "HOST:PORT",
+      description = "Any of the servers, separated by commas. Default: ${DEFAULT-VALUE}.")
+  String servers = "127.0.0.1:" + UpCommand.DEFAULT_PORT;
+
+  @Option(names = "--json", description = "Prints one line of JSON.")
+  boolean json;
+
+  @Override
+  boolean run() {
+    List<Answer> answers = StripeSurvey.from(seeds());
+    if (json) {
+      List<JsonObject> all = answers.stream().map(StatusCommand::toJson).toList();
+      printJson(Map.of("stripes", List.of(Map.of("servers", all))));
+    } else {
+      answers.forEach(this::describe);
+    }
+    boolean serving = answers.stream().anyMatch(a -> a.status() != null && a.status().isActive());
+    if (!serving) {
+      remark("oneheap: No server is active, so the heap is not serving.");
+    }
+    return serving;
+  }
+
+  private List<Address> seeds() {
+    try {
+      return Address.parseAll(servers);
+    } catch (IllegalArgumentException e) {
+      throw mistake("--servers: " + e.getMessage());
+    }
+  }
+
+  private void describe(Answer answer) {
+    ServerStatus status = answer.status();
+    if (status == null) {
+      print(String.format("%-21s %-10s %s", answer.address(), DOWN, answer.error()));
+      return;
+    }
+    ServerStatus.Contents contents = status.contents();
+    print(
+        String.format(
+            Locale.ROOT,
+            "%-21s %-10s pid %d, view %d, %,d nodes, %,d objects in %,d of %,d MiB",
+            answer.address(),
+            status.role(),
+            status.pid(),
+            status.view(),
+            contents.nodes(),
+            contents.objects(),
+            contents.storeBytes() >> 20,
+            contents.capacityBytes() >> 20));
+    if (!status.log().catchUp().isEmpty()) {
+      print("  catching up: " + status.log().catchUp());
+    }
+    status.warnings().forEach(warning -> print("  warning: " + warning));
+  }
+
+  private static JsonObject toJson(Answer answer) {
+    JsonObject server = new JsonObject();
+    server.addProperty("address", answer.address().toString());
+    ServerStatus status = answer.status();
+    if (status == null) {
+      server.addProperty("role", DOWN);
+      server.addProperty("error", answer.error());
+      return server;
+    }
+    server.asMap().putAll(new Gson().toJsonTree(status).getAsJsonObject().asMap());
+    server.remove("servers"); // The enclosing list says that.
+    server.addProperty("heap", "%016x".formatted(status.heap())); // Too long for a JSON number.
+    return server;
+  }
+}

@@ -1,0 +1,52 @@
+package io.oneheap.cli;
+
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.ExitCode;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** How a command prints, refuses its arguments and ends. */
+@SuppressWarnings("NullAway.Init") // picocli sets the spec
+abstract class Subcommand implements Callable<Integer> {
+  private static final Gson JSON = new GsonBuilder().disableHtmlEscaping().create();
+
+  @Spec private CommandSpec spec;
+
+  /** Does the work, and returns whether it succeeded. */
+  abstract boolean run();
+
+  @Override
+  public final Integer call() {
+    return run() ? ExitCode.OK : ExitCode.SOFTWARE;
+  }
+
+  final void print(String line) {
+    spec.commandLine().getOut().println(line);
+  }
+
+  final void printJson(Object value) {
+    print(JSON.toJson(value));
+  }
+
+  /** Prints to standard error, which scripts do not parse. */
+  final void remark(String line) {
+    spec.commandLine().getErr().println(line);
+  }
+
+  final void require(boolean condition, String message) {
+    if (!condition) {
+      throw mistake(message);
+    }
+  }
+
+  final ParameterException mistake(String message) {
+    return new ParameterException(spec.commandLine(), message);
+  }
+
+  final void requireOneStripe(int stripes) {
+    require(stripes == 1, "This version runs one stripe, so --stripes must be 1, not " + stripes);
+  }
+}

@@ -1,0 +1,79 @@
+package io.oneheap.cli;
+
+import io.oneheap.cluster.ClusterSpec;
+import io.oneheap.cluster.LocalCluster;
+import io.oneheap.cluster.LocalServer;
+import java.nio.file.Path;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+
+@Command(
+    name = "up",
+    sortOptions = false,
+    description = {
+      "Starts a local cluster, or its stopped servers, and returns once it serves.",
+      "A new directory gets an empty heap. The servers run until `oneheap down`."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the required option
+final class UpCommand extends Subcommand {
+  static final int DEFAULT_PORT = 7800;
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "Where the cluster keeps its data and logs.")
+  Path directory;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description =
+          "The servers listen on 127.0.0.1 at P, P+1 and P+2. Default: as before, or "
+              + DEFAULT_PORT
+              + ".")
+  @Nullable Integer port;
+
+  @Option(
+      names = "--servers",
+      paramLabel = "N",
+      description = "3, or 1 for development, with no mirror. Default: as before, or 3.")
+  @Nullable Integer servers;
+
+  @Option(names = "--stripes", paramLabel = "N", description = "Must be 1.")
+  int stripes = 1;
+
+  @Option(
+      names = "--capacity",
+      paramLabel = "SIZE",
+      description = "The most memory for objects in each server that starts now, such as 30g.")
+  @Nullable String capacity;
+
+  @Override
+  boolean run() {
+    requireOneStripe(stripes);
+    boolean isNew = !LocalCluster.existsIn(directory);
+    List<String> arguments = capacity == null ? List.of() : List.of("--capacity=" + capacity);
+    ClusterSpec spec =
+        ClusterSpec.defaults()
+            .detach()
+            .withSize(servers)
+            .withPort(isNew && port == null ? Integer.valueOf(DEFAULT_PORT) : port)
+            .withArguments(index -> arguments);
+    LocalCluster cluster = LocalCluster.start(directory, spec);
+
+    print((isNew ? "A new heap" : "The heap") + " is serving from " + cluster.directory());
+    for (LocalServer server : cluster.servers()) {
+      server
+          .status()
+          .ifPresent(is -> print("  " + server + ": " + is.role() + ", pid " + is.pid()));
+    }
+    if (cluster.servers().size() == 1) {
+      print("This stripe is for development: it has no mirror, so it holds the only copy.");
+    }
+    print("Start nodes with -Doneheap.servers=" + cluster.addresses());
+    return true;
+  }
+}

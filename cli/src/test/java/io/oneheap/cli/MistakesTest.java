@@ -1,0 +1,73 @@
+package io.oneheap.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.cluster.Ports;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.net.InetAddress;
+import java.net.ServerSocket;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Each mistake gets its exit code and a sentence, with no stack trace. */
+class MistakesTest {
+  @TempDir Path directory;
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          statos                                   | 2 | Did you mean: oneheap status
+          up                                       | 2 | --dir
+          up --dir DIR --stripes 2                 | 2 | one stripe
+          up --dir DIR --servers 2                 | 1 | 3 servers, or 1
+          up --dir DIR --port 65535                | 1 | from 1 to 65533
+          down --dir DIR                           | 1 | holds no cluster
+          status --servers nonsense                | 2 | host:port
+          recover --dir DIR                        | 1 | --accept-data-loss
+          bench nonsense                           | 2 | booking
+          bench booking --stripes 4                | 2 | one stripe
+          bench booking --nodes 0                  | 2 | --nodes must be from 1
+          bench booking --nodes 1 --fault kill-node | 2 | --nodes must be from 2
+          bench booking --sessions 3               | 2 | --sessions must be from 8
+          bench hot --rate NaN                     | 2 | --rate
+          bench hot --node-cpus all                | 2 | list of CPUs
+          """)
+  void isExplained(String command, int exitCode, String explanation) {
+    assertFails(command, exitCode, explanation);
+  }
+
+  @Test
+  void busyPortLeavesTheDirectoryFreeForAnother() throws IOException {
+    try (ServerSocket busy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      assertFails("up --dir DIR --port " + busy.getLocalPort(), 1, "Cannot listen on");
+    }
+    assertFails("down --dir DIR", 1, "holds no cluster");
+  }
+
+  @Test
+  void upNeverCreatesAHeapOverAServersData() throws IOException {
+    Files.createDirectory(directory.resolve("server-0"));
+    assertFails("up --dir DIR --port " + Ports.free(3), 1, "cluster.properties");
+    assertThat(directory.resolve("server-0")).isEmptyDirectory();
+  }
+
+  private void assertFails(String command, int exitCode, String explanation) {
+    String[] arguments =
+        Stream.of(command.split(" "))
+            .map(word -> word.equals("DIR") ? directory.toString() : word)
+            .toArray(String[]::new);
+    StringWriter err = new StringWriter();
+    int actual = OneHeapCommand.commandLine().setErr(new PrintWriter(err)).execute(arguments);
+    assertThat(err.toString()).contains(explanation).doesNotContain("\tat ");
+    assertThat(actual).isEqualTo(exitCode);
+  }
+}
