@@ -5,9 +5,13 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;
+import io.oneheap.replication.disk.Directory;
 import io.oneheap.replication.disk.Disk;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -16,12 +20,16 @@ import java.util.random.RandomGenerator;
  * runs the callbacks of the disk and of the connections. The owner calls {@link #flush} after each
  * pass over such events, and {@link #tick} about every {@link #TICK_NANOS}.
  */
-@SuppressWarnings("DoNotCallSuggester")
 public final class Replica {
   /** The largest record. */
   public static final int RECORD_BYTES = Limits.FRAME_BYTES;
 
   public static final long TICK_NANOS = 10_000_000;
+
+  private final Context context;
+  private Member member;
+  private boolean hasNodes;
+  private boolean closed;
 
   /**
    * Reads the directory, blocking. The state machine is loaded later, by {@link #flush}.
@@ -38,51 +46,153 @@ public final class Replica {
       RandomGenerator random,
       ReplicaSettings settings,
       StateMachine machine)
-      throws IOException {}
+      throws IOException {
+    if ((servers.size() != 1 && servers.size() != 3)
+        || Set.copyOf(servers).size() != servers.size()) {
+      throw new IllegalArgumentException("A stripe has three servers, or one, not " + servers);
+    }
+    Objects.checkIndex(self, servers.size());
+    Timing timing = new Timing(clockNanos, settings.silenceNanos());
+    context =
+        new Context(
+            List.copyOf(servers),
+            self,
+            disk,
+            network,
+            random,
+            settings,
+            machine,
+            timing,
+            new Troubles(timing));
+    Storage storage = new Storage(context, load(context), disk.directory().freeBytes());
+    member = new Member(context, storage, () -> hasNodes);
+  }
+
+  private static Contents load(Context context) throws IOException {
+    Directory directory = context.disk().directory();
+    Contents contents = Contents.load(directory);
+    int servers = contents.identity().servers();
+    if (servers != 0 && servers != context.servers().size()) {
+      throw new IOException(
+          ("%s belongs to a stripe of %d, not of %d. Start it as before, or restart from it as the"
+                  + " survivor.")
+              .formatted(directory, servers, context.servers().size()));
+    }
+    if (context.isAlone()) {
+      if (contents.damage() != null) {
+        throw lost(directory, contents.damage());
+      }
+      if (contents.identity().heap() == 0) {
+        throw new IOException(
+            directory + " holds no heap, and a lone server has none to copy. Create a heap first.");
+      }
+      if (contents.identity().trust() != Trust.SOLE && contents.endsTooSoon(directory)) {
+        throw new IOException(
+            ("The log in %s is damaged at position %d, and a lone server has no other copy. Restore"
+                    + " the directory, or restart from it as the survivor to drop what follows.")
+                .formatted(directory, contents.history().end().position()));
+      }
+    }
+    return contents;
+  }
+
+  private static IOException lost(Directory directory, String damage) {
+    return new IOException(
+        "In %s, %s, and a lone server has no other copy. Restore the directory."
+            .formatted(directory, damage));
+  }
 
   /** Copies a record into the log, and returns the position that it will be applied with. */
   public long append(Input record) {
-    throw new UnsupportedOperationException();
+    Active active = member.serving();
+    if (active == null) {
+      throw new IllegalStateException("Only the active appends.");
+    }
+    if (record.remaining() > RECORD_BYTES) {
+      throw new IllegalArgumentException("A record has at most " + RECORD_BYTES + " bytes.");
+    }
+    return active.append(record);
   }
 
   /** Takes an open connection that greeted as a server. Pass its later events to the result. */
   public Connection.Listener accept(Connection connection) {
-    throw new UnsupportedOperationException();
+    Link link = member.accept(connection);
+    if (closed) {
+      link.close();
+    }
+    return link;
   }
 
   /** Runs the timers. A flush must follow. */
-  public void tick() {}
+  public void tick() {
+    if (!closed) {
+      context.timing().advance();
+      member.tick();
+    }
+  }
 
-  /** Applies what is saved, and then writes and sends what has been appended. */
-  public void flush() {}
+  /**
+   * Applies what is saved, and then writes and sends what has been appended.
+   *
+   * @throws UncheckedIOException if a lone server finds its files damaged
+   */
+  public void flush() {
+    if (closed) {
+      return;
+    }
+    context.timing().advance();
+    member.flush();
+    String damage = member.damage();
+    if (damage != null) {
+      startAfresh(damage);
+    }
+  }
+
+  /** Does what a restart with an empty disk would. */
+  private void startAfresh(String damage) {
+    if (context.isAlone()) {
+      throw new UncheckedIOException(lost(context.disk().directory(), damage));
+    }
+    member.close();
+    context.machine().reset();
+    Contents contents = Contents.damaged(member.storage.identity.current(), damage);
+    Storage storage = new Storage(context, contents, member.storage.freeBytes());
+    member = new Member(context, storage, () -> hasNodes);
+  }
 
   /** Says how many nodes this server hears from, checked in or not. */
-  public void reachableNodes(int count) {}
+  public void reachableNodes(int count) {
+    hasNodes = count > 0;
+  }
 
   /** Returns whether {@link #append} may be called. */
   public boolean isActive() {
-    throw new UnsupportedOperationException();
+    return member.serving() != null;
   }
 
   /** Returns the heap's id, or 0 if this server has none yet. */
   public long heap() {
-    throw new UnsupportedOperationException();
+    return member.storage.identity.heap();
   }
 
   /** Returns the highest view that this server knows of. */
   public long view() {
-    throw new UnsupportedOperationException();
+    return member.storage.identity.view();
   }
 
   /** Returns the bytes appended and not yet saved. They are in memory, so the owner bounds them. */
   public long unsavedBytes() {
-    throw new UnsupportedOperationException();
+    Active active = member.serving();
+    return active == null ? 0 : active.unsavedBytes();
   }
 
   public ReplicaStatus status() {
-    throw new UnsupportedOperationException();
+    return member.status();
   }
 
   /** Stops serving and closes the connections to peers. The owner closes the disk afterwards. */
-  public void close() {}
+  public void close() {
+    closed = true;
+    member.close();
+  }
 }

@@ -1,0 +1,101 @@
+package io.oneheap.replication;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the state machine up to the saved log, first from the latest snapshot if that is ahead. It
+ * does a bounded amount in each pass, so that heartbeats go on during a long replay.
+ */
+final class Applier {
+  private static final int BLOCKS_PER_PASS = 16;
+
+  private final StateMachine machine;
+  private final Log log;
+  private final Snapshots snapshots;
+  private final long passBytes;
+  private Snapshots.@Nullable Reading restoring;
+  private RecordReader records;
+  private BlockReader reader;
+  private Point applied = Point.ORIGIN;
+
+  Applier(StateMachine machine, Log log, Snapshots snapshots, ReplicaSettings settings) {
+    this.machine = machine;
+    this.log = log;
+    this.snapshots = snapshots;
+    this.passBytes = (long) BLOCKS_PER_PASS * settings.blockBytes();
+    this.records = new RecordReader(machine::apply);
+    this.reader = log.reader(0);
+  }
+
+  /** Returns the point that the state is as of. It is never within a record. */
+  Point applied() {
+    return applied;
+  }
+
+  /** Returns whether the state is unusable until a snapshot has been restored. */
+  boolean needsSnapshot() {
+    return snapshots.position() > applied.position();
+  }
+
+  boolean hasRead(long position) {
+    return !needsSnapshot() && reader.position() >= position;
+  }
+
+  long restoredBytes() {
+    return restoring == null ? 0 : restoring.doneBytes();
+  }
+
+  /** Returns what could not be read, if anything. */
+  @Nullable String damage() {
+    if (needsSnapshot()) {
+      return restoring != null && restoring.isDamaged()
+          ? "the file \"" + restoring.file().name() + "\" is damaged"
+          : null;
+    }
+    return reader.isDamaged() ? "the log is damaged at position " + reader.position() : null;
+  }
+
+  void applyUpTo(long limit) {
+    if (needsSnapshot()) {
+      restore();
+    }
+    long passEnd = reader.position() + passBytes;
+    while (!needsSnapshot() && reader.position() < passEnd) {
+      Block block = log.poll(reader, limit);
+      if (block == null) {
+        return;
+      }
+      records.read(block);
+      if (block.kind() != Block.PART) {
+        applied = new Point(block.view(), block.end());
+      }
+    }
+  }
+
+  private void restore() {
+    Snapshots.Reading reading =
+        restoring != null && restoring.file().equals(snapshots.latest()) ? restoring : begin();
+    for (Block block = reading.poll(); block != null; block = reading.poll()) {
+      records.read(block);
+    }
+    if (reading.doneBytes() == reading.file().bytes()) {
+      applied = reading.file().point();
+      records = new RecordReader(machine::apply);
+      reader = log.reader(applied.position());
+      reading.close();
+      restoring = null;
+      machine.restored();
+    }
+  }
+
+  private Snapshots.Reading begin() {
+    if (restoring != null) {
+      restoring.close();
+    }
+    applied = Point.ORIGIN;
+    records = new RecordReader((position, chunk) -> machine.restore(chunk));
+    machine.reset();
+    restoring = snapshots.read();
+    return restoring;
+  }
+}

@@ -1,0 +1,70 @@
+package io.oneheap.replication;
+
+import io.oneheap.protocol.Input;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one snapshot of the state machine, at a pace that leaves the disk to the log. */
+final class Checkpoint {
+  private static final int BLOCKS_IN_FLIGHT = 4;
+
+  private final Timing timing;
+  private final ReplicaSettings settings;
+  private final SnapshotDraft draft;
+  private final BlockBuilder builder;
+  private final long startNanos;
+  private StateMachine.@Nullable Snapshot source;
+
+  Checkpoint(
+      Timing timing,
+      ReplicaSettings settings,
+      Point point,
+      StateMachine.Snapshot source,
+      SnapshotDraft draft) {
+    this.timing = timing;
+    this.settings = settings;
+    this.source = source;
+    this.draft = draft;
+    this.startNanos = timing.nowNanos();
+    this.builder =
+        new BlockBuilder(
+            new Point(point.view(), 0),
+            point.view(),
+            settings.blockBytes(),
+            point::position,
+            draft::add);
+  }
+
+  /** Goes on, and returns whether there is more to do. */
+  boolean advance() {
+    if (draft.isAbandoned()) {
+      closeSource();
+      return false;
+    }
+    double dueBytes = timing.since(startNanos) / 1e9 * settings.snapshotBytesPerSecond();
+    long roomBytes = draft.forcedBytes() + (long) BLOCKS_IN_FLIGHT * settings.blockBytes();
+    while (source != null && draft.addedBytes() <= Math.min(dueBytes, (double) roomBytes)) {
+      byte[] chunk = source.nextChunk();
+      if (chunk == null) {
+        builder.addMarker();
+        closeSource();
+      } else {
+        builder.add(new Input(chunk));
+        builder.flush();
+      }
+    }
+    draft.flush();
+    return !draft.isDone();
+  }
+
+  void abandon() {
+    draft.abandon();
+    closeSource();
+  }
+
+  private void closeSource() {
+    if (source != null) {
+      source.close();
+      source = null;
+    }
+  }
+}

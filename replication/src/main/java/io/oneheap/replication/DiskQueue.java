@@ -1,0 +1,74 @@
+package io.oneheap.replication;
+
+import io.oneheap.replication.disk.Directory;
+import io.oneheap.replication.disk.Disk;
+import java.io.IOException;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+
+/** Gives tasks to the disk, and reports and paces their failures. */
+final class DiskQueue {
+  private record Setback(long atNanos, Runnable callback) {}
+
+  private final Disk disk;
+  private final Timing timing;
+  private final Troubles troubles;
+  private final Queue<Setback> setbacks = new ArrayDeque<>();
+  private boolean closed;
+
+  DiskQueue(Disk disk, Timing timing, Troubles troubles) {
+    this.disk = disk;
+    this.timing = timing;
+    this.troubles = troubles;
+  }
+
+  /** A failure is told only after a pause, so its callback may simply try again. */
+  <T> void submit(Disk.Lane lane, Disk.Task<T> task, Consumer<T> done, Runnable failed) {
+    disk.submit(
+        lane,
+        task,
+        result -> {
+          if (!closed) {
+            done.accept(result);
+          }
+        },
+        e -> {
+          troubles.report("disk", "The disk failed: " + e + ". Free some space, or repair it.");
+          setbacks.add(new Setback(timing.nowNanos(), failed));
+        });
+  }
+
+  void change(Disk.Lane lane, Change change, Runnable done, Runnable failed) {
+    submit(
+        lane,
+        directory -> {
+          change.run(directory);
+          return true;
+        },
+        unused -> done.run(),
+        failed);
+  }
+
+  /** Repeats a change until it succeeds. */
+  void insist(Disk.Lane lane, Change change, Runnable done) {
+    change(lane, change, done, () -> insist(lane, change, done));
+  }
+
+  void tick() {
+    while (!setbacks.isEmpty() && timing.since(setbacks.element().atNanos) >= timing.beatNanos()) {
+      setbacks.remove().callback.run();
+    }
+  }
+
+  /** Drops the callbacks of the tasks under way. */
+  void close() {
+    closed = true;
+  }
+
+  /** A task with no result. */
+  @FunctionalInterface
+  interface Change {
+    void run(Directory directory) throws IOException;
+  }
+}

@@ -1,0 +1,306 @@
+package io.oneheap.replication;
+
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.net.Connection;
+import io.oneheap.replication.Message.Canvass;
+import io.oneheap.replication.Message.Offer;
+import io.oneheap.replication.Message.State;
+import io.oneheap.replication.Message.Vote;
+import io.oneheap.replication.ReplicaStatus.Phase;
+import java.util.List;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One server's part in the stripe, from one start. It has at most one role, always in the view that
+ * it has promised, and a higher view ends that role.
+ *
+ * <pre>
+ * none      -> candidacy  enough peers are adrift too, and their logs are no further on
+ * candidacy -> active     the votes are in, and its own is forced
+ * candidacy -> none       the votes cannot come, or take too long
+ * active    -> none       it yields
+ * none      -> mirror     the view's owner makes an offer
+ * mirror    -> none       that link closes, or the owner stops leading
+ * </pre>
+ */
+final class Member implements Link.Handler {
+  private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+
+  final Storage storage;
+
+  private final Context context;
+  private final IdentityWriter identity;
+  private final Peers peers;
+  private final Standing standing = new Standing();
+  private final Succession succession;
+  private final BooleanSupplier hasNodes;
+  private @Nullable Candidacy candidacy;
+  private @Nullable Active active;
+  private @Nullable Mirror mirror;
+
+  /** The candidate that gets this server's vote once the promise is forced. */
+  private @Nullable Link owedVote;
+
+  private long votedView;
+
+  Member(Context context, Storage storage, BooleanSupplier hasNodes) {
+    this.context = context;
+    this.storage = storage;
+    this.hasNodes = hasNodes;
+    this.identity = storage.identity;
+    this.peers = new Peers(context, identity::heap, this);
+    this.succession = new Succession(context);
+  }
+
+  /** Returns the role of active, if this server has it and serves. */
+  @Nullable Active serving() {
+    return active != null && active.isServing() ? active : null;
+  }
+
+  Link accept(Connection connection) {
+    return peers.accept(connection);
+  }
+
+  @Override
+  public void received(Link link, Message message) {
+    if (message instanceof State state) {
+      promise(state.stance().view());
+      standing.heard(link.peer(), state.stance());
+    } else if (message instanceof Canvass canvass) {
+      if (promiseTo(link, canvass.view())
+          && canvass.end().compareTo(storage.log.history().end()) >= 0) {
+        owedVote = link;
+      }
+    } else if (message instanceof Offer offer) {
+      follow(link, offer);
+    } else if (message instanceof Vote vote && candidacy != null) {
+      candidacy.count(link, vote);
+    }
+    if (active != null) {
+      active.received(link, message);
+    } else if (mirror != null && mirror.link().equals(link)) {
+      mirror.received(message);
+    }
+  }
+
+  @Override
+  public void receivedBlock(Link link, byte[] frame) {
+    if (mirror != null && mirror.link().equals(link)) {
+      mirror.receivedBlock(frame);
+    }
+  }
+
+  void tick() {
+    peers.tick();
+    storage.tick();
+    Timing timing = context.timing();
+    String reason = active == null ? null : active.tick(hasNodes.getAsBoolean());
+    if (reason != null) {
+      LOG.warn("{} yields view {}: {}", context.address(), identity.view(), reason);
+      timing.strike();
+      resign();
+    } else if (candidacy != null && timing.since(candidacy.startNanos()) > timing.patienceNanos()) {
+      timing.strike();
+      resign();
+    }
+  }
+
+  /** Does all that has become possible. The disk is given its work before the network. */
+  void flush() {
+    List<Link> links = peers.up();
+    settleRole();
+    if (active != null) {
+      active.save();
+    } else if (mirror != null) {
+      mirror.flush(); // The active waits for this answer, so it goes before applying.
+      storage.flush();
+    }
+    storage.apply();
+    if (active != null && active.startServing()) {
+      LOG.info("{} is active in view {}", context.address(), identity.view());
+      context.machine().activated(identity.view());
+    }
+    if (active != null) {
+      active.seal();
+    }
+    State state = state(links);
+    if (storage.isUsable() && succession.shouldStand(state, links)) {
+      stand(links);
+    } else {
+      peers.tell(state);
+    }
+    storage.flush();
+    if (active != null) {
+      active.send(links);
+    }
+    storage.advanceCheckpoint();
+  }
+
+  /** Returns what has been found damaged beyond mending, if anything. */
+  @Nullable String damage() {
+    return active != null && active.isBeyondMending()
+        ? "the log's tail is damaged"
+        : storage.applier.damage();
+  }
+
+  void close() {
+    resign();
+    peers.close();
+    storage.close();
+  }
+
+  ReplicaStatus status() {
+    long doneBytes = 0;
+    long totalBytes = 0;
+    if (storage.applier.needsSnapshot()) {
+      doneBytes = storage.applier.restoredBytes();
+      totalBytes = storage.snapshots.latest().bytes();
+    } else if (mirror != null && mirror.catchUpTotalBytes() > 0) {
+      doneBytes = mirror.catchUpDoneBytes();
+      totalBytes = mirror.catchUpTotalBytes();
+    }
+    return new ReplicaStatus(
+        phase(),
+        identity.heap(),
+        identity.view(),
+        storage.log.end(),
+        storage.log.forced(),
+        storage.saved(),
+        storage.applier.applied().position(),
+        storage.snapshots.position(),
+        doneBytes,
+        totalBytes,
+        active == null ? 0 : active.mirrorsInStep(),
+        storage.freeBytes(),
+        storage.isLow(),
+        context.troubles().recent());
+  }
+
+  private Phase phase() {
+    if (!standing.isGood()) {
+      return Phase.RECOVERING;
+    }
+    return serving() != null ? Phase.ACTIVE : mirror != null ? Phase.MIRROR : Phase.ELECTING;
+  }
+
+  private State state(List<Link> links) {
+    boolean leading = active != null || candidacy != null;
+    boolean led = false;
+    int goodPeers = 0;
+    for (Link link : links) {
+      led |= leads(link);
+      goodPeers += link.stance().good() ? 1 : 0;
+    }
+    boolean fit =
+        storage.isUsable()
+            && !storage.applier.needsSnapshot()
+            && storage.log.stalledNanos() < context.timing().patienceNanos();
+    Stance stance =
+        new Stance(
+            identity.heap(),
+            identity.view(),
+            standing.isGood(),
+            identity.trust(),
+            leading,
+            !leading && !led,
+            fit,
+            hasNodes.getAsBoolean(),
+            goodPeers);
+    return new State(stance, storage.log.history().end(), storage.saved(), storage.keepFrom());
+  }
+
+  private boolean leads(Link link) {
+    return link.isUp() && link.stance().leading() && link.stance().view() == identity.view();
+  }
+
+  private void settleRole() {
+    if (owedVote != null && identity.isForced()) {
+      votedView = identity.view();
+      owedVote.send(vote());
+      owedVote = null;
+    }
+    if (mirror != null && !leads(mirror.link())) {
+      resign();
+    } else if (candidacy != null && candidacy.isWon()) {
+      takeOffice(candidacy.isUnanimous());
+    } else if (candidacy != null && candidacy.isHopeless()) {
+      resign();
+    }
+  }
+
+  // A winner's log holds all that is saved, so once that is on its disk it has caught up.
+  private void takeOffice(boolean unanimous) {
+    if (!standing.isGood() && storage.log.forced() < storage.log.end()) {
+      return;
+    }
+    if (identity.trust() == Trust.PARTIAL) {
+      identity.setTrust(Trust.WHOLE);
+    }
+    if (identity.isForced()) {
+      active = new Active(context, storage, unanimous);
+      candidacy = null;
+      standing.caughtUp();
+    }
+  }
+
+  private void stand(List<Link> links) {
+    long view = identity.view() + 1;
+    promise(view + Math.floorMod(context.self() - view, context.servers().size()));
+    Candidacy bid = new Candidacy(context, vote(), storage.log.history().end(), links);
+    candidacy = bid;
+    peers.tell(state(links)); // First, so that no peer takes the new view for one with no leader.
+    bid.canvass();
+  }
+
+  private void follow(Link link, Offer offer) {
+    link.checkHeap(offer.heap());
+    if (promiseTo(link, offer.view())) {
+      if (offer.unanimous() && votedView == offer.view()) {
+        standing.votedWithAll();
+      }
+      resign();
+      mirror = new Mirror(storage, standing, link, offer);
+      LOG.info("{} follows {} in view {}", context.address(), link.address(), offer.view());
+    }
+  }
+
+  private Vote vote() {
+    return new Vote(identity.view(), standing.isGood(), identity.trust());
+  }
+
+  /** Promises a view that a peer claims as its own, and returns whether it is the highest. */
+  private boolean promiseTo(Link link, long view) {
+    if (view == 0 || context.ownerOf(view) != link.peer()) {
+      throw new MalformedException("it claimed a view that is not its own");
+    }
+    promise(view);
+    return view == identity.view();
+  }
+
+  private void promise(long view) {
+    if (view > identity.view()) {
+      resign();
+      owedVote = null;
+      identity.setView(view);
+    }
+  }
+
+  private void resign() {
+    boolean served = serving() != null;
+    if (active != null) {
+      active.close();
+    }
+    if (mirror != null) {
+      mirror.close();
+    }
+    candidacy = null;
+    active = null;
+    mirror = null;
+    if (served) {
+      context.machine().deactivated();
+    }
+  }
+}

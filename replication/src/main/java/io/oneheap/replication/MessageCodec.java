@@ -1,0 +1,133 @@
+package io.oneheap.replication;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Output;
+import io.oneheap.replication.Message.Canvass;
+import io.oneheap.replication.Message.Follow;
+import io.oneheap.replication.Message.Hello;
+import io.oneheap.replication.Message.Offer;
+import io.oneheap.replication.Message.Progress;
+import io.oneheap.replication.Message.Start;
+import io.oneheap.replication.Message.State;
+import io.oneheap.replication.Message.Vote;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The wire form of {@link Message}. Its version is the greeting's. */
+final class MessageCodec {
+  private static final int HELLO = 16;
+  private static final int STATE = 17;
+  private static final int CANVASS = 18;
+  private static final int VOTE = 19;
+  private static final int OFFER = 20;
+  private static final int FOLLOW = 21;
+  private static final int START = 22;
+  private static final int PROGRESS = 23;
+
+  private static final int MAX_SERVERS = 3;
+
+  /** Leaves room to add to a view or a position without overflow. */
+  private static final long MAX_NUMBER = 1L << 60;
+
+  private MessageCodec() {}
+
+  static byte[] encode(Message message) {
+    Output out = new Output();
+    if (message instanceof Progress m) {
+      out.writeByte(PROGRESS).writeVar(m.view()).writeVar(m.forced()).writeBoolean(m.good());
+    } else if (message instanceof State m) {
+      write(out.writeByte(STATE), m.stance());
+      write(out, m.end()).writeVar(m.saved()).writeVar(m.keepFrom());
+    } else if (message instanceof Hello m) {
+      out.writeByte(HELLO).writeVar(m.servers()).writeVar(m.from()).writeVar(m.to());
+      out.writeFixed(m.heap());
+    } else if (message instanceof Canvass m) {
+      write(out.writeByte(CANVASS).writeVar(m.view()), m.end());
+    } else if (message instanceof Vote m) {
+      out.writeByte(VOTE).writeVar(m.view()).writeBoolean(m.good()).writeChoice(m.trust());
+    } else if (message instanceof Offer m) {
+      out.writeByte(OFFER).writeVar(m.view()).writeFixed(m.heap()).writeVar(m.end());
+      out.writeBoolean(m.unanimous());
+    } else if (message instanceof Follow m) {
+      out.writeByte(FOLLOW).writeVar(m.view()).writeVar(m.ends().size());
+      m.ends().forEach(end -> write(out, end));
+    } else if (message instanceof Start m) {
+      write(out.writeByte(START).writeVar(m.view()), m.point()).writeVar(m.snapshotBytes());
+    }
+    return out.toArray();
+  }
+
+  static Message decode(byte[] frame) {
+    Input in = new Input(frame);
+    Message message =
+        switch (in.readByte()) {
+          case HELLO -> new Hello(small(in), small(in), small(in), in.readFixed());
+          case STATE -> new State(stance(in), point(in), number(in), number(in));
+          case CANVASS -> new Canvass(number(in), point(in));
+          case VOTE -> new Vote(number(in), in.readBoolean(), in.readChoice(Trust.values()));
+          case OFFER -> new Offer(number(in), in.readFixed(), number(in), in.readBoolean());
+          case FOLLOW -> new Follow(number(in), points(in));
+          case START -> new Start(number(in), point(in), number(in));
+          case PROGRESS -> new Progress(number(in), number(in), in.readBoolean());
+          default -> throw new MalformedException("unknown kind of message");
+        };
+    if (in.hasRemaining()) {
+      throw new MalformedException("bytes follow a message");
+    }
+    return message;
+  }
+
+  private static void write(Output out, Stance stance) {
+    out.writeFixed(stance.heap())
+        .writeVar(stance.view())
+        .writeBoolean(stance.good())
+        .writeChoice(stance.trust())
+        .writeBoolean(stance.leading())
+        .writeBoolean(stance.adrift())
+        .writeBoolean(stance.fit())
+        .writeBoolean(stance.hasNodes())
+        .writeVar(stance.goodPeers());
+  }
+
+  private static Output write(Output out, Point point) {
+    return out.writeVar(point.view()).writeVar(point.position());
+  }
+
+  private static Stance stance(Input in) {
+    return new Stance(
+        in.readFixed(),
+        number(in),
+        in.readBoolean(),
+        in.readChoice(Trust.values()),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readBoolean(),
+        in.readBoolean(),
+        small(in));
+  }
+
+  private static Point point(Input in) {
+    return new Point(number(in), number(in));
+  }
+
+  private static List<Point> points(Input in) {
+    List<Point> points = new ArrayList<>();
+    for (int left = in.readCount(Integer.MAX_VALUE); left > 0; left--) {
+      points.add(point(in));
+    }
+    return points;
+  }
+
+  private static int small(Input in) {
+    return in.readInt(MAX_SERVERS);
+  }
+
+  private static long number(Input in) {
+    long number = in.readVar();
+    if (number < 0 || number > MAX_NUMBER) {
+      throw new MalformedException("a view or a position is out of range");
+    }
+    return number;
+  }
+}

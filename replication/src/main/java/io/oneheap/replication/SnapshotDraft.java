@@ -1,0 +1,138 @@
+package io.oneheap.replication;
+
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.replication.disk.Disk;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * A snapshot being written, from the state machine or from the active. It takes its real name only
+ * when all of it is on disk, so the old state stands until the new is complete.
+ */
+final class SnapshotDraft {
+  private enum Stage {
+    OPEN,
+    COMMITTING,
+    DONE,
+    ABANDONED
+  }
+
+  private final DiskQueue disk;
+  private final String name;
+  private final String draft;
+  private final Point point;
+  private final Consumer<SnapshotFile> committed;
+  private final List<Block> waiting = new ArrayList<>();
+  private Stage stage = Stage.OPEN;
+  private long addedBytes;
+  private long forcedBytes;
+  private boolean ended;
+  private boolean writing = true;
+
+  SnapshotDraft(DiskQueue disk, String name, Point point, Consumer<SnapshotFile> committed) {
+    this.disk = disk;
+    this.name = name;
+    this.draft = name + FileNames.DRAFT_SUFFIX;
+    this.point = point;
+    this.committed = committed;
+    submit(
+        directory -> {
+          directory.create(draft);
+          directory.write(draft, 0, ByteBuffer.wrap(Preamble.bytes()));
+        },
+        () -> writing = false);
+  }
+
+  long addedBytes() {
+    return addedBytes;
+  }
+
+  long forcedBytes() {
+    return forcedBytes;
+  }
+
+  /** Returns whether the snapshot will become the latest unless the disk fails. */
+  boolean isCommitting() {
+    return stage == Stage.COMMITTING;
+  }
+
+  boolean isDone() {
+    return stage == Stage.DONE;
+  }
+
+  boolean isAbandoned() {
+    return stage == Stage.ABANDONED;
+  }
+
+  /** Adds the next block. A marker is the last. */
+  void add(Block block) {
+    if (ended || block.view() != point.view() || block.saved() != point.position()) {
+      throw new MalformedException("a block is not part of the snapshot");
+    }
+    waiting.add(block);
+    addedBytes = block.end();
+    ended = block.kind() == Block.MARKER;
+  }
+
+  void flush() {
+    if (writing || stage != Stage.OPEN) {
+      return;
+    }
+    if (!waiting.isEmpty()) {
+      write();
+    } else if (ended) {
+      stage = Stage.COMMITTING;
+      submit(
+          directory -> {
+            directory.rename(draft, name);
+            directory.forceNames();
+          },
+          () -> {
+            stage = Stage.DONE;
+            committed.accept(new SnapshotFile(name, point, addedBytes));
+          });
+    }
+  }
+
+  /** Deletes the draft, unless it is too late for that. */
+  void abandon() {
+    if (stage == Stage.OPEN) {
+      discard();
+    }
+  }
+
+  // Each write is forced, since one large force at the end would stall the log's small ones.
+  private void write() {
+    List<Block> blocks = List.copyOf(waiting);
+    long offset = Preamble.BYTES + forcedBytes;
+    long end = addedBytes;
+    waiting.clear();
+    writing = true;
+    submit(
+        directory -> {
+          directory.write(draft, offset, Bytes.join(blocks));
+          directory.force(draft);
+        },
+        () -> {
+          writing = false;
+          forcedBytes = end;
+        });
+  }
+
+  private void submit(DiskQueue.Change change, Runnable done) {
+    disk.change(Disk.Lane.SNAPSHOTS, change, done, this::discard);
+  }
+
+  private void discard() {
+    stage = Stage.ABANDONED;
+    disk.insist(
+        Disk.Lane.SNAPSHOTS,
+        directory -> {
+          directory.delete(draft);
+          directory.delete(name);
+        },
+        () -> {});
+  }
+}

@@ -1,0 +1,23 @@
+package io.oneheap.replication;
+
+/**
+ * What a server tells its peers about itself.
+ *
+ * @param view the highest view that it has promised
+ * @param good whether it is in good standing: it has caught up since its process started
+ * @param leading whether it leads {@code view}, or is gathering votes for it
+ * @param adrift whether it hears from no server that is leading, itself included
+ * @param fit whether it could serve at once: its disk works and its state is loaded
+ * @param hasNodes whether any node reaches it
+ * @param goodPeers how many servers in good standing it hears from
+ */
+record Stance(
+    long heap,
+    long view,
+    boolean good,
+    Trust trust,
+    boolean leading,
+    boolean adrift,
+    boolean fit,
+    boolean hasNodes,
+    int goodPeers) {}

@@ -1,0 +1,46 @@
+package io.oneheap.replication;
+
+import java.util.BitSet;
+
+/**
+ * How a new process earns the right to vote and to count as a copy. Its disk may be old, so it may
+ * have forgotten promises and records.
+ *
+ * <ol>
+ *   <li>It is <i>vouched for</i> once both other servers, in good standing, have told it their
+ *       views; or once it has taken part in a vote of all three. Its promise is then as high as any
+ *       that its earlier processes made, and it may follow an active.
+ *   <li>It is <i>good</i> once it has forced that active's log as far as it went when offered, or
+ *       has itself been elected.
+ * </ol>
+ */
+final class Standing {
+  private final BitSet goodAnswers = new BitSet();
+  private boolean vouchedFor;
+  private boolean good;
+
+  boolean isVouchedFor() {
+    return vouchedFor;
+  }
+
+  boolean isGood() {
+    return good;
+  }
+
+  /** Notes what a peer told this process. The caller has raised its promise to the peer's view. */
+  void heard(int peer, Stance stance) {
+    if (stance.good()) {
+      goodAnswers.set(peer);
+      vouchedFor |= goodAnswers.cardinality() == 2;
+    }
+  }
+
+  void votedWithAll() {
+    vouchedFor = true;
+  }
+
+  void caughtUp() {
+    vouchedFor = true;
+    good = true;
+  }
+}

@@ -1,0 +1,235 @@
+package io.oneheap.replication;
+
+import io.oneheap.replication.disk.Directory;
+import io.oneheap.replication.disk.Disk;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One server's durable state, and the upkeep that every role shares: applying the saved log, taking
+ * snapshots and cutting the log. Invariant: {@code log.start <= snapshot <= saved <= log.end}, and
+ * only what is both saved and forced here is applied.
+ */
+final class Storage {
+  private static final long UPKEEP_NANOS = 1_000_000_000;
+
+  final IdentityWriter identity;
+  final Log log;
+  final Snapshots snapshots;
+  final Applier applier;
+
+  private final Context context;
+  private final ReplicaSettings settings;
+  private final DiskQueue disk;
+
+  /** Why the files on disk are unusable. They stay until an active can replace them. */
+  private @Nullable String leftovers;
+
+  private boolean clearing;
+  private long saved;
+  private long keepFrom;
+  private @Nullable Checkpoint checkpoint;
+  private @Nullable SnapshotDraft fetched;
+  private long nextCheckpointNanos;
+  private double checkpointSlack;
+  private boolean mending;
+  private long freeBytes;
+  private long nextMeasureNanos;
+
+  Storage(Context context, Contents contents, long freeBytes) {
+    this.context = context;
+    this.settings = context.settings();
+    this.disk = new DiskQueue(context.disk(), context.timing(), context.troubles());
+    this.identity = new IdentityWriter(disk, contents.identity(), context.servers().size());
+    this.log = new Log(disk, context.timing(), settings, contents);
+    this.snapshots = new Snapshots(disk, settings, contents.snapshot());
+    this.applier = new Applier(context.machine(), log, snapshots, settings);
+    this.leftovers = contents.damage();
+    this.saved = contents.saved();
+    this.freeBytes = freeBytes;
+    this.checkpointSlack = drawSlack();
+    identity.setView(Math.max(identity.view(), log.history().end().view()));
+    if (leftovers != null) {
+      identity.setTrust(Trust.PARTIAL);
+    }
+  }
+
+  /** Returns how much of this server's log it knows to be saved. */
+  long saved() {
+    return saved;
+  }
+
+  void noteSaved(long position) {
+    saved = Math.max(saved, Math.min(position, log.end()));
+  }
+
+  /** Returns where the mirror that is furthest behind needs the log from. */
+  long keepFrom() {
+    return keepFrom;
+  }
+
+  void setKeepFrom(long position) {
+    keepFrom = position;
+  }
+
+  long freeBytes() {
+    return freeBytes;
+  }
+
+  boolean isLow() {
+    return freeBytes < settings.lowDiskBytes();
+  }
+
+  /** Returns how much log before the latest snapshot is kept for a mirror that needs it. */
+  long lagBytes() {
+    long roomy = Math.max(settings.lagBytes(), 2 * snapshots.latest().bytes());
+    return Math.max(checkpointBytes(), isLow() ? 0 : roomy);
+  }
+
+  /**
+   * Returns whether the log may be appended to: it is a heap's, and no snapshot is replacing it.
+   */
+  boolean isUsable() {
+    return identity.heap() != 0
+        && leftovers == null
+        && (fetched == null || !fetched.isCommitting());
+  }
+
+  /** Works towards following an active of {@code heap}, and returns whether all is ready. */
+  boolean prepareToFollow(long heap) {
+    if (leftovers == null) {
+      identity.setHeap(heap);
+    } else if (!clearing && identity.isForced()) {
+      clearing = true;
+      clearLeftovers();
+    }
+    // Waiting for the log bounds what a stuck disk holds in memory, however often it reconnects.
+    return isUsable() && identity.isForced() && log.forced() == log.end();
+  }
+
+  // The tasks of the storage that found the damage may still be queued, in any lane.
+  private void clearLeftovers() {
+    DiskQueue.Change deleteAll =
+        directory -> {
+          for (String file : directory.list().keySet()) {
+            if (Contents.isData(file) || FileNames.isDraft(file)) {
+              directory.delete(file);
+            }
+          }
+          directory.forceNames();
+        };
+    Runnable delete = () -> disk.insist(Disk.Lane.LOG, deleteAll, () -> leftovers = null);
+    Runnable drain = () -> disk.insist(Disk.Lane.SNAPSHOTS, directory -> {}, delete);
+    disk.insist(Disk.Lane.SEGMENTS, directory -> {}, drain);
+  }
+
+  /** Begins a snapshot from the active, which replaces the log once it is complete. */
+  SnapshotDraft fetch(Point point) {
+    fetched =
+        snapshots.draft(
+            point,
+            () -> {
+              log.restartAt(point);
+              saved = point.position();
+            });
+    return fetched;
+  }
+
+  /** Replaces damaged files, which hold only what is applied, with a new snapshot. */
+  void mend() {
+    context.troubles().report("damage", "A damaged file is being replaced with a new snapshot.");
+    mending = true;
+  }
+
+  void tick() {
+    disk.tick();
+    Timing timing = context.timing();
+    if (timing.nowNanos() >= nextMeasureNanos) {
+      nextMeasureNanos = Long.MAX_VALUE;
+      Runnable again = () -> nextMeasureNanos = timing.nowNanos() + UPKEEP_NANOS;
+      disk.submit(
+          Disk.Lane.SEGMENTS,
+          Directory::freeBytes,
+          bytes -> {
+            freeBytes = bytes;
+            again.run();
+          },
+          again);
+    }
+    Troubles troubles = context.troubles();
+    if (isLow()) {
+      troubles.report("space", "The disk has only " + (freeBytes >> 20) + " MiB free.");
+    }
+    if (log.stalledNanos() > 2 * settings.silenceNanos()) {
+      troubles.report("stall", "The log cannot be forced: the disk is full, stuck or broken.");
+    }
+    if (leftovers != null) {
+      troubles.report("damage", "This server must fetch the heap again, since " + leftovers + ".");
+    }
+  }
+
+  void apply() {
+    if (checkpoint != null && applier.needsSnapshot()) {
+      checkpoint.abandon();
+      checkpoint = null;
+    }
+    applier.applyUpTo(Math.min(saved, log.forced()));
+  }
+
+  /** Starts the disk's next writes. */
+  void flush() {
+    identity.flush();
+    if (identity.heap() != 0 && leftovers == null) {
+      long snapshot = snapshots.position();
+      log.cut(Math.min(snapshot, Math.max(keepFrom, snapshot - lagBytes())));
+      long spareBytes = isLow() ? settings.segmentBytes() : 2 * checkpointBytes();
+      log.flush(Math.min(keepFrom, applier.applied().position()), spareBytes);
+    }
+  }
+
+  /** Takes a snapshot's next chunks, or begins one if it is due. */
+  void advanceCheckpoint() {
+    Timing timing = context.timing();
+    if (checkpoint != null) {
+      if (!checkpoint.advance()) {
+        checkpoint = null;
+        checkpointSlack = drawSlack();
+      }
+      return;
+    }
+    Point point = applier.applied();
+    boolean due = point.position() - snapshots.position() > checkpointSlack * checkpointBytes();
+    if ((due || mending)
+        && timing.nowNanos() >= nextCheckpointNanos
+        && !applier.needsSnapshot()
+        && !snapshots.isCrowded()) {
+      nextCheckpointNanos = timing.nowNanos() + UPKEEP_NANOS; // Stands only if this one fails.
+      SnapshotDraft draft = snapshots.draft(point, this::checkpointed);
+      checkpoint = new Checkpoint(timing, settings, point, context.machine().snapshot(), draft);
+    }
+  }
+
+  void close() {
+    if (checkpoint != null) {
+      checkpoint.abandon();
+    }
+    disk.close();
+  }
+
+  private void checkpointed() {
+    nextCheckpointNanos = 0;
+    if (mending) {
+      mending = false;
+      log.cut(snapshots.position());
+    }
+  }
+
+  // Snapshots thus never write more than the log does.
+  private long checkpointBytes() {
+    return Math.max(settings.snapshotAfterBytes(), snapshots.latest().bytes());
+  }
+
+  // Keeps the three servers from all taking their snapshots at once.
+  private double drawSlack() {
+    return 1 + context.random().nextDouble() / 4;
+  }
+}

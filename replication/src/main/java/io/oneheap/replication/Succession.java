@@ -1,0 +1,72 @@
+package io.oneheap.replication;
+
+import io.oneheap.replication.Message.State;
+import io.oneheap.replication.Message.Vote;
+import java.util.Comparator;
+import java.util.List;
+
+/**
+ * Decides when to stand for a view; safety does not rest on it. A server stands only if enough
+ * peers say that they too have no active, so one that is cut off disturbs nobody. The best placed
+ * stands at once, and the others after a random wait, in case it cannot.
+ */
+final class Succession {
+  private static final long NEVER = Long.MAX_VALUE;
+
+  private static final Comparator<State> PREFERENCE =
+      Comparator.<State, Boolean>comparing(state -> state.stance().good())
+          .thenComparing(state -> state.stance().fit())
+          .thenComparing(State::end)
+          .thenComparing(state -> state.stance().hasNodes());
+
+  private final Context context;
+  private long standNanos = NEVER;
+
+  Succession(Context context) {
+    this.context = context;
+  }
+
+  boolean shouldStand(State own, List<Link> links) {
+    Stance stance = own.stance();
+    if (!stance.adrift()) {
+      standNanos = NEVER;
+      return false;
+    }
+    List<Link> willing =
+        links.stream()
+            .filter(link -> link.stance().adrift() && link.stance().view() == stance.view())
+            .toList();
+    Vote vote = new Vote(stance.view(), stance.good(), stance.trust());
+    int servers = context.servers().size();
+    if (!Candidacy.carries(servers, vote, Candidacy.expected(willing, own.end()))) {
+      standNanos = NEVER;
+      if (willing.size() + 1 == servers) {
+        checkDisks(vote, willing);
+      }
+      return false;
+    }
+    Timing timing = context.timing();
+    if (standNanos == NEVER) {
+      long waitNanos = timing.patienceNanos() / 4;
+      standNanos = timing.nowNanos() + waitNanos + context.random().nextLong(waitNanos + 1);
+    }
+    return timing.nowNanos() >= standNanos || willing.stream().noneMatch(l -> outranks(l, own));
+  }
+
+  private boolean outranks(Link link, State own) {
+    int order = PREFERENCE.compare(link.state(), own);
+    return order > 0 || (order == 0 && link.peer() < context.self());
+  }
+
+  private void checkDisks(Vote own, List<Link> all) {
+    Point anyEnd = new Point(Long.MAX_VALUE, 0);
+    if (!Candidacy.carries(all.size() + 1, own, Candidacy.expected(all, anyEnd))) {
+      context
+          .troubles()
+          .report(
+              "disks",
+              "Fewer than two servers hold the heap, so no view can start. Restore a disk, restart"
+                  + " from the survivor, or create a heap if there has never been one.");
+    }
+  }
+}

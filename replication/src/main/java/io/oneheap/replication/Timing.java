@@ -1,0 +1,60 @@
+package io.oneheap.replication;
+
+import java.util.function.LongSupplier;
+
+/**
+ * A replica's sense of time. Its clock leaves out the replica's own pauses, so that it never blames
+ * a peer for them. Its patience doubles when timeouts keep firing, so that a loaded machine settles
+ * on a view, and shrinks again once they stop.
+ */
+final class Timing {
+  private static final int FREE_STRIKES = 2;
+  private static final int MAX_DOUBLINGS = 3;
+  private static final int CALM_TIMEOUTS = 5;
+
+  private final LongSupplier clockNanos;
+  private final long silenceNanos;
+  private long lastReadNanos;
+  private long nowNanos;
+  private int strikes;
+  private long calmSinceNanos;
+
+  Timing(LongSupplier clockNanos, long silenceNanos) {
+    this.clockNanos = clockNanos;
+    this.silenceNanos = silenceNanos;
+    this.lastReadNanos = clockNanos.getAsLong();
+  }
+
+  void advance() {
+    long readNanos = clockNanos.getAsLong();
+    nowNanos += Math.min(readNanos - lastReadNanos, beatNanos());
+    lastReadNanos = readNanos;
+    if (strikes > 0 && since(calmSinceNanos) > CALM_TIMEOUTS * patienceNanos()) {
+      strikes--;
+      calmSinceNanos = nowNanos;
+    }
+  }
+
+  long nowNanos() {
+    return nowNanos;
+  }
+
+  long since(long earlierNanos) {
+    return nowNanos - earlierNanos;
+  }
+
+  /** Returns the time between heartbeats, and between tries of what failed. */
+  long beatNanos() {
+    return silenceNanos / 5;
+  }
+
+  long patienceNanos() {
+    return silenceNanos << Math.max(0, strikes - FREE_STRIKES);
+  }
+
+  /** Notes that a timeout fired. */
+  void strike() {
+    strikes = Math.min(strikes + 1, FREE_STRIKES + MAX_DOUBLINGS);
+    calmSinceNanos = nowNanos;
+  }
+}
