@@ -1,0 +1,170 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_PROTECTED;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+import static org.objectweb.asm.Opcodes.F_NEW;
+
+import io.oneheap.node.Handle;
+import io.oneheap.runtime.FieldAccess;
+import io.oneheap.runtime.Shareable;
+import io.oneheap.runtime.Woven;
+import java.util.List;
+import org.objectweb.asm.AnnotationVisitor;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.GeneratorAdapter;
+import org.objectweb.asm.commons.Method;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldNode;
+
+/**
+ * Gives a class its handle, and a static getter and setter for each shared field. They use the real
+ * field while the handle is null, and the runtime afterwards. The runtime knows a field by its
+ * number, which counts through the class's lineage from the top.
+ */
+final class Accessors {
+  private static final String HANDLE_FIELD = "oneheap$handle";
+  private static final Type HANDLE = Type.getType(Handle.class);
+  private static final Type RUNTIME = Type.getType(FieldAccess.class);
+  private static final int VISIBILITY = ACC_PUBLIC | ACC_PROTECTED | ACC_PRIVATE;
+
+  private final Outline outline;
+  private final Type self;
+  private final List<Outline> ancestors;
+
+  Accessors(Hierarchy hierarchy, Outline outline) {
+    this.outline = outline;
+    this.self = Type.getObjectType(outline.name());
+    this.ancestors = hierarchy.lineage(outline.superName());
+  }
+
+  static Method getter(String declarer, String field, String descriptor) {
+    Type[] parameters = {Type.getObjectType(declarer)};
+    return new Method(Woven.GETTER_PREFIX + field, Type.getType(descriptor), parameters);
+  }
+
+  static Method setter(String declarer, String field, String descriptor) {
+    Type[] parameters = {Type.getObjectType(declarer), Type.getType(descriptor)};
+    return new Method(Woven.SETTER_PREFIX + field, Type.VOID_TYPE, parameters);
+  }
+
+  void addTo(ClassNode node) {
+    if (ancestors.stream().noneMatch(Outline::shareable)) {
+      addHandle(node);
+    }
+    int number = ancestors.stream().mapToInt(each -> each.sharedFields().size()).sum();
+    AnnotationVisitor woven = node.visitAnnotation(Type.getDescriptor(Woven.class), true);
+    woven.visit("firstNumber", number);
+    AnnotationVisitor names = woven.visitArray("fields");
+    for (FieldNode field : outline.sharedFields()) {
+      names.visit(null, field.name);
+      addGetter(node, field, number);
+      addSetter(node, field, number);
+      number++;
+    }
+  }
+
+  private void addHandle(ClassNode node) {
+    node.interfaces.add(Type.getInternalName(Shareable.class));
+    if (node.signature != null) {
+      node.signature += Type.getDescriptor(Shareable.class);
+    }
+    node.visitField(
+        ACC_PROTECTED | ACC_TRANSIENT | ACC_SYNTHETIC,
+        HANDLE_FIELD,
+        HANDLE.getDescriptor(),
+        null,
+        null);
+
+    GeneratorAdapter get = add(node, ACC_PUBLIC, new Method("oneheapHandle", HANDLE, new Type[0]));
+    get.loadThis();
+    get.getField(self, HANDLE_FIELD, HANDLE);
+    get.returnValue();
+
+    GeneratorAdapter set =
+        add(node, ACC_PUBLIC, new Method("oneheapHandle", Type.VOID_TYPE, new Type[] {HANDLE}));
+    set.loadThis();
+    set.loadArg(0);
+    set.putField(self, HANDLE_FIELD, HANDLE);
+    set.returnValue();
+  }
+
+  private void addGetter(ClassNode node, FieldNode field, int number) {
+    Type type = Type.getType(field.desc);
+    GeneratorAdapter code = addAccessor(node, field, getter(node.name, field.name, field.desc));
+    Object[] locals = {node.name};
+    Label shared = code.newLabel();
+    loadHandle(code);
+    code.ifNonNull(shared);
+    code.loadArg(0);
+    code.getField(self, field.name, type);
+    if (Code.isReference(type)) {
+      // Sharing sets the handle and then clears the field, so a null needs a second look.
+      Label done = code.newLabel();
+      code.dup();
+      code.ifNonNull(done);
+      code.pop();
+      code.invokeStatic(RUNTIME, Method.getMethod("void fence()"));
+      loadHandle(code);
+      code.ifNonNull(shared);
+      code.push((String) null);
+      code.mark(done);
+      code.visitFrame(F_NEW, 1, locals, 1, new Object[] {Code.inFrame(type)});
+    }
+    code.returnValue();
+
+    code.mark(shared);
+    code.visitFrame(F_NEW, 1, locals, 0, null);
+    loadHandle(code);
+    code.push(number);
+    Type[] parameters = {HANDLE, Type.INT_TYPE};
+    code.invokeStatic(
+        RUNTIME, new Method("get" + Code.suffix(type), Code.erased(type), parameters));
+    if (Code.isReference(type)) {
+      code.checkCast(type);
+    }
+    code.returnValue();
+  }
+
+  /** Only a constructor may write a final field, so there the caller has done the real write. */
+  private void addSetter(ClassNode node, FieldNode field, int number) {
+    Type type = Type.getType(field.desc);
+    GeneratorAdapter code = addAccessor(node, field, setter(node.name, field.name, field.desc));
+    Label shared = code.newLabel();
+    loadHandle(code);
+    code.ifNonNull(shared);
+    if ((field.access & ACC_FINAL) == 0) {
+      code.loadArgs();
+      code.putField(self, field.name, type);
+    }
+    code.returnValue();
+
+    code.mark(shared);
+    code.visitFrame(F_NEW, 2, new Object[] {node.name, Code.inFrame(type)}, 0, null);
+    loadHandle(code);
+    code.push(number);
+    code.loadArg(1);
+    code.valueOf(type);
+    Type[] parameters = {HANDLE, Type.INT_TYPE, Code.OBJECT};
+    code.invokeStatic(RUNTIME, new Method("set", Type.VOID_TYPE, parameters));
+    code.returnValue();
+  }
+
+  private void loadHandle(GeneratorAdapter code) {
+    code.loadArg(0);
+    code.getField(self, HANDLE_FIELD, HANDLE);
+  }
+
+  private static GeneratorAdapter addAccessor(ClassNode node, FieldNode field, Method method) {
+    return add(node, (field.access & VISIBILITY) | ACC_STATIC, method);
+  }
+
+  private static GeneratorAdapter add(ClassNode node, int access, Method method) {
+    return new GeneratorAdapter(access | ACC_SYNTHETIC, method, null, null, node);
+  }
+}

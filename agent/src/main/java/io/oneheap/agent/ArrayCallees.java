@@ -1,0 +1,64 @@
+package io.oneheap.agent;
+
+import java.util.Set;
+
+/**
+ * Knows the JDK methods that are done with an array argument when they return. Only those can be
+ * lent a copy of a shared array: one that keeps it, like {@code ByteBuffer.wrap}, would go on to
+ * read and write the copy.
+ */
+final class ArrayCallees {
+  private static final Set<String> CLASSES =
+      Set.of(
+          "java/lang/Character",
+          "java/lang/String",
+          "java/lang/StringBuffer",
+          "java/lang/StringBuilder",
+          "java/math/BigDecimal",
+          "java/math/BigInteger",
+          "java/nio/file/Files",
+          "java/nio/file/Path",
+          "java/nio/file/Paths",
+          "java/security/MessageDigest",
+          "java/security/Signature",
+          "java/text/MessageFormat",
+          "java/util/Arrays",
+          "java/util/Base64$Decoder",
+          "java/util/Base64$Encoder",
+          "java/util/BitSet",
+          "java/util/Collections",
+          "java/util/EnumSet",
+          "java/util/HexFormat",
+          "java/util/Objects",
+          "java/util/UUID",
+          "javax/crypto/Cipher",
+          "javax/crypto/Mac",
+          "javax/crypto/spec/IvParameterSpec",
+          "javax/crypto/spec/SecretKeySpec");
+
+  private static final Set<String> METHODS =
+      Set.of(
+          "append",
+          "format",
+          "get",
+          "nextBytes",
+          "of",
+          "ofEntries",
+          "print",
+          "printf",
+          "println",
+          "put",
+          "read",
+          "readFully",
+          "readNBytes",
+          "toArray",
+          "update",
+          "write",
+          "writeBytes");
+
+  private ArrayCallees() {}
+
+  static boolean letsGo(String owner, String method) {
+    return CLASSES.contains(owner) || (owner.startsWith("java/") && METHODS.contains(method));
+  }
+}

@@ -1,0 +1,175 @@
+package io.oneheap.agent;
+
+import static io.oneheap.agent.Code.OBJECT;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DASTORE;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.IALOAD;
+import static org.objectweb.asm.Opcodes.IASTORE;
+import static org.objectweb.asm.Opcodes.LASTORE;
+import static org.objectweb.asm.Opcodes.SALOAD;
+import static org.objectweb.asm.Opcodes.SASTORE;
+import static org.objectweb.asm.Type.INT_TYPE;
+import static org.objectweb.asm.Type.VOID_TYPE;
+
+import io.oneheap.agent.Code.Temporary;
+import io.oneheap.runtime.ArrayAccess;
+import io.oneheap.runtime.ArrayCalls;
+import java.util.Optional;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+
+/** Hooks one method's array loads and stores, and the places where arrays leave woven code. */
+final class ArrayWeaver {
+  private static final Type STRING = Type.getType(String.class);
+
+  /** Calls that {@link ArrayCalls} does itself, with the same parameters. */
+  private static final Set<String> REPLACED =
+      Set.of("java/lang/System.arraycopy", "java/util/Arrays.asList");
+
+  private final MethodNode method;
+  private final StackTypes stacks;
+  private final Hierarchy hierarchy;
+
+  private ArrayWeaver(MethodNode method, StackTypes stacks, Hierarchy hierarchy) {
+    this.method = method;
+    this.stacks = stacks;
+    this.hierarchy = hierarchy;
+  }
+
+  static void weave(MethodNode method, StackTypes stacks, Hierarchy hierarchy) {
+    ArrayWeaver weaver = new ArrayWeaver(method, stacks, hierarchy);
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      int opcode = instruction.getOpcode();
+      if (opcode >= IALOAD && opcode <= SALOAD) {
+        weaver.weaveLoad(instruction);
+      } else if (opcode >= IASTORE && opcode <= SASTORE) {
+        weaver.weaveStore(instruction);
+      } else if (opcode == ARETURN) {
+        weaver.weaveReturn(instruction);
+      } else if (instruction instanceof MethodInsnNode call) {
+        weaver.weaveCall(call);
+      }
+    }
+  }
+
+  private void weaveLoad(AbstractInsnNode load) {
+    Type array = stacks.arrayAt(load, 1);
+    if (array == null) {
+      return; // The constant null, so the instruction throws.
+    }
+    Type element = elementOf(array);
+    Type erased = Code.erased(element);
+    if (!erased.equals(element)) {
+      method.instructions.insert(load, new TypeInsnNode(CHECKCAST, element.getInternalName()));
+    }
+    method.instructions.set(
+        load, Code.hook(ArrayAccess.class, "load", erased, arrayOf(erased), INT_TYPE));
+  }
+
+  private void weaveStore(AbstractInsnNode store) {
+    boolean wide = store.getOpcode() == LASTORE || store.getOpcode() == DASTORE;
+    Type array = stacks.arrayAt(store, wide ? 3 : 2);
+    if (array != null) {
+      Type erased = Code.erased(elementOf(array));
+      method.instructions.set(
+          store,
+          Code.hook(ArrayAccess.class, "store", VOID_TYPE, arrayOf(erased), INT_TYPE, erased));
+    }
+  }
+
+  /** A private method's caller is woven, unless the method is a lambda's body. */
+  private void weaveReturn(AbstractInsnNode instruction) {
+    boolean callerIsWoven = (method.access & (ACC_PRIVATE | ACC_SYNTHETIC)) == ACC_PRIVATE;
+    if (!callerIsWoven && stacks.arrayAt(instruction, 0) != null) {
+      method.instructions.insertBefore(
+          instruction,
+          Code.listOf(
+              new InsnNode(DUP), Code.hook(ArrayCalls.class, "returning", VOID_TYPE, OBJECT)));
+    }
+  }
+
+  private void weaveCall(MethodInsnNode call) {
+    if (REPLACED.contains(call.owner + "." + call.name)) {
+      call.owner = Type.getInternalName(ArrayCalls.class);
+      return;
+    }
+    Type[] parameters = Type.getArgumentTypes(call.desc);
+    boolean[] isArray = new boolean[parameters.length];
+    boolean any = false;
+    int words = 0;
+    for (int i = parameters.length - 1; i >= 0; i--) {
+      isArray[i] = stacks.arrayAt(call, words) != null;
+      any |= isArray[i];
+      words += parameters[i].getSize();
+    }
+    Optional<String> declarer = any ? hierarchy.unwovenDeclarer(call) : Optional.empty();
+    declarer.ifPresent(owner -> weaveArguments(call, owner, parameters, isArray));
+  }
+
+  private void weaveArguments(
+      MethodInsnNode call, String declarer, Type[] parameters, boolean[] isArray) {
+    InsnList before = new InsnList();
+    InsnList after = new InsnList();
+    String callee = declarer.replace('/', '.') + "." + call.name;
+    for (int i = 0; i < parameters.length; i++) {
+      Temporary argument = Temporary.in(method, parameters[i]);
+      before.insert(argument.store());
+      before.add(argument.load());
+      if (!isArray[i]) {
+        continue;
+      }
+      before.add(new InsnNode(DUP));
+      if (parameters[i].getSort() != Type.ARRAY) {
+        before.add(Code.hook(ArrayCalls.class, "show", VOID_TYPE, OBJECT));
+      } else if (ArrayCallees.letsGo(declarer, call.name)) {
+        if (call.name.startsWith("deep")) {
+          before.add(Code.hook(ArrayCalls.class, "show", VOID_TYPE, OBJECT));
+          before.add(new InsnNode(DUP));
+        }
+        lend(call, argument, before, after);
+      } else {
+        before.add(new LdcInsnNode(callee));
+        before.add(Code.hook(ArrayCalls.class, "refuseIfShared", VOID_TYPE, OBJECT, STRING));
+      }
+    }
+    method.instructions.insertBefore(call, before);
+    method.instructions.insert(call, after);
+  }
+
+  /** Turns the two copies of an argument on the stack into the array that the callee gets. */
+  private void lend(MethodInsnNode call, Temporary argument, InsnList before, InsnList after) {
+    Temporary loan = Temporary.in(method, OBJECT);
+    before.add(Code.hook(ArrayCalls.class, "lend", OBJECT, OBJECT));
+    before.add(new InsnNode(DUP));
+    before.add(loan.store());
+    before.add(Code.hook(ArrayCalls.class, "argument", OBJECT, OBJECT, OBJECT));
+    before.add(new TypeInsnNode(CHECKCAST, argument.type().getInternalName()));
+    after.add(loan.load());
+    after.add(Code.hook(ArrayCalls.class, "settle", VOID_TYPE, OBJECT));
+    Type result = Type.getReturnType(call.desc);
+    if (result.equals(argument.type())) {
+      after.add(loan.load());
+      after.add(Code.hook(ArrayCalls.class, "result", OBJECT, OBJECT, OBJECT));
+      after.add(new TypeInsnNode(CHECKCAST, result.getInternalName()));
+    }
+  }
+
+  private static Type elementOf(Type array) {
+    return Type.getType(array.getDescriptor().substring(1));
+  }
+
+  private static Type arrayOf(Type element) {
+    return Type.getType("[" + element.getDescriptor());
+  }
+}

@@ -1,0 +1,85 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.ILOAD;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.ISTORE;
+
+import java.util.Locale;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/** Small pieces of bytecode that the passes have in common. */
+final class Code {
+  static final Type OBJECT = Type.getType(Object.class);
+
+  private Code() {}
+
+  static MethodInsnNode hook(Class<?> owner, String name, Type result, Type... parameters) {
+    String descriptor = Type.getMethodDescriptor(result, parameters);
+    return new MethodInsnNode(INVOKESTATIC, Type.getInternalName(owner), name, descriptor, false);
+  }
+
+  static InsnList listOf(AbstractInsnNode... instructions) {
+    InsnList list = new InsnList();
+    for (AbstractInsnNode instruction : instructions) {
+      list.add(instruction);
+    }
+    return list;
+  }
+
+  static boolean isReference(Type type) {
+    return type.getSort() >= Type.ARRAY;
+  }
+
+  static Type erased(Type type) {
+    return isReference(type) ? OBJECT : type;
+  }
+
+  /** Returns how the name of a hook for this type ends: {@code Int}, {@code Object} and so on. */
+  static String suffix(Type type) {
+    String name = isReference(type) ? "object" : type.getClassName();
+    return name.substring(0, 1).toUpperCase(Locale.ROOT) + name.substring(1);
+  }
+
+  /** Returns a type as a stack map frame spells it. */
+  static Object inFrame(Type type) {
+    return switch (type.getSort()) {
+      case Type.ARRAY, Type.OBJECT -> type.getInternalName();
+      case Type.LONG -> Opcodes.LONG;
+      case Type.DOUBLE -> Opcodes.DOUBLE;
+      case Type.FLOAT -> Opcodes.FLOAT;
+      default -> Opcodes.INTEGER;
+    };
+  }
+
+  /** Returns the first instruction from here on, skipping labels, frames and line numbers. */
+  static @Nullable AbstractInsnNode firstReal(@Nullable AbstractInsnNode from) {
+    while (from != null && from.getOpcode() < 0) {
+      from = from.getNext();
+    }
+    return from;
+  }
+
+  /** A fresh local variable. No frame knows it, so it must not live across a jump target. */
+  record Temporary(Type type, int index) {
+    static Temporary in(MethodNode method, Type type) {
+      Temporary temporary = new Temporary(type, method.maxLocals);
+      method.maxLocals += type.getSize();
+      return temporary;
+    }
+
+    VarInsnNode load() {
+      return new VarInsnNode(type.getOpcode(ILOAD), index);
+    }
+
+    VarInsnNode store() {
+      return new VarInsnNode(type.getOpcode(ISTORE), index);
+    }
+  }
+}

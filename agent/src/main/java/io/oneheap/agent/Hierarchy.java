@@ -1,0 +1,100 @@
+package io.oneheap.agent;
+
+import io.oneheap.runtime.Packages;
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/** Answers questions about the classes that one loader sees, without loading any. */
+final class Hierarchy {
+  private final Packages packages;
+  private final ClassLoader loader;
+  private final Map<String, Optional<Outline>> cache;
+
+  Hierarchy(Packages packages, ClassLoader loader, Map<String, Optional<Outline>> cache) {
+    this.packages = packages;
+    this.loader = loader;
+    this.cache = cache;
+  }
+
+  /**
+   * Prefers the loader's class file to the bytes at hand, which another agent may have changed: a
+   * class and all that use it must agree on its fields. A generated class has only the bytes.
+   */
+  Outline outlineOfLoading(String name, byte[] classFile) {
+    Outline outline = outline(name).orElseGet(() -> parse(name, classFile));
+    cache.put(name, Optional.of(outline));
+    return outline;
+  }
+
+  /** Returns a class and its superclasses, nearest first, as far as they can be found. */
+  List<Outline> lineage(@Nullable String name) {
+    List<Outline> lineage = new ArrayList<>();
+    while (name != null) {
+      Optional<Outline> outline = outline(name);
+      outline.ifPresent(lineage::add);
+      name = outline.map(Outline::superName).orElse(null);
+    }
+    return lineage;
+  }
+
+  /** Finds the first match among a class and its superclasses, then among their interfaces. */
+  Optional<Outline> findSupertype(String name, Predicate<Outline> matches) {
+    List<Outline> lineage = lineage(name);
+    return lineage.stream()
+        .filter(matches)
+        .findFirst()
+        .or(
+            () ->
+                lineage.stream()
+                    .flatMap(outline -> outline.interfaces().stream())
+                    .flatMap(each -> findSupertype(each, matches).stream())
+                    .findFirst());
+  }
+
+  /** Returns the class that declares a called method, unless that class's code is woven. */
+  Optional<String> unwovenDeclarer(MethodInsnNode call) {
+    if (Packages.isReserved(call.owner) || call.owner.startsWith("[")) {
+      return Optional.of(call.owner);
+    }
+    String method = call.name + call.desc;
+    Optional<Outline> declarer =
+        findSupertype(call.owner, each -> each.methods().containsKey(method));
+    if (declarer.isEmpty()) {
+      return isNamed(call.owner) ? Optional.empty() : Optional.of(call.owner);
+    }
+    return declarer.filter(each -> !each.reach().includes(Reach.CODE)).map(Outline::name);
+  }
+
+  /** Tells whether a class is in the named packages. */
+  boolean isNamed(String name) {
+    return packages.contain(name);
+  }
+
+  private Optional<Outline> outline(String name) {
+    // Not computeIfAbsent: a loader's search may take locks that another weaving thread holds.
+    if (!cache.containsKey(name)) {
+      cache.putIfAbsent(name, read(name));
+    }
+    return cache.getOrDefault(name, Optional.empty());
+  }
+
+  private Optional<Outline> read(String name) {
+    try (InputStream in = loader.getResourceAsStream(name + ".class")) {
+      return in == null ? Optional.empty() : Optional.of(parse(name, in.readAllBytes()));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the class file of " + name, e);
+    }
+  }
+
+  private Outline parse(String name, byte[] classFile) {
+    return Outline.of(classFile, Reach.of(packages, name, classFile));
+  }
+}

@@ -1,0 +1,70 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.ACC_ENUM;
+import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldNode;
+
+/**
+ * What a class declares, read from its class file so that nothing is loaded.
+ *
+ * @param methods access flags, by name and descriptor
+ */
+record Outline(
+    String name,
+    @Nullable String superName,
+    List<String> interfaces,
+    Reach reach,
+    int access,
+    List<FieldNode> fields,
+    Map<String, Integer> methods) {
+
+  static Outline of(byte[] classFile, Reach reach) {
+    ClassNode node = new ClassNode();
+    new ClassReader(classFile).accept(node, ClassReader.SKIP_CODE | ClassReader.SKIP_DEBUG);
+    return new Outline(
+        node.name,
+        node.superName,
+        node.interfaces,
+        reach,
+        node.access,
+        node.fields,
+        node.methods.stream()
+            .collect(Collectors.toMap(each -> each.name + each.desc, each -> each.access)));
+  }
+
+  boolean isInterface() {
+    return (access & ACC_INTERFACE) != 0;
+  }
+
+  /** Tells whether instances can be shared. An enum constant is a value, and needs no handle. */
+  boolean shareable() {
+    return reach == Reach.INSTANCES && (access & (ACC_INTERFACE | ACC_ENUM)) == 0;
+  }
+
+  /** Returns the fields that live in slots once an instance is shared. */
+  List<FieldNode> sharedFields() {
+    return fields.stream().filter(this::isShared).toList();
+  }
+
+  boolean isShared(FieldNode field) {
+    return shareable() && (field.access & (ACC_STATIC | ACC_TRANSIENT)) == 0;
+  }
+
+  @Nullable FieldNode field(String fieldName, String descriptor) {
+    for (FieldNode field : fields) {
+      if (field.name.equals(fieldName) && field.desc.equals(descriptor)) {
+        return field;
+      }
+    }
+    return null;
+  }
+}

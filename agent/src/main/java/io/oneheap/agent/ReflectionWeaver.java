@@ -1,0 +1,148 @@
+package io.oneheap.agent;
+
+import static io.oneheap.agent.Code.OBJECT;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.DUP2;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Type.VOID_TYPE;
+
+import io.oneheap.agent.Code.Temporary;
+import io.oneheap.runtime.ArrayCalls;
+import io.oneheap.runtime.Lookups;
+import io.oneheap.runtime.ReflectiveAccess;
+import java.lang.reflect.Field;
+import java.util.Set;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Hooks the calls that reach fields and elements by reflection, in libraries too. The calls on a
+ * {@link Field} stay where they are, because the JDK checks their caller's access.
+ */
+final class ReflectionWeaver {
+  private static final Type FIELD = Type.getType(Field.class);
+  private static final String ARRAY = "java/lang/reflect/Array";
+  private static final String LOOKUP = "java/lang/invoke/MethodHandles$Lookup";
+  private static final Pattern ACCESS =
+      Pattern.compile("[gs]et(Boolean|Byte|Char|Short|Int|Long|Float|Double)?");
+  private static final Set<String> LOOKUP_METHODS =
+      Set.of(
+          "findGetter",
+          "findSetter",
+          "findVarHandle",
+          "unreflectGetter",
+          "unreflectSetter",
+          "unreflectVarHandle");
+
+  private ReflectionWeaver() {}
+
+  static boolean mayApplyTo(String classFile) {
+    return classFile.contains(FIELD.getInternalName())
+        || classFile.contains(ARRAY)
+        || classFile.contains("findGetter")
+        || classFile.contains("findSetter")
+        || classFile.contains("findVarHandle");
+  }
+
+  static boolean hooks(MethodInsnNode call) {
+    return switch (call.owner) {
+      case "java/lang/reflect/Field", ARRAY -> ACCESS.matcher(call.name).matches();
+      case LOOKUP -> LOOKUP_METHODS.contains(call.name);
+      case "sun/misc/Unsafe" -> call.name.equals("objectFieldOffset");
+      default -> false;
+    };
+  }
+
+  static void weave(MethodNode method) {
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction instanceof MethodInsnNode call && hooks(call)) {
+        weave(method, call);
+      }
+    }
+  }
+
+  private static void weave(MethodNode method, MethodInsnNode call) {
+    boolean reads = call.name.startsWith("get");
+    if (call.owner.equals(FIELD.getInternalName())) {
+      if (reads) {
+        weaveFieldGet(method, call);
+      } else {
+        weaveFieldSet(method, call);
+      }
+    } else if (call.owner.equals(ARRAY)) {
+      weaveArrayAccess(method, call, reads);
+    } else if (call.owner.equals(LOOKUP)) {
+      call.setOpcode(INVOKESTATIC);
+      call.desc = "(L" + LOOKUP + ";" + call.desc.substring(1);
+      call.owner = Type.getInternalName(Lookups.class);
+    } else {
+      method.instructions.insertBefore(
+          call,
+          Code.listOf(
+              new InsnNode(DUP), Code.hook(Lookups.class, "reachDirectly", VOID_TYPE, FIELD)));
+    }
+  }
+
+  private static void weaveFieldGet(MethodNode method, MethodInsnNode call) {
+    Type result = Type.getReturnType(call.desc);
+    method.instructions.insertBefore(call, new InsnNode(DUP2));
+    method.instructions.insert(
+        call, Code.hook(ReflectiveAccess.class, "got", result, FIELD, OBJECT, result));
+  }
+
+  /** Lets the JDK check and convert the value by setting it on a scratch object. */
+  private static void weaveFieldSet(MethodNode method, MethodInsnNode call) {
+    Temporary value = Temporary.in(method, Type.getArgumentTypes(call.desc)[1]);
+    Temporary target = Temporary.in(method, OBJECT);
+    Temporary scratch = Temporary.in(method, OBJECT);
+    method.instructions.insertBefore(
+        call,
+        Code.listOf(
+            value.store(),
+            target.store(),
+            new InsnNode(DUP),
+            new InsnNode(DUP),
+            target.load(),
+            Code.hook(ReflectiveAccess.class, "scratchFor", OBJECT, FIELD, OBJECT),
+            new InsnNode(DUP),
+            scratch.store(),
+            value.load()));
+    method.instructions.insert(
+        call,
+        Code.listOf(
+            target.load(),
+            scratch.load(),
+            Code.hook(ReflectiveAccess.class, "store", VOID_TYPE, FIELD, OBJECT, OBJECT)));
+  }
+
+  private static void weaveArrayAccess(MethodNode method, MethodInsnNode call, boolean reads) {
+    Temporary index = Temporary.in(method, Type.INT_TYPE);
+    if (reads) {
+      method.instructions.insertBefore(
+          call,
+          Code.listOf(
+              index.store(),
+              new InsnNode(DUP),
+              Code.hook(ArrayCalls.class, "showElements", VOID_TYPE, OBJECT),
+              index.load()));
+      return;
+    }
+    Temporary value = Temporary.in(method, Type.getArgumentTypes(call.desc)[2]);
+    Type string = Type.getType(String.class);
+    method.instructions.insertBefore(
+        call,
+        Code.listOf(
+            value.store(),
+            index.store(),
+            new InsnNode(DUP),
+            new LdcInsnNode("java.lang.reflect.Array." + call.name),
+            Code.hook(ArrayCalls.class, "refuseIfShared", VOID_TYPE, OBJECT, string),
+            index.load(),
+            value.load()));
+  }
+}

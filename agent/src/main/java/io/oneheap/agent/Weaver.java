@@ -1,0 +1,33 @@
+package io.oneheap.agent;
+
+import io.oneheap.runtime.Packages;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** Decides how much of a class to rewrite. Thread-safe. */
+final class Weaver {
+  private final Packages packages;
+  private final Map<ClassLoader, Map<String, Optional<Outline>>> outlines =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  Weaver(Packages packages) {
+    this.packages = packages;
+  }
+
+  /** Returns the rewritten class file, or null if the class has nothing to rewrite. */
+  byte @Nullable [] weave(ClassLoader loader, String name, byte[] classFile) {
+    Reach reach = Reach.of(packages, name, classFile);
+    if (reach == Reach.NOTHING) {
+      return null;
+    }
+    Hierarchy hierarchy =
+        new Hierarchy(
+            packages, loader, outlines.computeIfAbsent(loader, any -> new ConcurrentHashMap<>()));
+    return new ClassWeaver(hierarchy, hierarchy.outlineOfLoading(name, classFile), reach)
+        .weave(classFile);
+  }
+}

@@ -1,0 +1,62 @@
+package io.oneheap.agent;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.ObjectStreamClass;
+import java.io.Serializable;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.jar.JarEntry;
+import java.util.jar.JarFile;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Real libraries hold more shapes of bytecode than anyone would think to write. */
+class LibraryWeavingTest {
+  @ParameterizedTest
+  @CsvSource({
+    "com.google.common, com.google.common.collect.ImmutableList",
+    "com.google.gson, com.google.gson.Gson",
+    "io.netty.buffer, io.netty.buffer.ByteBuf",
+    "org.assertj.core, org.assertj.core.api.Assertions"
+  })
+  void everyClassVerifiesAndKeepsItsSerialVersion(String packageName, Class<?> member)
+      throws Exception {
+    WeavingLoader loader = new WeavingLoader(packageName);
+    List<String> names = classesBeside(member, packageName);
+    int verified = 0;
+    for (String name : names) {
+      Class<?> plain;
+      try {
+        plain = Class.forName(name);
+        plain.getDeclaredMethods();
+      } catch (LinkageError needsAnOptionalDependency) {
+        continue;
+      }
+      assertThat(new String(loader.wovenClassFile(name), ISO_8859_1).contains("cannot weave"))
+          .as("a method of %s is refused", name)
+          .isFalse();
+      Class<?> woven = Class.forName(name, true, loader);
+      if (Serializable.class.isAssignableFrom(plain) && !plain.isInterface()) {
+        assertThat(ObjectStreamClass.lookup(woven).getSerialVersionUID())
+            .as(name)
+            .isEqualTo(ObjectStreamClass.lookup(plain).getSerialVersionUID());
+      }
+      verified++;
+    }
+    assertThat(verified).isGreaterThan(names.size() * 9 / 10);
+  }
+
+  private static List<String> classesBeside(Class<?> member, String packageName) throws Exception {
+    Path path = Path.of(member.getProtectionDomain().getCodeSource().getLocation().toURI());
+    try (JarFile jar = new JarFile(path.toFile())) {
+      return jar.stream()
+          .map(JarEntry::getName)
+          .filter(entry -> entry.endsWith(".class") && !entry.contains("-"))
+          .map(entry -> entry.substring(0, entry.lastIndexOf('.')).replace('/', '.'))
+          .filter(name -> name.startsWith(packageName))
+          .toList();
+    }
+  }
+}

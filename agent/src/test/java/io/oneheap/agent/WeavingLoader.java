@@ -1,0 +1,52 @@
+package io.oneheap.agent;
+
+import io.oneheap.runtime.Packages;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.Objects;
+import java.util.function.UnaryOperator;
+
+/** Loads one package's classes afresh, woven. The JVM verifies what such a loader defines. */
+final class WeavingLoader extends ClassLoader {
+  private final String prefix;
+  private final Weaver weaver;
+  private final UnaryOperator<byte[]> beforeWeaving;
+
+  WeavingLoader(String packageName) {
+    this(packageName, UnaryOperator.identity());
+  }
+
+  WeavingLoader(String packageName, UnaryOperator<byte[]> beforeWeaving) {
+    super(WeavingLoader.class.getClassLoader());
+    this.prefix = packageName + ".";
+    this.weaver = new Weaver(Packages.fromAgentOptions("packages=" + packageName));
+    this.beforeWeaving = beforeWeaving;
+  }
+
+  byte[] wovenClassFile(String name) throws ClassNotFoundException {
+    String path = name.replace('.', '/');
+    try (InputStream in = getResourceAsStream(path + ".class")) {
+      if (in == null) {
+        throw new ClassNotFoundException(name);
+      }
+      return Objects.requireNonNull(
+          weaver.weave(this, path, beforeWeaving.apply(in.readAllBytes())));
+    } catch (IOException e) {
+      throw new ClassNotFoundException(name, e);
+    }
+  }
+
+  @Override
+  protected synchronized Class<?> loadClass(String name, boolean resolve)
+      throws ClassNotFoundException {
+    if (!name.startsWith(prefix)) {
+      return super.loadClass(name, resolve);
+    }
+    Class<?> loaded = findLoadedClass(name);
+    if (loaded != null) {
+      return loaded;
+    }
+    byte[] woven = wovenClassFile(name);
+    return defineClass(name, woven, 0, woven.length);
+  }
+}

@@ -1,0 +1,57 @@
+package io.oneheap.runtime;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Slots;
+import io.oneheap.protocol.Limits;
+import java.lang.reflect.Array;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/** The arrays of one type. */
+record ArrayKind(Class<?> type, String label) implements Kind {
+  private static final int HEADER_BYTES = 16;
+
+  ArrayKind(Class<?> type) {
+    this(type, "an element of " + type.getTypeName());
+  }
+
+  /** Returns what an error calls this array's elements. */
+  static String labelOf(Object array) {
+    return ((ArrayKind) Kinds.of(array.getClass())).label();
+  }
+
+  @Override
+  public String name() {
+    return type.getName();
+  }
+
+  @Override
+  public @Nullable Object[] contents(Object instance) {
+    long bytes = (long) Array.getLength(instance) * Math.max(1, Elements.of(instance).width);
+    if (bytes > Limits.OBJECT_BYTES - HEADER_BYTES) {
+      throw new UnshareableException(
+          "One object holds less than " + (Limits.OBJECT_BYTES >> 20) + " MB. Split the array.");
+    }
+    return instance instanceof Object[] values
+        ? Arrays.copyOf(values, values.length, Object[].class)
+        : new Object[0];
+  }
+
+  @Override
+  public Slots image(Object instance, @Nullable Object[] values) {
+    Elements elements = Elements.of(instance);
+    return elements == Elements.OBJECT
+        ? Slots.of(values)
+        : Slots.packed(elements.width, Array.getLength(instance), i -> elements.bits(instance, i));
+  }
+
+  /** References stay null, so that they load lazily. */
+  @Override
+  public Object newShell(Slots version) {
+    Object array = Array.newInstance(type.getComponentType(), version.length());
+    if (!(array instanceof Object[])) {
+      Elements.of(array).load(version, 0, version.length(), array);
+    }
+    return array;
+  }
+}

@@ -1,0 +1,124 @@
+package io.oneheap.runtime;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.Graph.Member;
+import java.lang.invoke.VarHandle;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The shared lock of an object that became shared while threads were inside its real monitor. It is
+ * held from before anyone else can ask for it until the last of those threads leaves.
+ *
+ * <p>A thread that shares what it has locked takes the lock itself. It cannot do that for another
+ * thread, so there a separate strand holds the lock as a proxy.
+ */
+final class Carryover {
+  /** What is known of other threads and the monitors of a graph. */
+  enum Result {
+    NEVER_LOCKED,
+    MAY_HAVE_BEEN_LOCKED,
+    LOCKED_ELSEWHERE
+  }
+
+  final Object monitor;
+  private final Handle handle;
+  private final Strand holder;
+
+  /** Throws if a write raced the sharing. Null unless {@link #holder} is a proxy. */
+  private final @Nullable Runnable checkUnchanged;
+
+  /** Guarded by {@link Sharing#LOCK}. */
+  private int threadsInside;
+
+  private Carryover(
+      Object monitor, Handle handle, Strand holder, @Nullable Runnable checkUnchanged) {
+    this.monitor = monitor;
+    this.handle = handle;
+    this.holder = holder;
+    this.checkUnchanged = checkUnchanged;
+    Shared.node().acquire(holder, handle, Mode.WRITE);
+  }
+
+  /** Takes the shared lock of a monitor that the current thread is inside. It may wait. */
+  static void take(Object monitor, Handle handle) {
+    Carryover own = new Carryover(monitor, handle, Shared.node().strand(), null);
+    synchronized (Sharing.LOCK) {
+      own.giveTo(HeldMonitors.current());
+    }
+  }
+
+  /** Runs {@code attach} so that no monitor loses its exclusion. Needs the sharing lock. */
+  static Result around(List<Member> members, Runnable attach, Runnable checkUnchanged) {
+    Map<Handle, Carryover> proxies = new HashMap<>();
+    try {
+      for (Member member : members) {
+        if (!HeldMonitors.wasEverLocked(member.instance.getClass())) {
+          continue;
+        }
+        if (HeldMonitors.current().contains(member.instance)) {
+          take(member.instance, member.handle());
+        } else {
+          Strand proxy = Shared.node().newStrand();
+          proxies.put(
+              member.handle(),
+              new Carryover(member.instance, member.handle(), proxy, checkUnchanged));
+        }
+      }
+      attach.run();
+      return proxies.isEmpty() ? Result.NEVER_LOCKED : handOut(proxies);
+    } finally {
+      proxies.values().stream().filter(each -> each.threadsInside == 0).forEach(Carryover::release);
+    }
+  }
+
+  private static Result handOut(Map<Handle, Carryover> proxies) {
+    // A thread notes its monitor and then reads the handle. So it is seen here, or sees the handle.
+    VarHandle.fullFence();
+    HeldMonitors.forEachHeld(
+        (thread, monitor) -> {
+          Carryover proxy = proxies.get(Shared.handleOf(monitor));
+          if (proxy != null) {
+            proxy.giveTo(thread);
+          }
+        });
+    return proxies.values().stream().anyMatch(each -> each.threadsInside > 0)
+        ? Result.LOCKED_ELSEWHERE
+        : Result.MAY_HAVE_BEEN_LOCKED;
+  }
+
+  private void giveTo(HeldMonitors thread) {
+    if (thread.add(this)) {
+      threadsInside++;
+    }
+  }
+
+  boolean isProxy() {
+    return checkUnchanged != null;
+  }
+
+  /** Lets go for one thread. */
+  void leave() {
+    boolean last;
+    synchronized (Sharing.LOCK) {
+      last = --threadsInside == 0;
+    }
+    try {
+      if (checkUnchanged != null) {
+        checkUnchanged.run();
+      }
+    } finally {
+      if (last) {
+        release();
+      }
+    }
+  }
+
+  private void release() {
+    Shared.node().release(holder, handle);
+  }
+}

@@ -1,0 +1,69 @@
+package io.oneheap.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.Heap;
+import io.oneheap.NodeStatistics;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.collections.BucketTable;
+import java.util.function.Supplier;
+
+/** The heap as a program sees it. */
+final class ConnectedHeap implements Heap {
+  private static final long ROOTS = Ids.of(3, 0);
+
+  private final Node node;
+  private final BucketTable roots;
+  private final TypeTable types;
+
+  ConnectedHeap(Node node) {
+    this.node = node;
+    this.roots = new BucketTable(node, node.handle(ROOTS));
+    this.types = new TypeTable(node);
+  }
+
+  Node node() {
+    return node;
+  }
+
+  TypeTable types() {
+    return types;
+  }
+
+  @Override
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // The caller's cast checks it.
+  public <T> T root(String name, Supplier<? extends T> initial) {
+    requireNonNull(initial);
+    String where = "root \"" + requireNonNull(name) + "\"";
+    // A strand of its own, so that naming a root does not publish what the caller has written.
+    Object value =
+        roots.computeIfAbsent(
+            node.newStrand(),
+            name,
+            partition -> {
+              T made =
+                  requireNonNull(initial.get(), () -> "The supplier of " + where + " gave null");
+              return requireNonNull(Shared.encode(made, partition, where));
+            });
+    return (T) requireNonNull(Shared.decode(value));
+  }
+
+  @Override
+  public long fencingToken(Object shared) {
+    Handle handle = Shared.handleOf(requireNonNull(shared));
+    if (handle == null || !node.strand().holds(handle)) {
+      throw new IllegalMonitorStateException(
+          "A fencing token needs a shared lock, but this "
+              + shared.getClass().getName()
+              + (handle == null ? " is not shared." : " is not locked by this thread."));
+    }
+    return node.fencingToken(node.strand(), handle);
+  }
+
+  @Override
+  public NodeStatistics statistics() {
+    return node.statistics();
+  }
+}

@@ -1,0 +1,105 @@
+package io.oneheap.runtime;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Ids;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What woven accessors call once their object is shared. Not for programs. */
+public final class FieldAccess {
+  /** By type; replaced, never changed. A layout is here before any handle has an instance of it. */
+  private static volatile @Nullable Layout[] layouts = new Layout[0];
+
+  private FieldAccess() {}
+
+  static synchronized void addLayout(int type, Layout layout) {
+    Layout present = findLayout(type);
+    if (present != null && present != layout) {
+      throw new UnshareableException(
+          "Two class loaders have each loaded "
+              + layout.name()
+              + ", and a node can share only one class of a name. Load it from a common parent.");
+    }
+    @Nullable Layout[] grown = Arrays.copyOf(layouts, Math.max(layouts.length, type + 1));
+    grown[type] = layout;
+    layouts = grown;
+  }
+
+  static @Nullable Layout findLayout(int type) {
+    @Nullable Layout[] known = layouts;
+    return type < known.length ? known[type] : null;
+  }
+
+  static Stream<Layout> layouts() {
+    return Arrays.stream(layouts).filter(Objects::nonNull);
+  }
+
+  private static Layout layoutOf(Handle handle) {
+    return Objects.requireNonNull(layouts[handle.type()]);
+  }
+
+  /** Keeps the load of a real field before the next load of its object's handle. */
+  public static void fence() {
+    VarHandle.loadLoadFence();
+  }
+
+  public static void set(Handle handle, int number, @Nullable Object value) {
+    Layout layout = layoutOf(handle);
+    Strand strand = Shared.writer(layout.label(number));
+    Object encoded = Shared.encode(value, Ids.partition(handle.id()), layout.label(number));
+    Shared.node().set(strand, handle, layout.slot(number), encoded);
+  }
+
+  public static @Nullable Object getObject(Handle handle, int number) {
+    return Shared.get(Shared.read(handle), layoutOf(handle).slot(number));
+  }
+
+  private static @Nullable Object box(Handle handle, int number) {
+    return Shared.read(handle).get(layoutOf(handle).slot(number));
+  }
+
+  public static boolean getBoolean(Handle handle, int number) {
+    Boolean box = (Boolean) box(handle, number);
+    return box != null && box;
+  }
+
+  public static byte getByte(Handle handle, int number) {
+    Byte box = (Byte) box(handle, number);
+    return box == null ? 0 : box;
+  }
+
+  public static char getChar(Handle handle, int number) {
+    Character box = (Character) box(handle, number);
+    return box == null ? 0 : box;
+  }
+
+  public static short getShort(Handle handle, int number) {
+    Short box = (Short) box(handle, number);
+    return box == null ? 0 : box;
+  }
+
+  public static int getInt(Handle handle, int number) {
+    Integer box = (Integer) box(handle, number);
+    return box == null ? 0 : box;
+  }
+
+  public static long getLong(Handle handle, int number) {
+    Long box = (Long) box(handle, number);
+    return box == null ? 0 : box;
+  }
+
+  public static float getFloat(Handle handle, int number) {
+    Float box = (Float) box(handle, number);
+    return box == null ? 0 : box;
+  }
+
+  public static double getDouble(Handle handle, int number) {
+    Double box = (Double) box(handle, number);
+    return box == null ? 0 : box;
+  }
+}

@@ -1,0 +1,206 @@
+package io.oneheap.runtime;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
+import io.oneheap.protocol.Mode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BiConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The real monitors that one thread is inside, in woven code. The JVM cannot say who holds a
+ * monitor, and a thread that shares an object must know. Only the owner changes the stack.
+ */
+final class HeldMonitors {
+  /** Guarded by {@link Sharing#LOCK}. */
+  private static final Set<HeldMonitors> ALL = Collections.newSetFromMap(new WeakHashMap<>());
+
+  private static final ThreadLocal<HeldMonitors> CURRENT =
+      ThreadLocal.withInitial(HeldMonitors::enrol);
+
+  /** Spares most graphs the search of every thread. Set under {@link Sharing#LOCK}. */
+  private static final ClassValue<AtomicBoolean> EVER_LOCKED =
+      new ClassValue<>() {
+        @Override
+        protected AtomicBoolean computeValue(Class<?> type) {
+          return new AtomicBoolean();
+        }
+      };
+
+  private volatile @Nullable Object[] stack = new Object[4];
+
+  /** Written after the stack. Being volatile, it also comes before the next read of a handle. */
+  private volatile int depth;
+
+  private volatile @Nullable Object awaited;
+
+  /** Guarded by {@link Sharing#LOCK}. */
+  private final List<Carryover> carryovers = new ArrayList<>(0);
+
+  private volatile boolean hasCarryovers;
+
+  /** A lock that nobody else knows, which lets this thread write while a proxy holds its own. */
+  private @Nullable Handle pass;
+
+  private static HeldMonitors enrol() {
+    HeldMonitors monitors = new HeldMonitors();
+    synchronized (Sharing.LOCK) {
+      ALL.add(monitors);
+    }
+    return monitors;
+  }
+
+  static HeldMonitors current() {
+    return CURRENT.get();
+  }
+
+  static boolean wasEverLocked(Class<?> type) {
+    return EVER_LOCKED.get(type).get();
+  }
+
+  /** Reports each monitor that a thread is inside and not waiting on. Needs the sharing lock. */
+  static void forEachHeld(BiConsumer<HeldMonitors, Object> action) {
+    for (HeldMonitors thread : ALL) {
+      for (int i = thread.depth - 1; i >= 0; i--) {
+        Object monitor = thread.stack[i];
+        if (monitor != null && monitor != thread.awaited) {
+          action.accept(thread, monitor);
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
+  void entered(Object monitor) {
+    if (depth == stack.length) {
+      stack = Arrays.copyOf(stack, 2 * depth);
+    }
+    AtomicBoolean everLocked = EVER_LOCKED.get(monitor.getClass());
+    if (!everLocked.get()) {
+      synchronized (Sharing.LOCK) {
+        everLocked.set(true);
+      }
+    }
+    stack[depth] = monitor;
+    depth++;
+    Handle handle = Shared.handleOf(monitor);
+    if (handle != null && carryoverOf(monitor) == null) {
+      Carryover.take(monitor, handle); // It was shared while this thread waited for the monitor.
+    }
+  }
+
+  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
+  void exited(Object monitor) {
+    if (depth == 0 || stack[depth - 1] != monitor) {
+      return; // An error such as a stack overflow cut entered() short.
+    }
+    stack[depth - 1] = null;
+    depth--;
+    if ((hasCarryovers || Shared.handleOf(monitor) != null) && !contains(monitor)) {
+      Carryover carryover = carryoverOf(monitor);
+      if (carryover != null) {
+        leave(carryover);
+      }
+    }
+  }
+
+  /** Notes the monitor that this thread has let go of in {@code wait}, or null for none. */
+  void awaiting(@Nullable Object monitor) {
+    awaited = monitor;
+  }
+
+  boolean contains(Object monitor) {
+    for (int i = depth - 1; i >= 0; i--) {
+      if (stack[i] == monitor) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns false if this thread has it already. Needs the sharing lock. */
+  boolean add(Carryover carryover) {
+    hasCarryovers = true;
+    return !carryovers.contains(carryover) && carryovers.add(carryover);
+  }
+
+  /** Gives this thread's strand a write lock, if a proxy holds one on its behalf. */
+  boolean startWriting() {
+    synchronized (Sharing.LOCK) {
+      if (carryovers.stream().noneMatch(Carryover::isProxy)) {
+        return false;
+      }
+    }
+    takePass();
+    return true;
+  }
+
+  private Handle takePass() {
+    if (pass == null) {
+      Node node = Shared.node();
+      Handle made = node.create(node.newId(0), 0);
+      node.define(made, Slots.of());
+      node.acquire(node.strand(), made, Mode.WRITE);
+      pass = made;
+    }
+    return pass;
+  }
+
+  private void leave(Carryover carryover) {
+    synchronized (Sharing.LOCK) {
+      carryovers.remove(carryover);
+      hasCarryovers = !carryovers.isEmpty();
+    }
+    try {
+      if (carryover.isProxy()) {
+        // This release saves the thread's writes, before the proxy lets anyone else in.
+        Handle held = takePass();
+        pass = null;
+        Shared.node().release(Shared.node().strand(), held);
+      }
+    } finally {
+      carryover.leave();
+    }
+  }
+
+  private @Nullable Carryover carryoverOf(Object monitor) {
+    synchronized (Sharing.LOCK) {
+      return carryovers.stream().filter(each -> each.monitor == monitor).findAny().orElse(null);
+    }
+  }
+
+  /** Returns a sentence on the monitor that the program may have taken for a shared lock. */
+  String describe() {
+    return Optional.ofNullable(depth > 0 ? stack[depth - 1] : null)
+        .or(HeldMonitors::lockedClass)
+        .map(
+            monitor ->
+                " It holds the monitor of " + describe(monitor) + ", which is local to this node.")
+        .orElse("");
+  }
+
+  private static String describe(Object monitor) {
+    return monitor instanceof Class<?> type
+        ? "the class " + type.getName()
+        : "an unshared " + monitor.getClass().getTypeName();
+  }
+
+  /** Finds a static synchronized method, which is not woven. */
+  private static Optional<Class<?>> lockedClass() {
+    return StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE)
+        .walk(
+            frames ->
+                frames
+                    .<Class<?>>map(StackWalker.StackFrame::getDeclaringClass)
+                    .filter(Thread::holdsLock)
+                    .findFirst());
+  }
+}

@@ -1,0 +1,100 @@
+package io.oneheap.runtime;
+
+import io.oneheap.HeapSetupException;
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Node;
+import io.oneheap.node.NodeSettings;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What the agent has set up in this JVM and, once the program connects, its node. Thread-safe. */
+public final class Installation {
+  private static volatile @Nullable Installation installed;
+
+  private final Packages packages;
+  private final Set<ClassLoader> loaders =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+  private volatile @Nullable ConnectedHeap heap;
+
+  private Installation(Packages packages) {
+    this.packages = packages;
+    loaders.add(Installation.class.getClassLoader());
+  }
+
+  public static Installation install(Packages packages) {
+    if (installed != null) {
+      throw new HeapSetupException(
+          "The OneHeap agent is loaded twice. Give -javaagent once, with all the packages.");
+    }
+    Installation installation = new Installation(packages);
+    installed = installation;
+    return installation;
+  }
+
+  static Installation get() {
+    Installation installation = installed;
+    if (installation == null) {
+      throw HeapSetupException.missingAgent();
+    }
+    return installation;
+  }
+
+  public Packages packages() {
+    return packages;
+  }
+
+  /** Notes a loader of woven classes, in which to look for those that other nodes name. */
+  public void addLoader(ClassLoader loader) {
+    loaders.add(loader);
+  }
+
+  /** Leaves the heap, if this JVM has joined it. */
+  public void leave() {
+    ConnectedHeap joined = heap;
+    if (joined != null) {
+      joined.node().close();
+    }
+  }
+
+  synchronized ConnectedHeap connect() {
+    ConnectedHeap joined = heap;
+    if (joined == null) {
+      Node node = Node.connect(NodeSettings.fromSystemProperties());
+      joined = new ConnectedHeap(node);
+      heap = joined;
+      Identities.startSweeping(node);
+    }
+    return joined;
+  }
+
+  ConnectedHeap heap() {
+    ConnectedHeap joined = heap;
+    if (joined == null) {
+      throw new HeapSetupException("This JVM has not joined a heap. Call Heap.connect() first.");
+    }
+    return joined;
+  }
+
+  /** Loads a class that the heap names. It is not initialised, so none of its code runs. */
+  Class<?> load(String name) {
+    List<ClassLoader> candidates = new ArrayList<>(loaders);
+    candidates.add(0, Thread.currentThread().getContextClassLoader());
+    UnshareableException missing =
+        new UnshareableException(
+            "The heap holds a "
+                + name
+                + ", but this node has no such class. Add it to the class path.");
+    for (ClassLoader loader : candidates) {
+      try {
+        return Class.forName(name, false, loader);
+      } catch (ClassNotFoundException e) {
+        missing.addSuppressed(e);
+      }
+    }
+    throw missing;
+  }
+}

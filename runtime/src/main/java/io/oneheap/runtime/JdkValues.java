@@ -1,0 +1,127 @@
+package io.oneheap.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.UnshareableException;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.MonthDay;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.Period;
+import java.time.Year;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.Calendar;
+import java.util.Currency;
+import java.util.Date;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The JDK's immutable values. Most travel as their standard text, which no JDK release changes. */
+final class JdkValues implements Catalog {
+  private final Map<String, ValueKind> kinds = new HashMap<>();
+
+  JdkValues() {
+    addText(BigDecimal.class, BigDecimal::new);
+    addText(BigInteger.class, BigInteger::new);
+    addText(Currency.class, Currency::getInstance);
+    addText(Duration.class, Duration::parse);
+    addText(Instant.class, Instant::parse);
+    addText(LocalDate.class, LocalDate::parse);
+    addText(LocalDateTime.class, LocalDateTime::parse);
+    addText(LocalTime.class, LocalTime::parse);
+    addText(MonthDay.class, MonthDay::parse);
+    addText(OffsetDateTime.class, OffsetDateTime::parse);
+    addText(OffsetTime.class, OffsetTime::parse);
+    addText(Period.class, Period::parse);
+    addText(URI.class, URI::create);
+    addText(UUID.class, UUID::fromString);
+    addText(Year.class, text -> Year.of(Integer.parseInt(text)));
+    addText(ZonedDateTime.class, ZonedDateTime::parse);
+    addText(ZoneOffset.class, ZoneOffset::of);
+    addText(ZoneId.ofOffset("UTC", ZoneOffset.UTC).getClass(), ZoneId::of);
+    add(Locale.class, JdkValues::tagOf, tag -> Locale.forLanguageTag((String) requireNonNull(tag)));
+    add(Optional.class, optional -> ((Optional<?>) optional).orElse(null), Optional::ofNullable);
+    add(
+        YearMonth.class,
+        month -> month.atDay(1).toEpochDay(),
+        day -> YearMonth.from(LocalDate.ofEpochDay((Long) requireNonNull(day))));
+  }
+
+  @Override
+  public @Nullable ValueKind valueKindOf(Class<?> type) {
+    return kinds.get(type.getName());
+  }
+
+  @Override
+  public @Nullable ValueKind valueKindNamed(String name) {
+    return kinds.get(name);
+  }
+
+  @Override
+  public @Nullable String remedyFor(Class<?> type) {
+    if (Date.class.isAssignableFrom(type) || Calendar.class.isAssignableFrom(type)) {
+      return "It can change in ways that OneHeap cannot track. Store a java.time.Instant instead.";
+    } else if (type == StringBuilder.class || type == StringBuffer.class) {
+      return "It can change in ways that OneHeap cannot track. Store a String instead.";
+    } else if (type.getPackageName().equals("java.util.concurrent.atomic")) {
+      return "Use a plain field, and guard it with synchronized.";
+    } else if (type.getPackageName().equals("java.util.concurrent.locks")) {
+      return "Lock a shared object with synchronized instead.";
+    }
+    return null;
+  }
+
+  private static String tagOf(Locale locale) {
+    String tag = locale.toLanguageTag();
+    if (!Locale.forLanguageTag(tag).equals(locale)) {
+      throw new UnshareableException(
+          "No language tag stands for \"" + locale + "\". Make it with Locale.forLanguageTag.");
+    }
+    return tag;
+  }
+
+  private void addText(Class<?> type, Function<String, Object> parse) {
+    add(type, Object::toString, text -> parse.apply((String) requireNonNull(text)));
+  }
+
+  private <T> void add(
+      Class<T> type,
+      Function<T, @Nullable Object> toPart,
+      Function<@Nullable Object, Object> make) {
+    kinds.put(type.getName(), new OnePart<>(type, toPart, make));
+  }
+
+  private record OnePart<T>(
+      Class<T> type, Function<T, @Nullable Object> toPart, Function<@Nullable Object, Object> maker)
+      implements ValueKind {
+    @Override
+    public String name() {
+      return type.getName();
+    }
+
+    @Override
+    public @Nullable Object[] parts(Object value) {
+      return new @Nullable Object[] {toPart.apply(type.cast(value))};
+    }
+
+    @Override
+    public Object make(@Nullable Object[] parts) {
+      return maker.apply(parts[0]);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.oneheap.runtime;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Slots;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How the instances of one class become shared objects, with identity. Sharing calls {@link
+ * #contents}, and only if the whole graph can be shared, the other steps in the order given here.
+ */
+public interface Kind {
+  /** Returns the name in the heap's type table. */
+  String name();
+
+  /**
+   * Returns the Java values that an unshared instance holds, in a new array. Changes nothing.
+   *
+   * @throws io.oneheap.UnshareableException if this instance cannot be shared; the caller adds the
+   *     path to the message
+   */
+  @Nullable Object[] contents(Object instance);
+
+  /** Returns the step of a path that leads to one of the contents, such as {@code [3]}. */
+  default String step(int index) {
+    return "[" + index + "]";
+  }
+
+  /**
+   * Returns the first version, given the contents as slot values. Runs under the node-wide sharing
+   * lock, so it neither waits nor runs a program's code.
+   */
+  default Slots image(Object instance, @Nullable Object[] values) {
+    return Slots.of(values);
+  }
+
+  /**
+   * Finishes the sharing, for example by dropping local state. Every object of the graph has its
+   * handle by now, and the sharing lock is free. The store that shared the graph comes after.
+   */
+  default void shared(Object instance, Handle handle, @Nullable Object[] values) {}
+
+  /** Returns an empty instance for an object from elsewhere. The caller gives it its handle. */
+  Object newShell(Slots version);
+}

@@ -1,0 +1,149 @@
+package io.oneheap.runtime;
+
+import io.oneheap.UnshareableException;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides how each class is shared, if at all, and maps kinds to the heap's type numbers. A name
+ * from the heap passes the same checks as a class from the program, so a node instantiates only
+ * woven and built-in classes.
+ */
+final class Kinds {
+  private static final List<Catalog> CATALOGS = List.of(new JdkValues());
+
+  private static final Map<String, Integer> TYPES_BY_NAME = new ConcurrentHashMap<>();
+  private static final Map<Integer, Object> KINDS_BY_TYPE = new ConcurrentHashMap<>();
+  private static final ClassValue<Object> KINDS =
+      new ClassValue<>() {
+        @Override
+        protected Object computeValue(Class<?> type) {
+          return classify(type);
+        }
+      };
+
+  /** Why a class cannot be shared, and the remedy. */
+  record Refusal(String reason) {}
+
+  private Kinds() {}
+
+  /** Returns a {@link Kind}, a {@link ValueKind} or a {@link Refusal}. */
+  static Object of(Class<?> type) {
+    return KINDS.get(type);
+  }
+
+  /** Returns a kind's type. The first call for a kind may wait for the heap. */
+  static int typeOf(Kind kind) {
+    return kind instanceof Layout layout ? layout.register() : typeNamed(kind.name());
+  }
+
+  static int typeOf(ValueKind kind) {
+    return typeNamed(kind.name());
+  }
+
+  static Kind kindOf(int type) {
+    return (Kind) ofType(type);
+  }
+
+  static ValueKind valueKindOf(int type) {
+    return (ValueKind) ofType(type);
+  }
+
+  private static int typeNamed(String name) {
+    // Not computeIfAbsent, here and below: the heap may be slow, and racers get the same answer.
+    Integer type = TYPES_BY_NAME.get(name);
+    if (type == null) {
+      type = Installation.get().heap().types().register(name, List.of()).type();
+      TYPES_BY_NAME.put(name, type);
+    }
+    return type;
+  }
+
+  private static Object ofType(int type) {
+    Object kind = KINDS_BY_TYPE.get(type);
+    if (kind == null) {
+      kind = FieldAccess.findLayout(type);
+      if (kind == null) {
+        kind = named(Installation.get().heap().types().nameOf(type));
+      }
+      if (kind instanceof Layout layout) {
+        layout.register();
+      }
+      KINDS_BY_TYPE.put(type, kind);
+    }
+    return kind;
+  }
+
+  private static Object named(String name) {
+    Object kind = builtIn(each -> each.kindNamed(name), each -> each.valueKindNamed(name));
+    if (kind == null) {
+      kind = of(Installation.get().load(name));
+    }
+    if (kind instanceof Refusal refusal) {
+      throw new UnshareableException(
+          "The heap holds a " + name + ", which this node cannot use. " + refusal.reason());
+    }
+    return kind;
+  }
+
+  private static Object classify(Class<?> type) {
+    if (type.isArray()) {
+      return new ArrayKind(type);
+    } else if (type == Object.class) {
+      return new PlainObjectKind();
+    } else if (Enum.class.isAssignableFrom(type)) {
+      Class<?> declared = type.isEnum() ? type : type.getSuperclass();
+      boolean allowed = declared.isEnum() && (isJdk(declared) || isNamed(declared));
+      return allowed ? new EnumKind(declared) : new Refusal(whyNot(type));
+    } else if (type.isAnnotationPresent(Woven.class)) {
+      String flaw = Layout.flawOf(type);
+      return flaw == null ? new Layout(type) : new Refusal(flaw);
+    }
+    Object kind = builtIn(each -> each.kindOf(type), each -> each.valueKindOf(type));
+    return kind != null ? kind : new Refusal(whyNot(type));
+  }
+
+  private static String whyNot(Class<?> type) {
+    String remedy = firstAnswer(each -> each.remedyFor(type));
+    if (remedy != null) {
+      return remedy;
+    } else if (type.isHidden()) {
+      return "A lambda has no class that another node could load. Use a named class or an enum, or"
+          + " mark the field transient.";
+    } else if (isJdk(type)) {
+      return "OneHeap does not track this JDK class. Keep its data in a class of your own, or mark"
+          + " the field transient so that it stays on this node.";
+    } else if (isNamed(type)) {
+      return "The agent did not weave it: it was loaded before the agent started, or by a class"
+          + " loader that does not delegate to the system's.";
+    } else if (type.getPackageName().isEmpty()) {
+      return "It is in the unnamed package. Move it into one of the agent's packages.";
+    }
+    return "It is outside the agent's packages. Add "
+        + type.getPackageName()
+        + " to the agent's packages= option, or mark the field transient so that it stays on this"
+        + " node.";
+  }
+
+  private static boolean isJdk(Class<?> type) {
+    return type.getName().startsWith("java.");
+  }
+
+  private static boolean isNamed(Class<?> type) {
+    return Installation.get().packages().contain(type.getName().replace('.', '/'));
+  }
+
+  private static @Nullable Object builtIn(
+      Function<Catalog, @Nullable Kind> kind, Function<Catalog, @Nullable ValueKind> valueKind) {
+    Object found = firstAnswer(kind);
+    return found != null ? found : firstAnswer(valueKind);
+  }
+
+  private static <T> @Nullable T firstAnswer(Function<Catalog, @Nullable T> question) {
+    return CATALOGS.stream().map(question).filter(Objects::nonNull).findFirst().orElse(null);
+  }
+}

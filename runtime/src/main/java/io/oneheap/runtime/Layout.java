@@ -1,0 +1,250 @@
+package io.oneheap.runtime;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Slots;
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objenesis.ObjenesisStd;
+import org.objenesis.instantiator.ObjectInstantiator;
+
+/**
+ * A woven class's shared fields, inherited ones first. A field's index here is the <i>number</i>
+ * that its accessors pass, and the type table gives its slot.
+ */
+final class Layout implements Kind {
+  private final Class<?> javaClass;
+  private final Field[] fields;
+  private final String[] labels;
+  private final ObjectInstantiator<?> instantiator;
+
+  /** By field number. Filled before {@link #type} is set. */
+  private final int[] slots;
+
+  private volatile int type;
+  private volatile boolean used;
+
+  Layout(Class<?> javaClass) {
+    this.javaClass = javaClass;
+    List<Field> all = new ArrayList<>();
+    for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
+      all.addAll(0, declaredSharedFields(each));
+    }
+    fields = all.toArray(Field[]::new);
+    Field.setAccessible(fields, true);
+    labels = all.stream().map(field -> name() + "." + field.getName()).toArray(String[]::new);
+    slots = new int[fields.length];
+    instantiator = new ObjenesisStd(false).getInstantiatorOf(javaClass);
+  }
+
+  /** Returns the layout of a shared instance of a woven class. */
+  static Layout of(Handle handle) {
+    return (Layout) Kinds.kindOf(handle.type());
+  }
+
+  /** Returns why a woven class cannot be shared, or null if it can. */
+  static @Nullable String flawOf(Class<?> javaClass) {
+    for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
+      List<Field> shared = declaredSharedFields(each);
+      boolean woven = each.isAnnotationPresent(Woven.class);
+      for (Field field : each.getDeclaredFields()) {
+        int modifiers = field.getModifiers();
+        if (Modifier.isStatic(modifiers) || (woven && Modifier.isTransient(modifiers))) {
+          continue;
+        }
+        String label = each.getName() + "." + field.getName();
+        if (!shared.contains(field)) {
+          return "It has the field "
+              + label
+              + ", which the agent has not woven. Add that class's package to the agent's"
+              + " packages= option or, for a JDK class, keep one in a field instead of extending it.";
+        } else if (Modifier.isVolatile(modifiers)) {
+          return "Its field "
+              + label
+              + " is volatile, which OneHeap cannot honour across nodes. Remove volatile and guard"
+              + " the field with synchronized, or mark it transient so that it stays on this node.";
+        }
+      }
+    }
+    return null;
+  }
+
+  /** Returns a field's number, or -1 if it never lives in a slot. */
+  static int numberOf(Field field) {
+    Woven woven = field.getDeclaringClass().getAnnotation(Woven.class);
+    int index = woven == null ? -1 : Arrays.asList(woven.fields()).indexOf(field.getName());
+    return woven == null || index < 0 ? -1 : woven.firstNumber() + index;
+  }
+
+  private static List<Field> declaredSharedFields(Class<?> declarer) {
+    return Arrays.stream(declarer.getDeclaredFields())
+        .filter(field -> numberOf(field) >= 0)
+        .sorted((a, b) -> numberOf(a) - numberOf(b))
+        .toList();
+  }
+
+  /** Returns the type, after adding to the type table whatever it lacks of this class. */
+  int register() {
+    if (type == 0) {
+      Set<String> taken = new HashSet<>();
+      List<TypeTable.Field> wanted = new ArrayList<>();
+      for (Field field : fields) {
+        String prefix = taken.add(field.getName()) ? "" : field.getDeclaringClass().getName() + ".";
+        wanted.add(new TypeTable.Field(prefix + field.getName(), field.getType().getTypeName()));
+      }
+      TypeTable.Registration known = Installation.get().heap().types().register(name(), wanted);
+      Arrays.setAll(slots, known.slots()::get);
+      FieldAccess.addLayout(known.type(), this);
+      type = known.type();
+    }
+    return type;
+  }
+
+  int slot(int number) {
+    return slots[number];
+  }
+
+  String label(int number) {
+    return labels[number];
+  }
+
+  /** Tells whether this node has had shared instances, and they have this field. */
+  boolean hasShared(Field field) {
+    return used && field.getDeclaringClass().isAssignableFrom(javaClass);
+  }
+
+  /** Returns a field's value in one version, boxed. A slot that was never set is the default. */
+  @Nullable Object value(Slots version, int number) {
+    Object value = Shared.get(version, slots[number]);
+    Class<?> declared = fields[number].getType();
+    return value == null && declared.isPrimitive()
+        ? Array.get(Array.newInstance(declared, 1), 0)
+        : value;
+  }
+
+  @Override
+  public String name() {
+    return javaClass.getName();
+  }
+
+  @Override
+  public @Nullable Object[] contents(Object instance) {
+    startUsing();
+    @Nullable Object[] values = new Object[fields.length];
+    Arrays.setAll(values, number -> realValue(instance, number));
+    return values;
+  }
+
+  @Override
+  public String step(int index) {
+    return "." + fields[index].getName();
+  }
+
+  @Override
+  public Slots image(Object instance, @Nullable Object[] values) {
+    @Nullable Object[] image = new Object[Arrays.stream(slots).max().orElse(-1) + 1];
+    for (int number = 0; number < slots.length; number++) {
+      image[slots[number]] = values[number];
+    }
+    return Slots.of(image);
+  }
+
+  /** Dead fields would keep the first graph alive. A record's cannot be set, but never change. */
+  @Override
+  public void shared(Object instance, Handle handle, @Nullable Object[] values) {
+    for (int number = 0; number < fields.length && !javaClass.isRecord(); number++) {
+      if (values[number] != null && !fields[number].getType().isPrimitive()) {
+        set(fields[number], instance, null);
+      }
+    }
+  }
+
+  @Override
+  public Object newShell(Slots version) {
+    Object shell = newInstance();
+    startUsing(); // After the class's initialiser has run, since it may make a VarHandle.
+    return shell;
+  }
+
+  /** Makes an unshared instance with no constructor. */
+  Object newInstance() {
+    return instantiator.newInstance();
+  }
+
+  /** Makes an instance unshared, with the values of one version in its real fields. */
+  void detach(Object instance, Slots version) {
+    for (int number = 0; number < fields.length; number++) {
+      set(fields[number], instance, value(version, number));
+    }
+    ((Shareable) instance).oneheapHandle(null);
+  }
+
+  /** Makes an unshared instance with the values of one version. */
+  Object copyOf(Slots version) {
+    if (!javaClass.isRecord()) {
+      Object copy = newInstance();
+      detach(copy, version);
+      return copy;
+    }
+    @Nullable Object[] values = new Object[fields.length];
+    Arrays.setAll(values, number -> value(version, number));
+    try {
+      Constructor<?> canonical =
+          javaClass.getDeclaredConstructor(
+              Arrays.stream(fields).map(Field::getType).toArray(Class<?>[]::new));
+      canonical.setAccessible(true);
+      return canonical.newInstance(values);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("Cannot copy the shared record " + name(), e);
+    }
+  }
+
+  /** Copies the transient fields, which a class's own {@code writeObject} may read. */
+  void copyLocalFields(Object from, Object to) {
+    for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
+      for (Field field : each.getDeclaredFields()) {
+        if (Modifier.isTransient(field.getModifiers())
+            && !field.isSynthetic()
+            && !Modifier.isStatic(field.getModifiers())) {
+          field.setAccessible(true);
+          set(field, to, get(field, from));
+        }
+      }
+    }
+  }
+
+  @Nullable Object realValue(Object instance, int number) {
+    return get(fields[number], instance);
+  }
+
+  private static @Nullable Object get(Field field, Object instance) {
+    try {
+      return field.get(instance);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("Cannot read " + field, e);
+    }
+  }
+
+  private void set(Field field, Object instance, @Nullable Object value) {
+    try {
+      field.set(instance, value);
+    } catch (IllegalAccessException e) {
+      throw new UnshareableException(
+          "A shared record cannot be cloned. Make a new " + name() + " with its constructor.");
+    }
+  }
+
+  private void startUsing() {
+    if (!used) {
+      Lookups.unlessReachedDirectly(fields, () -> used = true);
+    }
+  }
+}

@@ -1,0 +1,133 @@
+package io.oneheap.runtime;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import io.oneheap.UnshareableException;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.VarHandle;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.HashSet;
+import java.util.Set;
+
+/**
+ * What woven code calls in place of {@link Lookup}'s methods for fields. Not for programs.
+ *
+ * <p>A method handle is pointed at the field's accessor. A {@link VarHandle} or an offset reaches
+ * the real field for good, so a field can have one or be shared, whichever comes first.
+ */
+public final class Lookups {
+  /** The names of fields that are reached directly. Guarded by the class. */
+  private static final Set<String> DIRECT = new HashSet<>();
+
+  private Lookups() {}
+
+  public static MethodHandle findGetter(Lookup lookup, Class<?> owner, String name, Class<?> type)
+      throws ReflectiveOperationException {
+    MethodHandle real = lookup.findGetter(owner, name, type);
+    return getter(real, MethodHandles.reflectAs(Field.class, real));
+  }
+
+  public static MethodHandle findSetter(Lookup lookup, Class<?> owner, String name, Class<?> type)
+      throws ReflectiveOperationException {
+    MethodHandle real = lookup.findSetter(owner, name, type);
+    return setter(real, MethodHandles.reflectAs(Field.class, real));
+  }
+
+  public static MethodHandle unreflectGetter(Lookup lookup, Field field)
+      throws ReflectiveOperationException {
+    return getter(lookup.unreflectGetter(field), field);
+  }
+
+  public static MethodHandle unreflectSetter(Lookup lookup, Field field)
+      throws ReflectiveOperationException {
+    return setter(lookup.unreflectSetter(field), field);
+  }
+
+  public static VarHandle findVarHandle(Lookup lookup, Class<?> owner, String name, Class<?> type)
+      throws ReflectiveOperationException {
+    VarHandle real = lookup.findVarHandle(owner, name, type);
+    reachDirectly(MethodHandles.reflectAs(Field.class, lookup.findGetter(owner, name, type)));
+    return real;
+  }
+
+  public static VarHandle unreflectVarHandle(Lookup lookup, Field field)
+      throws IllegalAccessException {
+    VarHandle real = lookup.unreflectVarHandle(field);
+    reachDirectly(field);
+    return real;
+  }
+
+  /** Notes that a field has a {@link VarHandle} or an offset. */
+  public static synchronized void reachDirectly(Field field) {
+    if (Layout.numberOf(field) < 0) {
+      return;
+    }
+    if (FieldAccess.layouts().anyMatch(layout -> layout.hasShared(field))) {
+      throw conflict(field);
+    }
+    DIRECT.add(nameOf(field));
+  }
+
+  static synchronized void unlessReachedDirectly(Field[] fields, Runnable action) {
+    for (Field field : fields) {
+      if (DIRECT.contains(nameOf(field))) {
+        throw conflict(field);
+      }
+    }
+    action.run();
+  }
+
+  private static UnshareableException conflict(Field field) {
+    return new UnshareableException(
+        "The field "
+            + nameOf(field)
+            + " cannot be both shared and reached through a VarHandle or Unsafe. Use it as a plain"
+            + " field under synchronized, or mark it transient.");
+  }
+
+  private static String nameOf(Field field) {
+    return field.getDeclaringClass().getName() + "." + field.getName();
+  }
+
+  private static MethodHandle getter(MethodHandle real, Field field)
+      throws ReflectiveOperationException {
+    if (Layout.numberOf(field) < 0) {
+      return real;
+    }
+    Class<?> type = field.getType();
+    MethodHandle getter = accessor(field, Woven.GETTER_PREFIX, real);
+    if (type.isPrimitive()) {
+      return getter;
+    }
+    MethodHandle show =
+        MethodHandles.lookup()
+            .findStatic(ArrayCalls.class, "show", methodType(void.class, Object.class))
+            .asType(methodType(void.class, type));
+    return MethodHandles.filterReturnValue(
+        getter, MethodHandles.foldArguments(MethodHandles.identity(type), show));
+  }
+
+  private static MethodHandle setter(MethodHandle real, Field field)
+      throws ReflectiveOperationException {
+    if (Layout.numberOf(field) < 0) {
+      return real;
+    }
+    MethodHandle setter = accessor(field, Woven.SETTER_PREFIX, real);
+    // A final field's accessor leaves the real write to its caller.
+    return Modifier.isFinal(field.getModifiers())
+        ? MethodHandles.foldArguments(real, setter)
+        : setter;
+  }
+
+  private static MethodHandle accessor(Field field, String prefix, MethodHandle real)
+      throws ReflectiveOperationException {
+    Class<?> declarer = field.getDeclaringClass();
+    return MethodHandles.privateLookupIn(declarer, MethodHandles.lookup())
+        .findStatic(
+            declarer, prefix + field.getName(), real.type().changeParameterType(0, declarer))
+        .asType(real.type());
+  }
+}

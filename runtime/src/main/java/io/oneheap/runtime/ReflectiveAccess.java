@@ -1,0 +1,93 @@
+package io.oneheap.runtime;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.Handle;
+import java.lang.reflect.Field;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls around {@link Field}'s getters and setters. Not for programs.
+ *
+ * <p>Each {@code got} follows a getter, and takes what the real field held. The JDK has checked the
+ * call by then, so a primitive only ever needs widening.
+ */
+public final class ReflectiveAccess {
+  private ReflectiveAccess() {}
+
+  public static @Nullable Object got(Field field, @Nullable Object target, @Nullable Object real) {
+    Handle handle = handleOf(field, target);
+    Object value = handle == null ? real : value(handle, field);
+    ArrayCalls.show(value);
+    return value;
+  }
+
+  public static boolean got(Field field, @Nullable Object target, boolean real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : (Boolean) requireNonNull(value(handle, field));
+  }
+
+  public static char got(Field field, @Nullable Object target, char real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : (char) number(handle, field).intValue();
+  }
+
+  public static byte got(Field field, @Nullable Object target, byte real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : number(handle, field).byteValue();
+  }
+
+  public static short got(Field field, @Nullable Object target, short real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : number(handle, field).shortValue();
+  }
+
+  public static int got(Field field, @Nullable Object target, int real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : number(handle, field).intValue();
+  }
+
+  public static long got(Field field, @Nullable Object target, long real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : number(handle, field).longValue();
+  }
+
+  public static float got(Field field, @Nullable Object target, float real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : number(handle, field).floatValue();
+  }
+
+  public static double got(Field field, @Nullable Object target, double real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : number(handle, field).doubleValue();
+  }
+
+  /** Returns the object on which to call a setter: a scratch one, if the field is in a slot. */
+  public static @Nullable Object scratchFor(Field field, @Nullable Object target) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? target : Layout.of(handle).newInstance();
+  }
+
+  /** Follows a setter, and moves the value from the scratch object to the slot. */
+  public static void store(Field field, @Nullable Object target, @Nullable Object scratch) {
+    if (scratch != target) {
+      Handle handle = requireNonNull(Shared.handleOf(target));
+      int number = Layout.numberOf(field);
+      FieldAccess.set(handle, number, Layout.of(handle).realValue(requireNonNull(scratch), number));
+    }
+  }
+
+  private static @Nullable Handle handleOf(Field field, @Nullable Object target) {
+    Handle handle = target instanceof Shareable shareable ? shareable.oneheapHandle() : null;
+    return handle != null && Layout.numberOf(field) >= 0 ? handle : null;
+  }
+
+  private static @Nullable Object value(Handle handle, Field field) {
+    return Layout.of(handle).value(Shared.read(handle), Layout.numberOf(field));
+  }
+
+  private static Number number(Handle handle, Field field) {
+    Object value = requireNonNull(value(handle, field));
+    return value instanceof Character character ? Integer.valueOf(character) : (Number) value;
+  }
+}
