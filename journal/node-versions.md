@@ -54,7 +54,7 @@ A table of recently evicted ids fixed it.
 
 ## A failure ends the whole section
 
-At first only the failing call threw. Then the enclosing `synchronized` would wait out the time
-limit again, and replace "outcome unknown" with "nothing was saved", which is false. After a read
-that timed out, it would publish half of the thread's work. Now the first failure is kept, and every
-later call and release of that section throws it at once.
+In the first sketch only the failing call threw. Tracing it showed that the enclosing
+`synchronized` would wait out the time limit again, and replace "outcome unknown" with "nothing was
+saved", which is false. After a read that timed out, it would publish half of the thread's work. So
+the first failure is kept, and every later call and release of that section throws it at once.
