@@ -2,7 +2,6 @@ package io.oneheap.server;
 
 import io.oneheap.protocol.CheckIn;
 import io.oneheap.protocol.Input;
-import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.ToNode;
 import io.oneheap.store.ObjectStore;
@@ -44,7 +43,8 @@ final class Active implements SavedState.Observer {
     this.log = log;
     this.settings = settings;
     this.notices = notices;
-    this.tokens = new Tokens(log, view, saved.tokenEra());
+    this.tokens =
+        new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), view, saved.tokenEra());
     this.locks = new Locks(tokens::next, counters);
     this.copies = new Copies(saved.store());
     this.lastLoggedStamp = saved.lastStamp();
@@ -124,12 +124,6 @@ final class Active implements SavedState.Observer {
     members.put(incarnation, member);
     locks.add(member);
     return member;
-  }
-
-  void claim(Member member, long lock, Mode mode, long token) {
-    if (!locks.claim(member, lock, mode, token)) {
-      expire(member, "claimed a lock that another node has");
-    }
   }
 
   void checkedIn(NodeSession session, Member member) {

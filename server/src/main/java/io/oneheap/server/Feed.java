@@ -16,9 +16,6 @@ import java.util.List;
  * renewals and invalidations do not wait.
  */
 final class Feed {
-  /** No answer is made while this much is queued. */
-  static final long ROOM_BYTES = 4 << 20;
-
   static final int MAX_BACKLOG = 1 << 20;
 
   final int number;
@@ -66,8 +63,8 @@ final class Feed {
 
   /** Works on the backlog for a bounded time. Returns whether it is now empty. */
   boolean catchUp() {
-    long enough = outbox.bytesSent() + ROOM_BYTES;
-    while (!backlog.isEmpty() && hasRoom() && outbox.bytesSent() < enough) {
+    long enough = outbox.bytesSent() + Outboxes.ROOM_BYTES;
+    while (!backlog.isEmpty() && outbox.hasRoom() && outbox.bytesSent() < enough) {
       backlog.removeFirst().run();
     }
     return backlog.isEmpty();
@@ -75,16 +72,12 @@ final class Feed {
 
   private void submit(Runnable answer) {
     if (backlog.isEmpty()) {
-      if (hasRoom()) {
+      if (outbox.hasRoom()) {
         answer.run();
         return;
       }
       copies.fellBehind(this);
     }
     backlog.add(answer);
-  }
-
-  private boolean hasRoom() {
-    return outbox.queuedBytes() < ROOM_BYTES;
   }
 }

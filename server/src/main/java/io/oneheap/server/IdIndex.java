@@ -4,9 +4,11 @@ import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * For each id, a set of positive numbers: the holders of a lock, or the followers of an object.
@@ -22,6 +24,7 @@ final class IdIndex {
 
   private final Long2IntOpenHashMap[] shards = new Long2IntOpenHashMap[1 << SHARD_BITS];
   private final Long2ObjectOpenHashMap<IntSet> several = new Long2ObjectOpenHashMap<>();
+  private final @Nullable LongArrayList[] listed = new LongArrayList[shards.length];
   private int nextSweep;
   private long size;
 
@@ -47,17 +50,36 @@ final class IdIndex {
 
   /** Returns whether the pair is new. */
   boolean add(long id, int number) {
-    Long2IntOpenHashMap shard = shard(id);
-    int sole = shard.putIfAbsent(id, number);
-    if (sole == number || (sole == SEVERAL && !several(id).add(number))) {
-      return false;
+    boolean added = insert(shard(id), id, number);
+    size += added ? 1 : 0;
+    return added;
+  }
+
+  /**
+   * Adds a pair that the caller knows to be new, as one of very many. It is only listed, and enters
+   * its table with the rest of the list when that shard is next used. That spares a cache miss for
+   * each pair.
+   */
+  void addInBulk(long id, int number) {
+    int index = shardIndex(id);
+    if (listed[index] == null) {
+      listed[index] = new LongArrayList();
     }
-    if (sole > 0) {
+    listed[index].add(id);
+    listed[index].add(number);
+    size++;
+  }
+
+  private boolean insert(Long2IntOpenHashMap shard, long id, int number) {
+    int sole = shard.putIfAbsent(id, number);
+    if (sole == SEVERAL) {
+      return several(id).add(number);
+    }
+    if (sole != NONE && sole != number) {
       shard.put(id, SEVERAL);
       several.put(id, IntOpenHashSet.of(sole, number));
     }
-    size++;
-    return true;
+    return sole != number;
   }
 
   /** Returns whether the pair was there. */
@@ -95,11 +117,8 @@ final class IdIndex {
 
   /** Removes the matching numbers from one shard; successive calls go round them all. */
   void sweepNextShard(IntPredicate matches) {
-    Long2IntOpenHashMap shard = shards[nextSweep];
+    Long2IntOpenHashMap shard = shardAt(nextSweep);
     nextSweep = (nextSweep + 1) % shards.length;
-    if (shard == null) {
-      return;
-    }
     for (long id : shard.keySet().toLongArray()) {
       for (int number : numbers(id)) {
         if (matches.test(number)) {
@@ -114,11 +133,27 @@ final class IdIndex {
   }
 
   private Long2IntOpenHashMap shard(long id) {
-    // Not the multiplier that the tables use, or each shard's ids would crowd into a few slots.
-    int index = (int) ((id * 0xD6E8_FEB8_6659_FD93L) >>> (Long.SIZE - SHARD_BITS));
+    return shardAt(shardIndex(id));
+  }
+
+  private Long2IntOpenHashMap shardAt(int index) {
     if (shards[index] == null) {
       shards[index] = new Long2IntOpenHashMap();
     }
-    return shards[index];
+    Long2IntOpenHashMap shard = shards[index];
+    LongArrayList pairs = listed[index];
+    if (pairs != null) {
+      listed[index] = null;
+      shard.ensureCapacity(shard.size() + pairs.size() / 2);
+      for (int i = 0; i < pairs.size(); i += 2) {
+        insert(shard, pairs.getLong(i), (int) pairs.getLong(i + 1));
+      }
+    }
+    return shard;
+  }
+
+  /** Not the multiplier that the tables use, or each shard's ids would crowd into a few slots. */
+  private static int shardIndex(long id) {
+    return (int) ((id * 0xD6E8_FEB8_6659_FD93L) >>> (Long.SIZE - SHARD_BITS));
   }
 }

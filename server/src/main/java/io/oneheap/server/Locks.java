@@ -165,22 +165,25 @@ final class Locks {
     }
   }
 
-  /** Records a grant that the node says it has. Returns false if another node's rules that out. */
-  boolean claim(Member member, long lock, Mode mode, long token) {
-    if (isHeldAgainst(member, lock, mode)) {
-      return false;
-    }
+  /** Records a grant that a check-in declares. A new active takes millions, on trust. */
+  void claim(Member member, long lock, Mode mode, long token) {
     // The token is the node's, since a later grant may have been lost with its connection.
     Mode recorded = Grant.mode(member.grants.put(lock, Grant.of(token, mode, mode)));
     if (recorded == Mode.NONE) {
-      holders.add(lock, member.number);
+      holders.addInBulk(lock, member.number);
     } else if (!mode.covers(recorded)) {
       member.grants.put(lock, Grant.of(token, recorded, mode));
     }
-    if (member.feed != null) {
-      reconsider(lock);
+  }
+
+  /** Records the write grant of an object that the node has just made. */
+  void claimNew(Member member, long lock) {
+    if (isHeldAgainst(member, lock, Mode.WRITE)) {
+      throw new MalformedException("it claims a lock that another node has");
     }
-    return true;
+    member.grants.put(lock, Grant.of(0, Mode.WRITE, Mode.WRITE));
+    holders.add(lock, member.number);
+    reconsider(lock);
   }
 
   /** Takes back what was not claimed. The member is welcomed, and all its batches are saved. */

@@ -151,7 +151,8 @@ final class NodeSession implements ToStripe {
 
   @Override
   public void ping() {
-    if (phase != Phase.CHECKING_IN) {
+    // A connection with no room has plenty on its way to show that this server is alive.
+    if (phase != Phase.CHECKING_IN && outbox.hasRoom()) {
       outbox.now().role(role.get());
     }
   }
@@ -170,10 +171,14 @@ final class NodeSession implements ToStripe {
 
   @Override
   public void claim(long lock, Mode mode, long token) {
-    expect(phase == Phase.CHECKING_IN || (mode == Mode.WRITE && token == 0), "a claim");
-    expect(mode != Mode.NONE && token >= 0 && token <= Grant.MAX_TOKEN, "a claim of no grant");
     Member claimant = checkedInMember();
-    active().claim(claimant, lock, mode, token);
+    if (phase == Phase.CHECKING_IN) {
+      expect(mode != Mode.NONE && token >= 0 && token <= Grant.MAX_TOKEN, "a claim of no grant");
+      active().locks.claim(claimant, lock, mode, token);
+    } else {
+      expect(mode == Mode.WRITE && token == 0, "a claim");
+      active().locks.claimNew(claimant, lock);
+    }
   }
 
   @Override

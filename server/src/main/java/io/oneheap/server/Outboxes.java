@@ -7,6 +7,9 @@ import java.util.ArrayDeque;
 
 /** Gathers what each node is told during a pass, so that it leaves as one frame. */
 final class Outboxes {
+  /** No answer is made for a node while this much is waiting for it. */
+  static final long ROOM_BYTES = 4 << 20;
+
   /** A node with more than this waiting for it is disconnected. */
   static final long MAX_QUEUED_BYTES = 64 << 20;
 
@@ -33,7 +36,7 @@ final class Outboxes {
     for (Outbox outbox = dueNow.poll(); outbox != null; outbox = dueNow.poll()) {
       outbox.isDueNow = false;
       outbox.send();
-      if (outbox.queuedBytes() > MAX_QUEUED_BYTES) {
+      if (outbox.connection.queuedBytes() > MAX_QUEUED_BYTES) {
         outbox.onOverflow.run();
       }
     }
@@ -79,8 +82,8 @@ final class Outboxes {
       return codec.bytesSent();
     }
 
-    long queuedBytes() {
-      return connection.queuedBytes();
+    boolean hasRoom() {
+      return connection.queuedBytes() < ROOM_BYTES;
     }
 
     private void makeDueNow() {

@@ -1,6 +1,7 @@
 package io.oneheap.server;
 
 import io.oneheap.protocol.Invariants;
+import java.util.function.LongConsumer;
 
 /**
  * Numbers grants. A token's high bits are a saved <i>era</i> and its low bits count within it. Each
@@ -10,13 +11,13 @@ import io.oneheap.protocol.Invariants;
 final class Tokens {
   static final int COUNT_BITS = 32;
 
-  private final Appender log;
+  private final LongConsumer logEra;
   private long era;
   private long count;
 
   /** The era is the view's first record, so it is saved before any node is welcomed. */
-  Tokens(Appender log, long view, long savedEra) {
-    this.log = log;
+  Tokens(LongConsumer logEra, long view, long savedEra) {
+    this.logEra = logEra;
     open(Math.max(view, savedEra + 1));
   }
 
@@ -35,6 +36,6 @@ final class Tokens {
 
   private void open(long next) {
     Invariants.check(next <= Grant.MAX_TOKEN >> COUNT_BITS, "an era fits in a token");
-    log.append(out -> Records.tokenEra(out, next));
+    logEra.accept(next);
   }
 }
