@@ -1,0 +1,79 @@
+package io.oneheap.server;
+
+import static io.oneheap.server.Edits.edits;
+import static io.oneheap.server.Edits.id;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.replication.StateMachine;
+import io.oneheap.store.ObjectStore;
+import java.nio.ByteBuffer;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class SavedStateTest {
+  private final SavedState state = empty();
+
+  private static SavedState empty() {
+    return new SavedState(new ObjectStore(ByteBuffer::allocate), new Counters());
+  }
+
+  private static void apply(SavedState to, Consumer<Output> record) {
+    Output out = new Output();
+    record.accept(out);
+    to.apply(out.toInput(), null);
+  }
+
+  private static void joinAndExpire(SavedState on, long incarnation) {
+    apply(on, out -> Records.join(out, incarnation, "a node with a long name"));
+    apply(on, out -> Records.expiry(out, incarnation));
+  }
+
+  private static SavedState restored(StateMachine.Snapshot snapshot) {
+    SavedState copy = empty();
+    for (byte[] chunk = snapshot.nextChunk(); chunk != null; chunk = snapshot.nextChunk()) {
+      copy.restore(new Input(chunk));
+    }
+    snapshot.close();
+    return copy;
+  }
+
+  @Test
+  void aSnapshotShowsNothingThatWasAppliedAfterItBegan() {
+    apply(state, out -> Records.join(out, 7, "n"));
+    apply(state, out -> Records.tokenEra(out, 3));
+    var first = new Records.Batch(7, 1, 0, 0, 10, false, edits().create(1, 0).build());
+    apply(state, out -> Records.batch(out, first));
+
+    StateMachine.Snapshot snapshot = state.snapshot();
+    var second = new Records.Batch(7, 2, 1, 0, 11, false, edits().set(id(1), 1).build());
+    apply(state, out -> Records.batch(out, second));
+    apply(state, out -> Records.expiry(out, 7));
+
+    SavedState copy = restored(snapshot);
+    assertThat(copy.lastStamp()).isEqualTo(10);
+    assertThat(copy.tokenEra()).isEqualTo(3);
+    assertThat(copy.store().stamp(id(1))).isEqualTo(10);
+    assertThat(copy.roster().live(7).lastBatch()).isEqualTo(1);
+  }
+
+  @Test
+  void theOldestExpiryIsForgottenFirstAlsoAfterARestore() {
+    for (long incarnation = Roster.EXPIRED_KEPT; incarnation > 0; incarnation--) {
+      joinAndExpire(state, incarnation);
+    }
+    SavedState copy = restored(state.snapshot());
+    joinAndExpire(copy, 0);
+
+    assertThat(copy.roster().hasExpired(Roster.EXPIRED_KEPT)).isFalse();
+    assertThat(copy.roster().hasExpired(Roster.EXPIRED_KEPT - 1)).isTrue();
+  }
+
+  @Test
+  void aRecordOfAnotherVersionStopsTheServer() {
+    assertThatThrownBy(() -> state.apply(new Input(new byte[] {2, 0}), null))
+        .hasMessageContaining("format version 2");
+  }
+}
