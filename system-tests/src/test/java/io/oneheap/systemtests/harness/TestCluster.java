@@ -28,7 +28,8 @@ public final class TestCluster
     implements BeforeAllCallback, BeforeEachCallback, AfterEachCallback, AfterAllCallback {
   private static final String WOVEN_PACKAGES = "io.oneheap.systemtests,com.larkspur";
 
-  private final ClusterSpec spec;
+  // A node that loads a test class builds its static fields too, so constructing one does nothing.
+  private final UnaryOperator<ClusterSpec> change;
   private final List<NodeProcess> nodes = new CopyOnWriteArrayList<>();
   private ExtensionContext owner;
   private LocalCluster servers;
@@ -39,7 +40,7 @@ public final class TestCluster
 
   /** Starts the servers with a changed spec, such as one with a small {@code --capacity}. */
   public TestCluster(UnaryOperator<ClusterSpec> change) {
-    spec = change.apply(ClusterSpec.defaults().withJvm(jvm()));
+    this.change = change;
   }
 
   /** A JVM that starts quickly on a small machine, from the JDK that the build chose. */
@@ -98,6 +99,7 @@ public final class TestCluster
     }
     Path parent = Files.createDirectories(Path.of("target", "clusters"));
     String name = context.getRequiredTestClass().getSimpleName() + method + "-";
+    ClusterSpec spec = change.apply(ClusterSpec.defaults().withJvm(jvm()));
     servers = LocalCluster.launch(Files.createTempDirectory(parent, name), spec);
     owner = context;
     servers.awaitServing();
