@@ -3,6 +3,7 @@ package io.oneheap.replication;
 import io.oneheap.replication.SegmentMap.Segment;
 import io.oneheap.replication.disk.Directory;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -127,5 +128,15 @@ record Contents(
       }
     }
     return false;
+  }
+
+  /** Overwrites whatever follows the log's end, so that it no longer {@link #endsTooSoon}. */
+  void eraseBeyondEnd(Directory directory) throws IOException {
+    long end = history.end().position();
+    long limit = segments.end(end);
+    for (long from = end; from < limit; from += SCAN_BYTES) {
+      ByteBuffer zeros = ByteBuffer.allocate((int) Math.min(SCAN_BYTES, limit - from));
+      segments.writeAndForce(directory, from, zeros);
+    }
   }
 }

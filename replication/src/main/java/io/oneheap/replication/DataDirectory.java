@@ -43,6 +43,7 @@ public final class DataDirectory {
       throw unfit(directory, "it holds no heap");
     }
     verify(directory, contents.snapshot());
+    contents.eraseBeyondEnd(directory);
     Point end = contents.history().end();
     new Identity(1, newHeap, Math.max(old.view(), end.view()), Trust.SOLE, 0).create(directory);
     return new Survivor(old.heap(), newHeap, end.view(), contents.saved(), end.position());

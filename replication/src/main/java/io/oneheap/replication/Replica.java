@@ -86,7 +86,7 @@ public final class Replica {
         throw new IOException(
             directory + " holds no heap, and a lone server has none to copy. Create a heap first.");
       }
-      if (contents.identity().trust() != Trust.SOLE && contents.endsTooSoon(directory)) {
+      if (contents.endsTooSoon(directory)) {
         throw new IOException(
             ("The log in %s is damaged at position %d, and a lone server has no other copy. Restore"
                     + " the directory, or restart from it as the survivor to drop what follows.")

@@ -50,7 +50,9 @@ final class Succession {
       long waitNanos = timing.patienceNanos() / 4;
       standNanos = timing.nowNanos() + waitNanos + context.random().nextLong(waitNanos + 1);
     }
-    return timing.nowNanos() >= standNanos || willing.stream().noneMatch(l -> outranks(l, own));
+    boolean best =
+        willing.size() == links.size() && willing.stream().noneMatch(link -> outranks(link, own));
+    return best || timing.nowNanos() >= standNanos;
   }
 
   private boolean outranks(Link link, State own) {

@@ -1,0 +1,175 @@
+package io.oneheap.replication;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.replication.disk.FileDirectory;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The files, as one server with no other copy meets them. */
+class LoneServerTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @TempDir Path path;
+
+  @Test
+  void recordsOfEverySizeSurviveRestartsAndSnapshots() throws IOException {
+    Rig.createHeap(path);
+    List<byte[]> saved = new ArrayList<>();
+    for (int start = 0; start < 3; start++) {
+      try (Rig rig = Rig.alone(path, Rig.SMALL.withSnapshotAfterBytes(2000)).settle()) {
+        assertThat(rig.records).containsExactlyElementsOf(saved);
+        for (int bytes : new int[] {0, 1, 127, 128, 129, 256, 257, 5000}) {
+          saved.add(record(bytes));
+          rig.save(saved.get(saved.size() - 1));
+        }
+        assertThat(rig.replica.status().snapshot()).isPositive();
+      }
+    }
+  }
+
+  @Test
+  void theLargestRecordIsSavedAndALargerOneIsRefused() throws IOException {
+    Rig.createHeap(path);
+    byte[] largest = record(Replica.RECORD_BYTES);
+    ReplicaSettings settings = ReplicaSettings.DEFAULTS.withSnapshotAfterBytes(1L << 30);
+    try (Rig rig = Rig.alone(path, settings).settle()) {
+      assertThatThrownBy(() -> rig.save(new byte[Replica.RECORD_BYTES + 1]))
+          .hasMessageContaining("at most");
+      rig.save(largest);
+    }
+
+    try (Rig rig = Rig.alone(path, settings).settle()) {
+      assertThat(rig.records).hasSize(1);
+      assertThat(Arrays.mismatch(rig.records.get(0), largest)).isEqualTo(-1);
+    }
+  }
+
+  @Test
+  void aNewHeapTakesLittleRoom() throws IOException {
+    Rig.createHeap(path);
+    try (Rig rig = Rig.alone(path, ReplicaSettings.DEFAULTS).settle()) {
+      long bytes = rig.directory().list().values().stream().mapToLong(size -> size).sum();
+
+      assertThat(rig.replica.isActive()).isTrue();
+      assertThat(bytes).isLessThan(3 << 20);
+    }
+  }
+
+  @Test
+  void anEmptyDirectoryIsNotAHeapAndAHeapIsNotCreatedTwice() throws IOException {
+    assertThatThrownBy(() -> Rig.alone(path, Rig.SMALL)).hasMessageContaining("holds no heap");
+    Rig.createHeap(path);
+
+    assertThatThrownBy(() -> Rig.createHeap(path)).hasMessageContaining("already holds");
+  }
+
+  @Test
+  void aDirectoryKeepsTheSizeOfItsStripe() throws IOException {
+    fill(path, Rig.SMALL, 1);
+
+    assertThatThrownBy(() -> new Rig(path, 3, Rig.SMALL)).hasMessageContaining("stripe of 1");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"identity", "snapshot"})
+  void aNewerFormatIsRefusedByName(String prefix) throws IOException {
+    fill(path, Rig.SMALL.withSnapshotAfterBytes(500), 10);
+    Path file =
+        files(path).stream().filter(f -> name(f).startsWith(prefix)).findAny().orElseThrow();
+    byte[] preamble = Preamble.bytes();
+    preamble[Long.BYTES]++;
+    Files.write(file, ByteBuffer.wrap(Files.readAllBytes(file)).put(Bytes.seal(preamble)).array());
+
+    assertThatThrownBy(() -> Rig.alone(path, Rig.SMALL))
+        .hasMessageContainingAll(prefix, "disk format 2", "newer server");
+  }
+
+  @Test
+  void damageWithinTheLogStopsTheServerUntilAnOperatorAcceptsTheLoss() throws IOException {
+    List<byte[]> saved = fill(path, Rig.SMALL, 10);
+    Path first = path.resolve(FileNames.segment(0));
+    byte[] bytes = Files.readAllBytes(first);
+    bytes[bytes.length - 1] ^= 1;
+    Files.write(first, bytes);
+    assertThatThrownBy(() -> Rig.alone(path, Rig.SMALL)).hasMessageContaining("is damaged at");
+
+    try (FileDirectory directory = FileDirectory.open(path)) {
+      DataDirectory.restartFromSurvivor(directory, 7);
+    }
+
+    for (int start = 0; start < 2; start++) {
+      try (Rig rig = Rig.alone(path, Rig.SMALL).settle()) {
+        assertThat(rig.replica.heap()).isEqualTo(7);
+        assertThat(rig.records).containsExactlyElementsOf(saved.subList(0, 1));
+      }
+    }
+  }
+
+  /** Only the log's last block may go unnoticed, since damage there looks like a torn write. */
+  @Test
+  void mutatedFilesGiveTheSavedRecordsOrAnError() throws IOException {
+    Path original = path.resolve("original");
+    List<byte[]> saved = fill(original, Rig.SMALL.withSnapshotAfterBytes(1500), 20);
+    int refused = 0;
+    for (int round = 0; round < 200; round++) {
+      Path copy = Files.createDirectory(path.resolve("copy" + round));
+      for (Path file : files(original)) {
+        Files.copy(file, copy.resolve(name(file)));
+      }
+      Path victim = files(copy).get(random.nextInt(files(copy).size()));
+      byte[] bytes = Files.readAllBytes(victim);
+      bytes[random.nextInt(bytes.length)] ^= (byte) random.nextInt(1, 256);
+      Files.write(victim, random.nextInt(4) == 0 ? Arrays.copyOf(bytes, bytes.length / 2) : bytes);
+
+      try (Rig rig = Rig.alone(copy, Rig.SMALL)) {
+        List<byte[]> found = rig.settle().records;
+        assertThat(found).hasSizeGreaterThanOrEqualTo(saved.size() - 1);
+        assertThat(found).containsExactlyElementsOf(saved.subList(0, found.size()));
+      } catch (IOException | UncheckedIOException e) {
+        assertThat(e).hasMessageContaining("a lone server has no");
+        refused++;
+      }
+    }
+    assertThat(refused).isPositive();
+  }
+
+  private List<byte[]> fill(Path directory, ReplicaSettings settings, int count)
+      throws IOException {
+    Rig.createHeap(directory);
+    try (Rig rig = Rig.alone(directory, settings).settle()) {
+      IntStream.range(0, count).forEach(i -> rig.save(record(100)));
+      return rig.records;
+    }
+  }
+
+  private byte[] record(int bytes) {
+    byte[] record = new byte[bytes];
+    random.nextBytes(record);
+    return record;
+  }
+
+  private static List<Path> files(Path directory) throws IOException {
+    try (Stream<Path> files = Files.list(directory)) {
+      return files.filter(file -> !name(file).equals("lock")).sorted().toList();
+    }
+  }
+
+  private static String name(Path file) {
+    return file.getFileName().toString();
+  }
+}

@@ -1,0 +1,108 @@
+package io.oneheap.replication.disk;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.replication.disk.Disk.Lane;
+import java.io.EOFException;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class FileDiskTest {
+  private final BlockingQueue<Runnable> owner = new LinkedBlockingQueue<>();
+  private final List<Object> results = new ArrayList<>();
+
+  @TempDir Path path;
+
+  @Test
+  void namesFollowRenamesEvenForFilesInUse() throws IOException {
+    try (FileDirectory directory = FileDirectory.open(path.resolve("new/data"))) {
+      directory.create("a");
+      directory.create("b");
+      directory.write("a", 2, ByteBuffer.wrap(new byte[] {9, 1, 2}, 1, 2));
+      directory.write("b", 0, ByteBuffer.allocate(100));
+      directory.force("a");
+
+      directory.rename("a", "b");
+      directory.forceNames();
+
+      ByteBuffer read = ByteBuffer.allocate(4);
+      directory.read("b", 0, read);
+      assertThat(read.array()).containsExactly(0, 0, 1, 2);
+      assertThat(directory.list()).isEqualTo(Map.of("b", 4L));
+      assertThatThrownBy(() -> directory.read("b", 1, read.clear()))
+          .isInstanceOf(EOFException.class);
+      assertThatThrownBy(() -> directory.force("a")).isInstanceOf(NoSuchFileException.class);
+      assertThat(directory.freeBytes()).isPositive();
+    }
+  }
+
+  @Test
+  void aDirectoryHasOneUserAtATime() throws IOException {
+    FileDisk first = FileDisk.open(path, owner::add);
+    assertThatThrownBy(() -> FileDirectory.open(path.resolve("."))).hasMessageContaining("in use");
+
+    first.close();
+
+    assertThatThrownBy(() -> first.directory().force("a")).isInstanceOf(IOException.class);
+    FileDirectory.open(path).close();
+  }
+
+  @Test
+  void aLaneKeepsItsOrderAndWaitsForNoOther() throws Exception {
+    Semaphore gate = new Semaphore(0);
+    try (FileDisk disk = FileDisk.open(path, owner::add)) {
+      Disk.Task<String> slow =
+          directory -> {
+            gate.acquireUninterruptibly();
+            return "slow";
+          };
+      disk.submit(Lane.SNAPSHOTS, slow, results::add, results::add);
+      disk.submit(Lane.SNAPSHOTS, directory -> "behind it", results::add, results::add);
+      disk.submit(Lane.LOG, directory -> "log", results::add, results::add);
+
+      runCallback();
+      gate.release();
+      runCallback();
+      runCallback();
+
+      assertThat(results).containsExactly("log", "slow", "behind it");
+    }
+  }
+
+  @Test
+  void failuresAndBugsBothReachTheOwner() throws Exception {
+    try (FileDisk disk = FileDisk.open(path, owner::add)) {
+      IOException failure = new IOException("broken");
+      disk.submit(
+          Lane.LOG,
+          directory -> {
+            throw failure;
+          },
+          unused -> {},
+          results::add);
+      disk.submit(Lane.LOG, directory -> List.of().get(0), results::add, results::add);
+
+      runCallback();
+
+      assertThat(results).containsExactly(failure);
+      assertThatThrownBy(this::runCallback).isInstanceOf(IndexOutOfBoundsException.class);
+    }
+  }
+
+  private void runCallback() throws InterruptedException {
+    Objects.requireNonNull(owner.poll(60, TimeUnit.SECONDS)).run();
+  }
+}

@@ -1,0 +1,185 @@
+package io.oneheap.simulator.replication;
+
+import static io.oneheap.simulator.world.World.MILLISECOND;
+import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.replication.DataDirectory;
+import io.oneheap.replication.ReplicaStatus.Phase;
+import io.oneheap.replication.Survivor;
+import io.oneheap.simulator.world.FakeProcess.Death;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Disks that are behind, empty, damaged, foreign, full or stuck. */
+class RecoveryTest extends Story {
+  @Test
+  void aServerThatWasBrieflyAwayCatchesUpFromTheLog() {
+    c.stop(Death.KILL);
+    world.runFor(SECOND);
+    c.start();
+
+    assertServiceIsUndisturbedFor(SECOND);
+    assertThat(c.status().phase()).isEqualTo(Phase.MIRROR);
+    assertThat(c.machine().restores()).isZero();
+    assertThat(a.status().mirrorsInStep()).isEqualTo(2);
+  }
+
+  @Test
+  void anEmptyServerCatchesUpInOnePassUnderLoadAndShowsProgress() {
+    outrunTheLog();
+    c.disk.setLatency(20 * MILLISECOND, 40 * MILLISECOND);
+    restartEmpty(c);
+    Set<Long> progress = new HashSet<>();
+    world.afterEachEvent(() -> progress.add(c.status().catchUpDoneBytes()));
+
+    await(c::isGood);
+
+    assertThat(c.machine().restores()).isOne();
+    assertThat(progress).hasSizeGreaterThan(10);
+    assertThat(c.replica().heap()).isEqualTo(ToyStripe.HEAP);
+  }
+
+  @Test
+  void anActiveThatReturnsEmptyBeforeItIsMissedBecomesAMirror() {
+    a.stop(Death.POWER_LOSS);
+    restartEmpty(a);
+
+    awaitHealth();
+
+    assertThat(a.status().phase()).isEqualTo(Phase.MIRROR);
+  }
+
+  @Test
+  void powerLossOnAllThreeLosesNothingEvenIfOneDiskIsGoneToo() {
+    for (int round = 0; round < 30; round++) {
+      world.runFor(world.between(0, 2 * SECOND));
+      stripe.servers.forEach(server -> server.stop(Death.POWER_LOSS));
+      world.pick(stripe.servers).disk.files().wipe();
+      stripe.servers.forEach(server -> world.after(world.between(0, SECOND), server::start));
+      awaitHealth();
+    }
+
+    assertThat(active().machine().count()).isEqualTo(saved());
+  }
+
+  @Test
+  void aServerWhoseSnapshotIsDamagedFetchesTheHeapAgain() throws IOException {
+    outrunTheLog();
+    c.stop(Death.KILL);
+    damageSnapshotOf(c);
+    network.isolate(c.host());
+    c.start();
+    world.runFor(SECOND);
+
+    assertThat(c.status().troubles()).anyMatch(trouble -> trouble.contains("is damaged"));
+    assertThat(c.machine().count()).isZero();
+    network.healAll();
+    awaitHealth();
+  }
+
+  @Test
+  void anActiveWhoseSnapshotIsDamagedWritesANewOneForItsMirror() throws IOException {
+    outrunTheLog();
+    stripe.maxAppendsPerTick = 0;
+    world.runFor(SECOND);
+    damageSnapshotOf(a);
+
+    restartEmpty(c);
+    await(c::isGood);
+
+    assertThat(c.machine().count()).isEqualTo(saved());
+    assertThat(active()).isSameAs(a);
+  }
+
+  @Test
+  void twoEmptyDisksWaitForAnOperatorWhoRestartsFromTheSurvivor() throws IOException {
+    outrunTheLog();
+    restartEmpty(b);
+    restartEmpty(c);
+    assertNothingIsSavedFor(10 * SECOND);
+    assertThat(a.status().troubles()).anyMatch(trouble -> trouble.contains("survivor"));
+
+    a.stop(Death.KILL);
+    Survivor survivor = DataDirectory.restartFromSurvivor(a.disk.files(), 7);
+    a.start();
+    awaitHealth();
+
+    assertThat(survivor.oldHeap()).isEqualTo(ToyStripe.HEAP);
+    assertThat(survivor.report()).contains("is lost");
+    assertThat(stripe.servers).allMatch(server -> server.replica().heap() == 7);
+    restartEmpty(b);
+    restartEmpty(c);
+    assertNothingIsSavedFor(10 * SECOND);
+  }
+
+  @Test
+  void threeEmptyDisksAreNeverANewHeap() {
+    stripe.servers.forEach(this::restartEmpty);
+
+    world.runFor(10 * SECOND);
+
+    assertThat(stripe.servers).noneMatch(ToyServer::isGood);
+  }
+
+  @Test
+  void aDiskFromAnotherHeapIsRefusedAndLeftAlone() throws IOException {
+    c.stop(Death.KILL);
+    c.disk.files().wipe();
+    DataDirectory.createHeap(c.disk.files(), 0xF0);
+    c.start();
+
+    assertServiceIsUndisturbedFor(2 * SECOND);
+
+    assertThat(c.status().end()).isZero();
+    assertThat(c.replica().heap()).isEqualTo(0xF0);
+    assertThat(stripe.servers)
+        .allMatch(server -> server.status().troubles().toString().contains("00000000000000f0"));
+  }
+
+  @Test
+  void fullDisksWarnThenStopSavingUntilThereIsSpace() {
+    stripe.servers.forEach(server -> server.disk.files().setFull(true));
+    await(() -> a.status().lowDisk());
+    world.runFor(5 * SECOND);
+
+    assertNothingIsSavedFor(5 * SECOND);
+    assertThat(a.status().troubles()).anyMatch(trouble -> trouble.contains("No space left"));
+    stripe.servers.forEach(server -> server.disk.files().setFull(false));
+    awaitHealth();
+  }
+
+  @Test
+  void aMirrorWithAStuckDiskSlowsNobodyAndHoldsOnlyAWindow() {
+    c.disk.setStuck(true);
+
+    assertServiceIsUndisturbedFor(7 * SECOND);
+
+    assertThat(a.status().troubles()).anyMatch(trouble -> trouble.contains("disconnected"));
+    assertServiceIsUndisturbedFor(20 * SECOND);
+    assertThat(c.status().end() - c.status().forced()).isLessThan(2 * SETTINGS.windowBytes());
+    c.disk.setStuck(false);
+    awaitHealth();
+  }
+
+  @Test
+  void theDiskStaysBoundedWhileAMirrorIsAway() {
+    c.stop(Death.KILL);
+
+    await(() -> a.status().end() > 7 * SETTINGS.lagBytes());
+
+    long bytes = a.disk.files().list().values().stream().mapToLong(size -> size).sum();
+    assertThat(bytes).isLessThan(4 * SETTINGS.lagBytes());
+  }
+
+  private static void damageSnapshotOf(ToyServer server) throws IOException {
+    for (Map.Entry<String, Long> file : server.disk.files().list().entrySet()) {
+      if (file.getKey().matches("snapshot[-0-9a-f]+")) {
+        server.disk.files().corrupt(file.getKey(), (int) (file.getValue() / 2));
+      }
+    }
+  }
+}
