@@ -115,6 +115,12 @@ public final class ObjectStore {
     return cell == null ? 0 : cell.stamp();
   }
 
+  /** Returns the size of an object's body without copying it, or 0 if the object does not exist. */
+  public int bodyBytes(long id) {
+    Cell cell = cells.find(id);
+    return cell == null ? 0 : cell.size();
+  }
+
   public Version read(long id) {
     Cell cell = cells.find(id);
     return cell == null

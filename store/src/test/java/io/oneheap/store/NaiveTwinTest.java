@@ -112,6 +112,7 @@ class NaiveTwinTest {
     Input body = version.body();
     assertThat(ByteBuffer.wrap(body.array(), body.position(), body.remaining()))
         .isEqualTo(ByteBuffer.wrap(entry.body()));
+    assertThat(actual.bodyBytes(id)).isEqualTo(entry.stamp() == 0 ? 0 : entry.body().length);
     assertThat(version.type()).isEqualTo(entry.type());
     assertThat(version.stamp()).isEqualTo(entry.stamp()).isEqualTo(actual.stamp(id));
   }
