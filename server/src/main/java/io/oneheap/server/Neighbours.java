@@ -43,9 +43,9 @@ final class Neighbours {
     int bytesLeft = MAX_BYTES;
     for (int next = 0; next < references.size() && objectsLeft > 0; next++) {
       long id = references.getLong(next);
-      ObjectStore.Version version = store.read(id);
-      int bytes = version.body().remaining();
-      if (version.stamp() > 0 && bytes <= Math.min(bytesLeft, MAX_OBJECT_BYTES) && take.test(id)) {
+      int bytes = store.bodyBytes(id);
+      if (bytes > 0 && bytes <= Math.min(bytesLeft, MAX_OBJECT_BYTES) && take.test(id)) {
+        ObjectStore.Version version = store.read(id);
         noteReferences(id, version.body().duplicate());
         sink.accept(id, version);
         objectsLeft--;
