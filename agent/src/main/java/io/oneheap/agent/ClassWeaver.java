@@ -90,6 +90,7 @@ final class ClassWeaver {
     ArrayWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weave(method, stacks, hierarchy);
     MonitorWeaver.weave(method);
+    CollectionWeaver.weave(method);
   }
 
   /** Replaces a method's body with a throw, and so leaves the rest of its class usable. */

@@ -1,6 +1,7 @@
 package io.oneheap.runtime;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.collections.CollectionCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -14,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * woven and built-in classes.
  */
 final class Kinds {
-  private static final List<Catalog> CATALOGS = List.of(new JdkValues());
+  private static final List<Catalog> CATALOGS = List.of(new JdkValues(), new CollectionCatalog());
 
   private static final Map<String, Integer> TYPES_BY_NAME = new ConcurrentHashMap<>();
   private static final Map<Integer, Object> KINDS_BY_TYPE = new ConcurrentHashMap<>();

@@ -93,24 +93,9 @@ public final class Shared {
     return Sharing.share(values, partition, where);
   }
 
-  /** Returns a key's slot value, or null if it is or holds something that is not shared. */
-  public static @Nullable Object encodeIfShared(Object key) {
-    if (isSlotValue(key)) {
-      return key;
-    }
-    if (!(Kinds.of(key.getClass()) instanceof ValueKind kind)) {
-      return handleOf(key);
-    }
-    @Nullable Object[] parts = kind.parts(key);
-    @Nullable Object[] encoded = new Object[parts.length];
-    for (int i = 0; i < parts.length; i++) {
-      Object part = parts[i];
-      encoded[i] = part == null ? null : encodeIfShared(part);
-      if (part != null && encoded[i] == null) {
-        return null;
-      }
-    }
-    return new Composite(Kinds.typeOf(kind), encoded);
+  /** Returns the parts of an immutable value, as Java values, or null for anything else. */
+  public static @Nullable Object @Nullable [] partsOfValue(Object value) {
+    return Kinds.of(value.getClass()) instanceof ValueKind kind ? kind.parts(value) : null;
   }
 
   /**

@@ -1,0 +1,327 @@
+package io.oneheap.runtime.collections;
+
+import static io.oneheap.runtime.collections.BucketTable.ABSENT;
+import static io.oneheap.runtime.collections.BucketTable.KEY;
+import static io.oneheap.runtime.collections.BucketTable.VALUE;
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Page;
+import io.oneheap.node.Slots;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.Shared;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Spliterator;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A concurrent map of any size, on a {@link BucketTable}. A node holds only the entries that it has
+ * used lately. Each write is atomic across nodes and counts as a release. A conditional write looks
+ * under the read lock first, so that one which changes nothing publishes nothing.
+ */
+final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMap<K, V> {
+  final BucketTable table;
+  private final Node node;
+  private final BucketLoader loader;
+
+  BucketMap(Shell shell, Contents contents) {
+    super(contents);
+    node = contents.node();
+    table = new BucketTable(node, contents.handle());
+    loader = new BucketLoader(shell, this);
+  }
+
+  /** Returns alternating keys and values, once sure that a shared map can have those keys. */
+  static @Nullable Object[] requireKeys(@Nullable Object[] pairs) {
+    for (int i = 0; i < pairs.length; i += 2) {
+      KeyHash.requireStable(requireNonNull(pairs[i]));
+      requireNonNull(pairs[i + 1]);
+    }
+    return pairs;
+  }
+
+  @Override
+  public void takeOver(Shell shell) {
+    loader.finish();
+  }
+
+  @Override
+  public @Nullable V getOrDefault(@Nullable Object key, @Nullable V absent) {
+    Slots version = lookUp(requireNonNull(key));
+    int entry = find(version, key);
+    return entry == ABSENT ? absent : contents.get(version, entry + VALUE);
+  }
+
+  @Override
+  public boolean containsKey(@Nullable Object key) {
+    return find(lookUp(requireNonNull(key)), key) != ABSENT;
+  }
+
+  private Slots lookUp(Object key) {
+    loader.finish();
+    long hash = KeyHash.of(key);
+    return hash == KeyHash.NONE ? Slots.of() : table.read(node.strand(), table.bucket(hash));
+  }
+
+  private int find(Slots version, Object key) {
+    return table.find(version, entry -> key.equals(contents.get(version, entry + KEY)));
+  }
+
+  @Override
+  public @Nullable V put(K key, V value) {
+    requireNonNull(value);
+    return update(key, old -> value).before;
+  }
+
+  @Override
+  public @Nullable V putIfAbsent(K key, V value) {
+    requireNonNull(value);
+    return updateIf(key, old -> old == null, old -> value).before;
+  }
+
+  @Override
+  public @Nullable V remove(@Nullable Object key) {
+    return updateIf(key, old -> old != null, old -> null).before;
+  }
+
+  @Override
+  boolean removeKey(@Nullable Object key) {
+    return remove(key) != null;
+  }
+
+  @Override
+  public boolean remove(@Nullable Object key, @Nullable Object value) {
+    requireNonNull(key);
+    return value != null && updateIf(key, value::equals, old -> null).applied;
+  }
+
+  @Override
+  public @Nullable V replace(K key, V value) {
+    requireNonNull(value);
+    return updateIf(key, old -> old != null, old -> value).before;
+  }
+
+  @Override
+  public boolean replace(K key, V expected, V value) {
+    requireNonNull(value);
+    return updateIf(key, expected::equals, old -> value).applied;
+  }
+
+  @Override
+  public @Nullable V computeIfAbsent(K key, Function<? super K, ? extends V> function) {
+    requireNonNull(function);
+    return updateIf(key, old -> old == null, old -> function.apply(key)).after;
+  }
+
+  @Override
+  public @Nullable V computeIfPresent(
+      K key, BiFunction<? super K, ? super V, ? extends V> function) {
+    requireNonNull(function);
+    return updateIf(key, old -> old != null, old -> function.apply(key, old)).after;
+  }
+
+  @Override
+  public @Nullable V compute(K key, BiFunction<? super K, ? super V, ? extends V> function) {
+    requireNonNull(function);
+    return update(key, old -> function.apply(key, old)).after;
+  }
+
+  @Override
+  public @Nullable V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
+    requireNonNull(value);
+    requireNonNull(function);
+    return update(key, old -> old == null ? value : function.apply(old, value)).after;
+  }
+
+  /** A key's value around one call. Null stands for no entry. */
+  private record Update<V>(@Nullable V before, @Nullable V after, boolean applied) {}
+
+  private Update<V> updateIf(
+      @Nullable Object key, Predicate<@Nullable V> condition, UnaryOperator<@Nullable V> change) {
+    V seen = get(key);
+    return condition.test(seen) ? update(key, condition, change) : new Update<>(seen, seen, false);
+  }
+
+  private Update<V> update(K key, UnaryOperator<@Nullable V> change) {
+    return update(key, old -> true, change);
+  }
+
+  private Update<V> update(
+      @Nullable Object key, Predicate<@Nullable V> condition, UnaryOperator<@Nullable V> change) {
+    loader.finish();
+    Strand strand = node.strand();
+    Handle bucket = bucketToWrite(requireNonNull(key));
+    return table.write(
+        strand,
+        bucket,
+        version -> {
+          V before = valueIn(version, key);
+          if (!condition.test(before)) {
+            return new Update<>(before, before, false);
+          }
+          V after = change.apply(before);
+          // The function may have written to this very bucket.
+          Slots latest = node.read(strand, bucket);
+          if (latest != version && !Objects.equals(before, valueIn(latest, key))) {
+            throw new IllegalStateException("Recursive update");
+          }
+          save(strand, bucket, find(latest, key), key, after);
+          return new Update<>(before, after, true);
+        });
+  }
+
+  private @Nullable V valueIn(Slots version, Object key) {
+    int entry = find(version, key);
+    return entry == ABSENT ? null : contents.get(version, entry + VALUE);
+  }
+
+  private void save(Strand strand, Handle bucket, int entry, Object key, @Nullable V value) {
+    int partition = Ids.partition(bucket.id());
+    if (entry == ABSENT && value != null) {
+      @Nullable Object[] pair =
+          Shared.encodeAll(new Object[] {key, value}, partition, contents.name());
+      table.append(strand, bucket, pair[0], pair[1]);
+    } else if (value != null) {
+      table.replace(strand, bucket, entry, Shared.encode(value, partition, contents.name()));
+    } else if (entry != ABSENT) {
+      table.remove(strand, bucket, entry);
+    }
+  }
+
+  /** A key that is compared by identity hashes by its id, so it has to be shared first. */
+  private Handle bucketToWrite(Object key) {
+    KeyHash.requireStable(key);
+    long hash = KeyHash.of(key);
+    if (hash == KeyHash.NONE) {
+      Shared.encode(key, Ids.partition(contents.handle().id()), contents.name());
+      hash = KeyHash.of(key);
+    }
+    return table.bucket(hash);
+  }
+
+  @Override
+  boolean putPairs(@Nullable Object[] pairs) {
+    loader.finish();
+    return store(node.strand(), requireKeys(pairs));
+  }
+
+  /** Shares every key and value before it writes any. Returns whether a key was new. */
+  boolean store(Strand strand, @Nullable Object[] pairs) {
+    List<Handle> buckets = new ArrayList<>();
+    List<@Nullable Object[]> stored = new ArrayList<>();
+    for (int i = 0; i < pairs.length; i += 2) {
+      Handle bucket = bucketToWrite(requireNonNull(pairs[i]));
+      @Nullable Object[] pair = {pairs[i], pairs[i + 1]};
+      buckets.add(bucket);
+      stored.add(Shared.encodeAll(pair, Ids.partition(bucket.id()), contents.name()));
+    }
+    boolean[] added = {false};
+    table.writeAll(
+        strand,
+        buckets,
+        (i, version) -> {
+          int entry = find(version, requireNonNull(pairs[2 * i]));
+          if (entry == ABSENT) {
+            table.append(strand, buckets.get(i), stored.get(i)[0], stored.get(i)[1]);
+            added[0] = true;
+          } else {
+            table.replace(strand, buckets.get(i), entry, stored.get(i)[1]);
+          }
+        });
+    return added[0];
+  }
+
+  @Override
+  public void clear() {
+    loader.finish();
+    Strand strand = node.strand();
+    long afterBucket = 0;
+    for (boolean more = true; more; ) {
+      Page page = node.scan(contents.handle(), afterBucket, BucketTable.BATCH_BUCKETS);
+      table.writeAll(
+          strand,
+          page.buckets(),
+          (i, version) -> {
+            int[] entries = table.entries(version);
+            for (int last = entries.length - 1; last >= 0; last--) {
+              table.remove(strand, page.buckets().get(i), entries[last]);
+            }
+          });
+      more = page.more();
+      afterBucket = more ? page.buckets().get(page.buckets().size() - 1).id() : 0;
+    }
+  }
+
+  public long mappingCount() {
+    loader.finish();
+    return node.scan(contents.handle(), 0, 0).entries();
+  }
+
+  @Override
+  public int size() {
+    return (int) Math.min(mappingCount(), Integer.MAX_VALUE);
+  }
+
+  @Override
+  public boolean containsValue(@Nullable Object value) {
+    return super.containsValue(requireNonNull(value));
+  }
+
+  public boolean contains(Object value) {
+    return containsValue(value);
+  }
+
+  public Enumeration<K> keys() {
+    return Collections.enumeration(keySet());
+  }
+
+  public Enumeration<V> elements() {
+    return Collections.enumeration(values());
+  }
+
+  @Override
+  boolean containsEntry(@Nullable Object key, @Nullable Object value) {
+    return key != null && value != null && value.equals(get(key));
+  }
+
+  @Override
+  boolean addEntry(Map.Entry<K, V> entry) {
+    return put(entry.getKey(), entry.getValue()) == null;
+  }
+
+  @Override
+  void setValue(K key, V value) {
+    put(key, value);
+  }
+
+  @Override
+  Cursor<K, V> cursor() {
+    loader.finish();
+    return new BucketCursor<>(this);
+  }
+
+  @Override
+  SharedMap<K, V> oneVersion() {
+    return this;
+  }
+
+  @Override
+  <E extends @Nullable Object> Spliterator<E> spliterator(
+      Function<SharedMap<K, V>, Collection<E>> view, int characteristics) {
+    return LateSpliterators.unsized(
+        view.apply(this), characteristics | Spliterator.CONCURRENT | Spliterator.NONNULL);
+  }
+}

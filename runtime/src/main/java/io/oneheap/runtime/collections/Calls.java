@@ -1,0 +1,24 @@
+package io.oneheap.runtime.collections;
+
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import org.jspecify.annotations.Nullable;
+
+/** Reflective calls that fail as direct ones would. */
+final class Calls {
+  private Calls() {}
+
+  static @Nullable Object invoke(
+      @Nullable Object target, Method method, @Nullable Object @Nullable ... arguments) {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException e) {
+      if (e.getCause() instanceof Error error) {
+        throw error;
+      }
+      throw e.getCause() instanceof RuntimeException thrown ? thrown : new IllegalStateException(e);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot call " + method, e);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.oneheap.runtime.collections;
+
+import io.oneheap.runtime.Catalog;
+import io.oneheap.runtime.Kind;
+import io.oneheap.runtime.ValueKind;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The collections that can be shared, and what to do about those that cannot. */
+public final class CollectionCatalog implements Catalog {
+  private static final List<CollectionValue> VALUES =
+      Stream.of(Immutable.ALL, ReadOnlyView.ALL, Ordering.ALL)
+          .<CollectionValue>flatMap(List::stream)
+          .toList();
+
+  @Override
+  public @Nullable Kind kindOf(Class<?> type) {
+    return Shell.class.isAssignableFrom(type) ? kindNamed(type.getSuperclass().getName()) : null;
+  }
+
+  @Override
+  public @Nullable Kind kindNamed(String name) {
+    return Substitute.named(name);
+  }
+
+  @Override
+  public @Nullable ValueKind valueKindOf(Class<?> type) {
+    return VALUES.stream().filter(kind -> kind.covers(type)).findAny().orElse(null);
+  }
+
+  @Override
+  public @Nullable ValueKind valueKindNamed(String name) {
+    return VALUES.stream().filter(kind -> kind.name().equals(name)).findAny().orElse(null);
+  }
+
+  @Override
+  public @Nullable String remedyFor(Class<?> type) {
+    if (type == LinkedHashMap.class) {
+      return "It keeps access order, in which every read is a write, or was created outside the"
+          + " woven packages. Store a copy in insertion order: new LinkedHashMap<>(it).";
+    }
+    for (Class<?> base = type; base != null; base = base.getSuperclass()) {
+      if (Substitute.named(base.getName()) != null) {
+        String name = base.getSimpleName();
+        return base == type
+            ? ("It was created outside the woven packages, where changes to it cannot be tracked."
+                    + " Store a copy, new %s<>(it), or add its creator to the agent's packages.")
+                .formatted(name)
+            : "Keep the elements in a field that holds a plain %s, and do not extend it."
+                .formatted(name);
+      }
+    }
+    boolean builtIn = type.getClassLoader() == null || type.getPackage() == getClass().getPackage();
+    return builtIn && (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
+        ? "Store a copy in a collection that can be shared, such as an ArrayList or a HashMap."
+        : null;
+  }
+}

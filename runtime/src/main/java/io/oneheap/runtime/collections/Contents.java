@@ -1,0 +1,99 @@
+package io.oneheap.runtime.collections;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.Shared;
+import org.jspecify.annotations.Nullable;
+
+/** A shared collection's slots, as the current thread reads and writes them. */
+final class Contents {
+  private final Handle handle;
+  private final String name;
+  private final @Nullable Slots onlyVersion;
+
+  /** Plain, because a thread relies only on seeing the edits that it made itself. */
+  private Edits edits = Edits.NONE;
+
+  /** Errors call the collection by {@code name}. */
+  Contents(Handle handle, String name) {
+    this(handle, name, null);
+  }
+
+  private Contents(Handle handle, String name, @Nullable Slots onlyVersion) {
+    this.handle = handle;
+    this.name = name;
+    this.onlyVersion = onlyVersion;
+  }
+
+  /** Slots have no types, just as a JDK collection's arrays have none. */
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals", "NullAway"})
+  static <T extends @Nullable Object> T cast(@Nullable Object element) {
+    return (T) element;
+  }
+
+  Handle handle() {
+    return handle;
+  }
+
+  String name() {
+    return name;
+  }
+
+  Node node() {
+    return Shared.node();
+  }
+
+  Edits edits() {
+    return edits;
+  }
+
+  Slots read() {
+    return onlyVersion != null ? onlyVersion : Shared.read(handle);
+  }
+
+  /** Returns contents, for reading only, that stay as they are now. */
+  Contents oneVersion() {
+    return new Contents(handle, name, read());
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  <T extends @Nullable Object> T get(Slots version, int slot) {
+    return cast(Shared.get(version, slot));
+  }
+
+  /** Returns a slot's value in the form that {@link #set} takes, without loading it. */
+  @Nullable Object stored(Slots version, int slot) {
+    Object value = version.get(slot);
+    return value instanceof Ref ? node().resolve(version, slot) : value;
+  }
+
+  /** Shares an element, but only if this thread may go on to store it. */
+  @Nullable Object encode(@Nullable Object element) {
+    Shared.writer(name);
+    return Shared.encode(element, Ids.partition(handle.id()), name);
+  }
+
+  /** Shares all of the elements or none. */
+  @Nullable Object[] encodeAll(@Nullable Object[] elements) {
+    Shared.writer(name);
+    return Shared.encodeAll(elements, Ids.partition(handle.id()), name);
+  }
+
+  void set(int slot, @Nullable Object stored) {
+    node().set(Shared.writer(name), handle, slot, stored);
+    edits = edits.replaced();
+  }
+
+  /** Notes that elements have changed places, which ends this thread's iterations. */
+  void reordered() {
+    edits = Edits.resized();
+  }
+
+  void splice(int slot, int removed, int inserted) {
+    node().splice(Shared.writer(name), handle, slot, removed, inserted);
+    reordered();
+  }
+}

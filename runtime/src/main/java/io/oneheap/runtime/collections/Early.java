@@ -1,0 +1,104 @@
+package io.oneheap.runtime.collections;
+
+import io.oneheap.UnshareableException;
+import java.lang.reflect.Method;
+import java.util.Collection;
+import java.util.ConcurrentModificationException;
+import java.util.Enumeration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.ListIterator;
+import java.util.Map;
+import java.util.Set;
+import java.util.Spliterator;
+import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Guards what a plain {@link Shell} hands out. The JDK's views and iterators read their
+ * collection's private state, which is empty once it is shared. So views and their entries move
+ * over to the backing, and whatever has a position in the old state throws. A sublist needs no
+ * guard: it sees the clearing as a concurrent modification.
+ */
+final class Early {
+  private Early() {}
+
+  /** Returns the name of the method here that guards the result of a JDK method, if one does. */
+  static @Nullable String guardFor(Method call) {
+    Class<?> result = call.getReturnType();
+    if (result == Iterator.class) {
+      return "iterator";
+    } else if (result == Enumeration.class) {
+      return "enumeration";
+    }
+    boolean named =
+        result == ListIterator.class
+            || result == Spliterator.class
+            || result == Set.class
+            || result == Collection.class;
+    return named ? call.getName() : null;
+  }
+
+  /** Returns whether the result is one of the rarer views, which an {@link EarlyProxy} guards. */
+  static boolean needsProxy(Method call) {
+    Class<?> result = call.getReturnType();
+    return result.isInterface()
+        && result != List.class
+        && (Collection.class.isAssignableFrom(result) || Map.class.isAssignableFrom(result));
+  }
+
+  static <E> Iterator<E> iterator(Iterator<E> plain, Shell shell) {
+    return plain instanceof EarlyIterator ? plain : new EarlyIterator<>(plain, shell);
+  }
+
+  static <E> ListIterator<E> listIterator(ListIterator<E> plain, Shell shell) {
+    return plain instanceof EarlyIterator ? plain : new EarlyIterator.OfList<>(plain, shell);
+  }
+
+  static <E> Enumeration<E> enumeration(Enumeration<E> plain, Shell shell) {
+    return new EarlyIterator<>(plain.asIterator(), shell);
+  }
+
+  static <E> Spliterator<E> spliterator(Spliterator<E> plain, Shell shell) {
+    return new EarlySpliterator<>(plain, shell);
+  }
+
+  /** A sorted map gets its keys from its own {@code navigableKeySet}, so they have a guard. */
+  static <K> Set<K> keySet(Set<K> plain, Shell shell) {
+    return shell instanceof TreeMap
+        ? plain
+        : new EarlyView.OfSet<>(plain, shell, ((Map<?, ?>) shell)::keySet);
+  }
+
+  static <V> Collection<V> values(Collection<V> plain, Shell shell) {
+    return new EarlyView<>(plain, shell, ((Map<?, ?>) shell)::values);
+  }
+
+  static <K, V> Set<Map.Entry<K, V>> entrySet(Set<Map.Entry<K, V>> plain, Shell shell) {
+    return new EarlyEntries<>(plain, shell, ((Map<?, ?>) shell)::entrySet);
+  }
+
+  static void requirePlain(Shell shell) {
+    if (shell.oneheapBacking() != null) {
+      throw new ConcurrentModificationException(
+          "The collection has been shared since this iterator or view of it was made."
+              + " Ask the collection for a new one.");
+    }
+  }
+
+  static RuntimeException sharedDuring(String call) {
+    return new ConcurrentModificationException(
+        "The collection became shared during a call of "
+            + call
+            + ", which may or may not have taken effect. Share it before other threads use it.");
+  }
+
+  static RuntimeException notOnceShared(String call) {
+    return new UnshareableException(
+        call
+            + " cannot be tracked once the collection is shared. "
+            + (call.endsWith(".keySet")
+                ? "Call it with no argument, and declare the result as a Set."
+                : "Call it on a copy."));
+  }
+}

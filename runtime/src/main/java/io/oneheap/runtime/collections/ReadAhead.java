@@ -1,0 +1,58 @@
+package io.oneheap.runtime.collections;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
+import io.oneheap.protocol.Ref;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads evenly spaced slots in order. At a reference that is not cached it asks for those that
+ * follow too, in windows that grow, so that a walk which stops early fetches little in vain.
+ */
+final class ReadAhead {
+  private static final int FIRST_WINDOW = 16;
+  private static final int MAX_WINDOW = 512;
+
+  private final Contents contents;
+  private final int stride;
+  private int window = FIRST_WINDOW;
+  private int askedTo;
+
+  ReadAhead(Contents contents, int stride) {
+    this.contents = contents;
+    this.stride = stride;
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  <T extends @Nullable Object> T get(Slots version, int slot) {
+    if (slot >= askedTo && missing(version, slot) != null) {
+      askFrom(version, slot);
+    }
+    return contents.get(version, slot);
+  }
+
+  private void askFrom(Slots version, int first) {
+    askedTo = Math.min(version.length(), first + window * stride);
+    window = Math.min(2 * window, MAX_WINDOW);
+    List<Handle> wanted = new ArrayList<>();
+    for (int slot = first; slot < askedTo; slot += stride) {
+      Handle handle = missing(version, slot);
+      if (handle != null) {
+        wanted.add(handle);
+      }
+    }
+    contents.node().prefetch(wanted);
+  }
+
+  private @Nullable Handle missing(Slots version, int slot) {
+    if (!(version.get(slot) instanceof Ref)) {
+      return null;
+    }
+    Node node = contents.node();
+    Handle handle = node.resolve(version, slot);
+    return handle.clean() == null ? handle : null;
+  }
+}

@@ -1,0 +1,88 @@
+package io.oneheap.runtime.collections;
+
+import static io.oneheap.runtime.collections.Contents.cast;
+
+import io.oneheap.UnshareableException;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** A result of {@code Collections.unmodifiableList} or its kin: a value that refers to a shell. */
+@SuppressWarnings("JdkObsolete") // A list that is not RandomAccess has its own wrapper.
+record ReadOnlyView(Class<?> type, Function<Object, Object> wrap) implements CollectionValue {
+  static final List<ReadOnlyView> ALL =
+      List.of(
+          of(new ArrayList<>(), wrapped -> Collections.unmodifiableCollection(cast(wrapped))),
+          of(new ArrayList<>(), wrapped -> Collections.unmodifiableList(cast(wrapped))),
+          of(new LinkedList<>(), wrapped -> Collections.unmodifiableList(cast(wrapped))),
+          of(new TreeSet<>(), wrapped -> Collections.unmodifiableSet(cast(wrapped))),
+          of(new TreeSet<>(), wrapped -> Collections.unmodifiableSortedSet(cast(wrapped))),
+          of(new TreeSet<>(), wrapped -> Collections.unmodifiableNavigableSet(cast(wrapped))),
+          of(new TreeMap<>(), wrapped -> Collections.unmodifiableMap(cast(wrapped))),
+          of(new TreeMap<>(), wrapped -> Collections.unmodifiableSortedMap(cast(wrapped))),
+          of(new TreeMap<>(), wrapped -> Collections.unmodifiableNavigableMap(cast(wrapped))));
+
+  /** The classes are private, so they are known by their instances. */
+  private static ReadOnlyView of(Object sample, Function<Object, Object> wrap) {
+    return new ReadOnlyView(wrap.apply(sample).getClass(), wrap);
+  }
+
+  /**
+   * Finds what a wrapper wraps, which is private. The wrapper passes this to its collection's
+   * {@code forEach}, and a shell answers by calling {@link #found}.
+   */
+  static final class Probe
+      implements Consumer<@Nullable Object>, BiConsumer<@Nullable Object, @Nullable Object> {
+    private @Nullable Shell shell;
+
+    void found(Shell wrapped) {
+      shell = wrapped;
+    }
+
+    @Override
+    public void accept(@Nullable Object element) {}
+
+    @Override
+    public void accept(@Nullable Object key, @Nullable Object value) {}
+  }
+
+  @Override
+  public boolean covers(Class<?> candidate) {
+    return candidate == type;
+  }
+
+  @Override
+  public String name() {
+    return type.getName();
+  }
+
+  @Override
+  public @Nullable Object[] parts(Object view) {
+    Probe probe = new Probe();
+    if (view instanceof Map<?, ?> map) {
+      map.forEach(probe);
+    } else {
+      ((Collection<?>) view).forEach(probe);
+    }
+    if (probe.shell == null) {
+      throw new UnshareableException(
+          "An unmodifiable view can be shared only if it wraps a whole collection that woven code"
+              + " created with `new`. Store a copy, as List.copyOf makes.");
+    }
+    return new Object[] {probe.shell};
+  }
+
+  @Override
+  public Object make(@Nullable Object[] parts) {
+    return wrap.apply(cast(parts[0]));
+  }
+}

@@ -1,0 +1,305 @@
+package io.oneheap.runtime.collections;
+
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+import static org.objectweb.asm.Opcodes.ACC_VOLATILE;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.POP2;
+import static org.objectweb.asm.Opcodes.V17;
+
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap.KeySetView;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Label;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.GeneratorAdapter;
+
+/**
+ * Writes a {@link Shell}. It overrides every public method that the running JDK's class has, so
+ * none can read the empty superclass of a shared collection, even one added in a later JDK:
+ *
+ * <pre>{@code
+ * R method(args) {
+ *   if (backing == null) return Early.guard(super.method(args));
+ *   return ((SlotList) backing).method(args);   // or throws, if the backing has no such method
+ * }
+ * }</pre>
+ */
+final class ShellGenerator {
+  private static final Type OBJECT = Type.getType(Object.class);
+  private static final Type SHELL = Type.getType(Shell.class);
+  private static final Type PROBE = Type.getType(ReadOnlyView.Probe.class);
+  private static final Type METHOD = Type.getType(Method.class);
+  private static final Type METHODS = Type.getType(Method[].class);
+  private static final String BACKING = "backing";
+  private static final String SUBSTITUTE = "substitute";
+  private static final String PROXIED = "proxied";
+  private static final String UNGUARDED = "unguardedView";
+
+  /** The calls on a concurrent collection that are safe to make again. */
+  private static final Set<String> LOOKUPS =
+      Set.of("get", "getOrDefault", "contains", "containsKey", "size", "isEmpty", "mappingCount");
+
+  private final Substitute substitute;
+  private final Class<?> plainType;
+  private final Type plain;
+  private final Type self;
+  private final ClassWriter out = new ClassWriter(ClassWriter.COMPUTE_FRAMES);
+
+  /** The methods whose results get an {@link EarlyProxy}, which may have to call them again. */
+  private final List<Method> proxied = new ArrayList<>();
+
+  private ShellGenerator(Substitute substitute) {
+    this.substitute = substitute;
+    plainType = substitute.plainType();
+    plain = Type.getType(plainType);
+    String name = getClass().getPackageName() + ".Shareable" + plainType.getSimpleName();
+    self = Type.getObjectType(name.replace('.', '/'));
+  }
+
+  /** Defines the class, and returns its constructor of an empty collection. */
+  static Constructor<?> define(Substitute substitute) {
+    ShellGenerator generator = new ShellGenerator(substitute);
+    try {
+      Class<?> type = MethodHandles.lookup().defineClass(generator.write());
+      type.getDeclaredField(SUBSTITUTE).set(null, substitute);
+      type.getDeclaredField(PROXIED).set(null, generator.proxied.toArray(Method[]::new));
+      return type.getConstructor();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot generate a shareable " + substitute.name(), e);
+    }
+  }
+
+  private byte[] write() {
+    String name = self.getInternalName();
+    String[] interfaces = {SHELL.getInternalName()};
+    out.visit(V17, ACC_PUBLIC | ACC_FINAL, name, null, plain.getInternalName(), interfaces);
+    int access = ACC_PRIVATE | ACC_TRANSIENT | (substitute.isConcurrent() ? ACC_VOLATILE : 0);
+    out.visitField(access, BACKING, OBJECT.getDescriptor(), null, null);
+    out.visitField(access, UNGUARDED, "Z", null, null);
+    out.visitField(ACC_STATIC, SUBSTITUTE, OBJECT.getDescriptor(), null, null);
+    out.visitField(ACC_STATIC, PROXIED, METHODS.getDescriptor(), null, null);
+    for (Constructor<?> constructor : plainType.getConstructors()) {
+      String descriptor = Type.getConstructorDescriptor(constructor);
+      define("<init>", descriptor, code -> callSuper(code, "<init>", descriptor));
+    }
+    Set<String> written = new HashSet<>();
+    for (Method method : plainType.getMethods()) {
+      String descriptor = Type.getMethodDescriptor(method);
+      if (needsOverride(method) && written.add(method.getName() + descriptor)) {
+        define(method.getName(), descriptor, code -> override(code, method));
+      }
+    }
+    implementShell();
+    // Serializes as the JDK's class, which needs no agent to read.
+    define("writeReplace", "()Ljava/lang/Object;", code -> copy(code, plain));
+    return out.toByteArray();
+  }
+
+  private boolean needsOverride(Method method) {
+    // The reverse of a list or a deque is a view that calls only its public methods.
+    boolean sequence =
+        List.class.isAssignableFrom(plainType) || Deque.class.isAssignableFrom(plainType);
+    return !Modifier.isStatic(method.getModifiers())
+        && method.getDeclaringClass() != Object.class
+        && !(sequence && method.getName().equals("reversed"));
+  }
+
+  private void implementShell() {
+    String getter = "()Ljava/lang/Object;";
+    define("oneheapSubstitute", getter, code -> code.getStatic(self, SUBSTITUTE, OBJECT));
+    define("oneheapBacking", getter, this::loadBacking);
+    define("oneheapClearPlain", "()V", code -> callSuper(code, "clear", "()V"));
+    define(
+        "oneheapBacking",
+        "(Ljava/lang/Object;)V",
+        code -> {
+          code.loadThis();
+          code.loadArg(0);
+          code.putField(self, BACKING, OBJECT);
+        });
+    define(
+        "oneheapHasUnguardedView",
+        "()Z",
+        code -> {
+          code.loadThis();
+          code.getField(self, UNGUARDED, Type.BOOLEAN_TYPE);
+        });
+    String iterator = "()Ljava/util/Iterator;";
+    define(
+        "oneheapIteratePlain",
+        iterator,
+        code -> {
+          if (Map.class.isAssignableFrom(plainType)) {
+            callSuper(code, "entrySet", "()Ljava/util/Set;");
+            code.visitMethodInsn(INVOKEINTERFACE, "java/util/Set", "iterator", iterator, true);
+          } else {
+            callSuper(code, "iterator", iterator);
+          }
+        });
+  }
+
+  private void override(GeneratorAdapter code, Method method) {
+    if (method.getName().equals("forEach") && method.getParameterCount() == 1) {
+      answerProbe(code);
+    }
+    Label shared = new Label();
+    loadBacking(code);
+    code.ifNonNull(shared);
+    whilePlain(code, method, shared);
+    code.returnValue();
+    code.mark(shared);
+    onceShared(code, method);
+  }
+
+  private static void answerProbe(GeneratorAdapter code) {
+    Label ordinary = new Label();
+    code.loadArg(0);
+    code.instanceOf(PROBE);
+    code.ifZCmp(GeneratorAdapter.EQ, ordinary);
+    code.loadArg(0);
+    code.checkCast(PROBE);
+    code.loadThis();
+    call(code, INVOKEVIRTUAL, PROBE, "found", Type.getMethodDescriptor(Type.VOID_TYPE, SHELL));
+    code.returnValue();
+    code.mark(ordinary);
+  }
+
+  private void whilePlain(GeneratorAdapter code, Method method, Label shared) {
+    if (method.getReturnType() == KeySetView.class) {
+      code.loadThis();
+      code.push(true);
+      code.putField(self, UNGUARDED, Type.BOOLEAN_TYPE);
+    }
+    // A bridge method of the superclass would call back into this class, so go past it.
+    Method narrowest = Objects.requireNonNull(target(plainType, method));
+    callSuper(code, method.getName(), Type.getMethodDescriptor(narrowest));
+    if (substitute.isConcurrent()) {
+      checkStillPlain(code, method, shared);
+    }
+    guardResult(code, method);
+  }
+
+  /** Another thread may have shared the collection in mid-call, and missed or hidden an entry. */
+  private void checkStillPlain(GeneratorAdapter code, Method method, Label redo) {
+    Label stillPlain = new Label();
+    loadBacking(code);
+    code.ifNull(stillPlain);
+    if (LOOKUPS.contains(method.getName())) {
+      code.visitInsn(method.getReturnType() == long.class ? POP2 : POP);
+      code.goTo(redo);
+    } else {
+      fail(code, "sharedDuring", method);
+    }
+    code.mark(stillPlain);
+  }
+
+  private void guardResult(GeneratorAdapter code, Method method) {
+    Type result = Type.getReturnType(method);
+    String guard = Early.guardFor(method);
+    if (guard != null) {
+      code.loadThis();
+      String descriptor = Type.getMethodDescriptor(result, result, SHELL);
+      call(code, INVOKESTATIC, Type.getType(Early.class), guard, descriptor);
+    } else if (Early.needsProxy(method)) {
+      code.loadThis();
+      code.getStatic(self, PROXIED, METHODS);
+      code.push(proxied.size());
+      code.arrayLoad(METHOD);
+      code.loadArgArray();
+      String descriptor =
+          Type.getMethodDescriptor(OBJECT, OBJECT, SHELL, METHOD, Type.getType(Object[].class));
+      call(code, INVOKESTATIC, Type.getType(EarlyProxy.class), "guard", descriptor);
+      code.checkCast(result);
+      proxied.add(method);
+    }
+  }
+
+  private void onceShared(GeneratorAdapter code, Method method) {
+    Method target = target(substitute.backingType(), method);
+    if (method.getName().equals("clone")) {
+      copy(code, self);
+    } else if (target == null) {
+      fail(code, "notOnceShared", method);
+    } else {
+      Type backing = Type.getType(substitute.backingType());
+      loadBacking(code);
+      code.checkCast(backing);
+      code.loadArgs();
+      call(code, INVOKEVIRTUAL, backing, target.getName(), Type.getMethodDescriptor(target));
+    }
+  }
+
+  /** Returns the method that can do the work of {@code call}, with the narrowest result, if any. */
+  private static @Nullable Method target(Class<?> type, Method call) {
+    try {
+      Method found = type.getMethod(call.getName(), call.getParameterTypes());
+      return call.getReturnType().isAssignableFrom(found.getReturnType()) ? found : null;
+    } catch (NoSuchMethodException absent) {
+      return null;
+    }
+  }
+
+  private void fail(GeneratorAdapter code, String failure, Method method) {
+    code.push(plainType.getSimpleName() + "." + method.getName());
+    String descriptor = "(Ljava/lang/String;)Ljava/lang/RuntimeException;";
+    call(code, INVOKESTATIC, Type.getType(Early.class), failure, descriptor);
+    code.throwException();
+  }
+
+  private void copy(GeneratorAdapter code, Type into) {
+    code.newInstance(into);
+    code.dup();
+    code.loadThis();
+    Type source = Type.getType(substitute.copySource());
+    call(code, INVOKESPECIAL, into, "<init>", Type.getMethodDescriptor(Type.VOID_TYPE, source));
+  }
+
+  private void loadBacking(GeneratorAdapter code) {
+    code.loadThis();
+    code.getField(self, BACKING, OBJECT);
+  }
+
+  private void callSuper(GeneratorAdapter code, String name, String descriptor) {
+    code.loadThis();
+    code.loadArgs();
+    call(code, INVOKESPECIAL, plain, name, descriptor);
+  }
+
+  private static void call(
+      GeneratorAdapter code, int opcode, Type owner, String name, String descriptor) {
+    code.visitMethodInsn(opcode, owner.getInternalName(), name, descriptor, false);
+  }
+
+  /** Adds a method that returns what {@code body} leaves on the stack. */
+  private void define(String name, String descriptor, Consumer<GeneratorAdapter> body) {
+    GeneratorAdapter code =
+        new GeneratorAdapter(
+            out.visitMethod(ACC_PUBLIC, name, descriptor, null, null),
+            ACC_PUBLIC,
+            name,
+            descriptor);
+    body.accept(code);
+    code.returnValue();
+    code.endMethod();
+  }
+}

@@ -1,0 +1,108 @@
+package io.oneheap.runtime.collections;
+
+import static io.oneheap.runtime.collections.Contents.cast;
+
+import io.oneheap.UnshareableException;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.SortedMap;
+import java.util.SortedSet;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One way to keep a collection in the heap.
+ *
+ * @param backingType the class of what {@code back} returns
+ * @param values lists the Java values in a shell's plain state, or throws {@link
+ *     UnshareableException}
+ * @param image lays those values out, once encoded, as the first version's slots
+ */
+record Storage(
+    Class<? extends Backing> backingType,
+    BiFunction<Shell, Contents, Backing> back,
+    Function<Shell, @Nullable Object[]> values,
+    UnaryOperator<@Nullable Object[]> image) {
+
+  static final Storage LIST = sequence(SlotList.class, SlotList::new);
+  static final Storage LINKED_LIST =
+      sequence(SlotDeque.class, slots -> new SlotDeque<>(slots, true));
+  static final Storage DEQUE = sequence(SlotDeque.class, slots -> new SlotDeque<>(slots, false));
+
+  static final Storage HASHED =
+      new Storage(
+          HashedMap.class,
+          (shell, slots) -> new HashedMap<>(slots),
+          Storage::pairs,
+          HashedMap::image);
+
+  static final Storage LINKED =
+      new Storage(
+          LinkedMap.class,
+          (shell, slots) -> new LinkedMap<>(slots, null),
+          Storage::pairs,
+          LinkedMap::image);
+
+  static final Storage SORTED =
+      new Storage(
+          SortedSlotMap.class,
+          (shell, slots) -> new SortedSlotMap<>(slots),
+          sorted -> SortedSlotMap.values(comparator(sorted), pairs(sorted)),
+          UnaryOperator.identity());
+
+  static final Storage BUCKETS =
+      new Storage(
+          BucketMap.class,
+          BucketMap::new,
+          collection -> BucketMap.requireKeys(pairs(collection)),
+          BucketLoader::image);
+
+  static final Storage HASHED_SET = HASHED.keys(SharedSet.class, map -> new SharedSet<>(cast(map)));
+  static final Storage LINKED_SET = LINKED.keys(LinkedSet.class, map -> new LinkedSet<>(cast(map)));
+  static final Storage BUCKET_SET =
+      BUCKETS.keys(SharedSet.class, map -> new SharedSet<>(cast(map)));
+  static final Storage SORTED_SET =
+      SORTED.keys(SortedKeys.class, map -> new SortedKeys<>(cast(map), true));
+
+  private static Storage sequence(Class<? extends Backing> type, Function<Contents, Backing> back) {
+    return new Storage(
+        type, (shell, slots) -> back.apply(slots), Storage::elements, UnaryOperator.identity());
+  }
+
+  /** Returns this way to keep a map, used for a set. */
+  private Storage keys(Class<? extends Backing> type, UnaryOperator<Backing> keys) {
+    return new Storage(type, back.andThen(keys), values, image);
+  }
+
+  private static @Nullable Comparator<?> comparator(Object sorted) {
+    return sorted instanceof SortedMap<?, ?> map
+        ? map.comparator()
+        : ((SortedSet<?>) sorted).comparator();
+  }
+
+  private static @Nullable Object[] elements(Shell shell) {
+    List<@Nullable Object> elements = new ArrayList<>();
+    shell.oneheapIteratePlain().forEachRemaining(elements::add);
+    return elements.toArray();
+  }
+
+  private static @Nullable Object[] pairs(Shell shell) {
+    return pairs(shell, shell.oneheapIteratePlain(), Integer.MAX_VALUE);
+  }
+
+  /** Takes up to {@code limit} of a map's or a set's own entries, as keys and values by turns. */
+  static @Nullable Object[] pairs(Shell shell, Iterator<?> plain, int limit) {
+    List<@Nullable Object> pairs = new ArrayList<>();
+    while (plain.hasNext() && pairs.size() / 2 < limit) {
+      Object next = plain.next();
+      pairs.add(shell instanceof Map ? ((Map.Entry<?, ?>) next).getKey() : next);
+      pairs.add(shell instanceof Map ? ((Map.Entry<?, ?>) next).getValue() : true);
+    }
+    return pairs.toArray();
+  }
+}

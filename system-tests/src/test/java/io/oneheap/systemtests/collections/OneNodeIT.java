@@ -1,0 +1,312 @@
+package io.oneheap.systemtests.collections;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.collect.Lists;
+import io.oneheap.Heap;
+import io.oneheap.UnlockedWriteException;
+import io.oneheap.UnshareableException;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.harness.TestNode;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.ConcurrentModificationException;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** How collections are created, become shared, and are refused. */
+class OneNodeIT {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+  private static TestNode node;
+
+  /** A subclass, whose call of super(...) must be left alone. */
+  @SuppressWarnings("serial")
+  static final class Stops extends ArrayList<String> {
+    Stops() {
+      super(new ArrayList<>(List.of("York")));
+    }
+  }
+
+  record Caseless(String name) {
+    @Override
+    public final boolean equals(Object other) {
+      return other instanceof Caseless that && that.name.equalsIgnoreCase(name);
+    }
+
+    @Override
+    public int hashCode() {
+      return name.length();
+    }
+  }
+
+  @BeforeAll
+  static void startNode() {
+    node = CLUSTER.node();
+  }
+
+  private static <T> T share(Heap heap, T collection) {
+    return Shelf.of(heap, "shelf").share(collection);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noPublicMethodFallsThroughToTheEmptySuperclass(Species species) {
+    node.run(
+        heap -> {
+          Class<?> type = species.create().getClass();
+          assertThat(type.getMethods())
+              .filteredOn(method -> !Modifier.isStatic(method.getModifiers()))
+              .filteredOn(method -> method.getDeclaringClass().getName().startsWith("java.util"))
+              .extracting(Method::getName)
+              .isSubsetOf("reversed");
+        });
+  }
+
+  @Test
+  void collectorsAndKeySetsCanBeShared() {
+    node.run(
+        heap -> {
+          List<String> stops = List.of("York", "Hull", "Leeds");
+          Function<String, Integer> length = String::length;
+          var keys = ConcurrentHashMap.<String>newKeySet(4);
+          keys.addAll(stops);
+          List<Object> made =
+              List.of(
+                  keys,
+                  stops.stream().collect(Collectors.toList()),
+                  stops.stream().collect(Collectors.toSet()),
+                  stops.stream().collect(Collectors.toCollection(ArrayList::new)),
+                  stops.stream().collect(Collectors.toMap(stop -> stop, length)),
+                  stops.stream().collect(Collectors.toMap(length, stop -> stop, String::concat)),
+                  stops.stream().collect(Collectors.toConcurrentMap(stop -> stop, length)),
+                  stops.stream().collect(Collectors.groupingBy(length)),
+                  stops.stream().collect(Collectors.groupingByConcurrent(length)),
+                  stops.stream().collect(Collectors.partitioningBy("York"::equals)));
+          List<Object> copies = made.stream().map(OneNodeIT::copy).toList();
+          assertThat(share(heap, made)).isEqualTo(copies);
+        });
+  }
+
+  private static Object copy(Object collection) {
+    if (collection instanceof Map<?, ?> map) {
+      return Map.copyOf(map);
+    }
+    return collection instanceof Set<?> set ? Set.copyOf(set) : List.copyOf((List<?>) collection);
+  }
+
+  @Test
+  void concurrentMapsOwnMethodsWork() {
+    node.run(
+        heap -> {
+          ConcurrentHashMap<String, Integer> map = new ConcurrentHashMap<>(Map.of("a", 1, "b", 2));
+          var early = map.keySet();
+          share(heap, map).put("c", 3);
+          assertThat(Stream.of("a", "c", "d").filter(map.keySet()::contains)).hasSize(2);
+          assertThat(early.size()).isEqualTo(3);
+          assertThat(map.mappingCount()).isEqualTo(3);
+          assertThat(Collections.list(map.keys())).containsExactlyInAnyOrder("a", "b", "c");
+          assertThat(map.reduceValues(1, Integer::sum)).isEqualTo(6);
+          assertThat(map.reduceToLong(1, (key, value) -> value, 0, Long::sum)).isEqualTo(6);
+          assertThat(map.<String>search(1, (key, value) -> value == 2 ? key : null)).isEqualTo("b");
+          assertThatThrownBy(() -> map.compute("a", (key, old) -> map.put("a", 9)))
+              .hasMessage("Recursive update");
+        });
+  }
+
+  @Test
+  void keySetViewThatCannotFollowItsMapIsRefused() {
+    node.run(
+        heap -> {
+          ConcurrentHashMap<String, Integer> viewed = new ConcurrentHashMap<>();
+          assertThat(viewed.keySet(0).getMappedValue()).isZero();
+          assertThatThrownBy(() -> share(heap, viewed)).hasMessageContaining("KeySetView");
+          ConcurrentHashMap<String, Integer> shared = share(heap, new ConcurrentHashMap<>());
+          assertThatThrownBy(() -> shared.keySet(0)).hasMessageContaining("declare the result");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"HASH_MAP", "LINKED_HASH_MAP", "TREE_MAP", "CONCURRENT_HASH_MAP"})
+  void viewsFromBeforeSharingStayRight(Species species) {
+    node.run(
+        heap -> {
+          Map<String, Integer> map = species.create();
+          map.put("a", 1);
+          Set<String> keys = map.keySet();
+          Collection<Integer> values = map.values();
+          Map.Entry<String, Integer> entry = map.entrySet().stream().findAny().orElseThrow();
+          Map<String, Integer> readOnly = Collections.unmodifiableMap(map);
+          assertThat(readOnly.entrySet()).hasSize(1);
+          synchronized (share(heap, map)) {
+            map.put("b", 2);
+            entry.setValue(3);
+            assertThat(values).containsExactlyInAnyOrder(3, 2);
+            keys.remove("b");
+          }
+          assertThat(readOnly.entrySet()).containsExactly(Map.entry("a", 3));
+        });
+  }
+
+  @Test
+  void rangesFromBeforeSharingStayRight() {
+    node.run(
+        heap -> {
+          NavigableMap<Integer, String> map = new TreeMap<>(Map.of(1, "a", 5, "e"));
+          NavigableMap<Integer, String> low = map.headMap(4, true).descendingMap();
+          Map.Entry<Integer, String> entry = low.entrySet().iterator().next();
+          synchronized (share(heap, map)) {
+            low.put(2, "b");
+            entry.setValue("A");
+          }
+          assertThat(low).hasToString("{2=b, 1=A}");
+          assertThat(map).hasToString("{1=A, 2=b, 5=e}");
+        });
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void iteratorsFromBeforeSharingThrow(Species species) {
+    node.run(
+        heap -> {
+          Object collection = species.create();
+          Collection<?> elements = withOneElement(collection);
+          Iterator<?> iterator = elements.iterator();
+          Stream<?> stream = elements.stream();
+          share(heap, collection);
+          assertThatThrownBy(() -> iterator.forEachRemaining(element -> {}))
+              .isInstanceOf(ConcurrentModificationException.class);
+          assertThatThrownBy(stream::toList).isInstanceOf(ConcurrentModificationException.class);
+        });
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Collection<?> withOneElement(Object collection) {
+    if (collection instanceof Map) {
+      ((Map<String, String>) collection).put("key", "value");
+      return ((Map<?, ?>) collection).entrySet();
+    }
+    ((Collection<String>) collection).add("element");
+    return (Collection<?>) collection;
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"KEY_SET", "CONCURRENT_HASH_MAP"})
+  void writeWithNoLockThrows(Species species) {
+    node.run(
+        heap -> {
+          Object shared = share(heap, species.create());
+          assertThatThrownBy(() -> withOneElement(shared))
+              .isInstanceOf(UnlockedWriteException.class)
+              .hasMessageContaining(shared.getClass().getSuperclass().getName());
+          assertThat(shared.toString()).hasSize(2);
+        });
+  }
+
+  @Test
+  void ownChangesShowInAnIterationAsInTheJdk() {
+    node.run(
+        heap -> {
+          List<Integer> list = share(heap, new ArrayList<>(List.of(1, 2, 3)));
+          List<Integer> early = new ArrayList<>(list);
+          List<Integer> earlyRange = early.subList(0, 1);
+          share(heap, early);
+          assertThatThrownBy(earlyRange::size).isInstanceOf(ConcurrentModificationException.class);
+          synchronized (list) {
+            List<Integer> seen = new ArrayList<>();
+            for (int element : list) {
+              seen.add(element);
+              list.set(2, 9);
+            }
+            assertThat(seen).containsExactly(1, 2, 9);
+            assertThatThrownBy(() -> list.forEach(list::add))
+                .isInstanceOf(ConcurrentModificationException.class);
+          }
+        });
+  }
+
+  @Test
+  void removingManyScatteredElementsKeepsTheRest() {
+    node.run(
+        heap -> {
+          List<Integer> model = new ArrayList<>(IntStream.range(0, 5_000).boxed().toList());
+          List<Integer> list = share(heap, new ArrayList<>(model));
+          synchronized (list) {
+            Stream.of(model, list).forEach(each -> each.removeIf(i -> i % 3 == 1 || i % 7 == 0));
+          }
+          assertThat(list).isEqualTo(model);
+        });
+  }
+
+  @Test
+  void failedBulkCallChangesNothing() {
+    node.run(
+        heap -> {
+          List<Object> list = share(heap, new ArrayList<>(List.of(1, 2)));
+          Map<Object, Object> bad = new LinkedHashMap<>();
+          bad.put("good", 1);
+          bad.put("bad", new Thread());
+          synchronized (list) {
+            assertRefused(() -> list.addAll(bad.values()), "java.lang.Thread");
+            assertRefused(() -> list.replaceAll(old -> old.equals(1) ? 0 : new Thread()), "Thread");
+            for (Species species : List.of(Species.HASH_MAP, Species.CONCURRENT_HASH_MAP)) {
+              Map<Object, Object> map = share(heap, species.create());
+              assertRefused(() -> map.putAll(bad), "java.lang.Thread");
+              assertThat(map).isEmpty();
+            }
+          }
+          assertThat(list).containsExactly(1, 2);
+        });
+  }
+
+  @Test
+  void whatCannotBeTrackedIsRefusedWithTheRemedy() {
+    node.run(
+        heap -> {
+          assertRefused(() -> share(heap, Lists.newArrayList(1)), "new ArrayList<>(it)");
+          assertRefused(() -> share(heap, new Stops()), "Stops");
+          assertRefused(() -> share(heap, Arrays.asList(1)), "Store a copy");
+          assertRefused(() -> share(heap, new HashMap<>().keySet()), "Store a copy");
+          assertRefused(() -> share(heap, new LinkedHashMap<>(4, 1, true)), "access order");
+          assertRefused(
+              () -> share(heap, Collections.unmodifiableList(Lists.newArrayList(1))),
+              "List.copyOf");
+          assertRefused(
+              () -> share(heap, new TreeMap<>(Comparator.comparing(String::valueOf))),
+              "comparator");
+          Map<Object, Object> map = share(heap, new ConcurrentHashMap<>());
+          assertRefused(() -> map.put(new Caseless("a"), 1), "Caseless cannot be");
+          assertRefused(() -> map.put(List.of(new ArrayList<>()), 1), "HashMap under a lock");
+          assertThat(map).isEmpty();
+        });
+  }
+
+  private static void assertRefused(Runnable call, String message) {
+    assertThatThrownBy(call::run)
+        .isInstanceOf(UnshareableException.class)
+        .hasMessageContaining(message);
+  }
+}

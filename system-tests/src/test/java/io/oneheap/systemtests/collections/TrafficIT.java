@@ -1,0 +1,172 @@
+package io.oneheap.systemtests.collections;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.Heap;
+import io.oneheap.NodeStatistics;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.harness.TestNode;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** What collections send and fetch. */
+class TrafficIT {
+  private static final int LARGE = 100_000;
+  private static final int MAX_CHANGE_BYTES = 128;
+  private static final long SMALL_CACHE_BYTES = 2 << 20;
+
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+  private static TestNode writer;
+  private static TestNode reader;
+
+  record Fare(int pence) {}
+
+  @BeforeAll
+  static void startNodes() {
+    writer = CLUSTER.node();
+    reader = CLUSTER.node("-Doneheap.cache.size=2m");
+  }
+
+  @ParameterizedTest
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"KEY_SET", "CONCURRENT_HASH_MAP"})
+  void oneChangeInAHundredThousandShipsAboutOneElement(Species species) {
+    writer.run(
+        heap -> {
+          Object shared = species.create();
+          List<Runnable> changes =
+              shared instanceof Map ? fillMap(cast(shared)) : fillCollection(cast(shared));
+          Shelf.of(heap, species.name()).share(shared);
+          bytesSent(heap, shared, () -> {});
+          List<Long> bytes = changes.stream().map(each -> bytesSent(heap, shared, each)).toList();
+          System.err.println(species + " sent these bytes to add, remove and replace: " + bytes);
+          assertThat(bytes).allMatch(sent -> sent > 0 && sent <= MAX_CHANGE_BYTES);
+        });
+  }
+
+  private static List<Runnable> fillMap(Map<Integer, Integer> map) {
+    IntStream.range(0, LARGE).forEach(key -> map.put(key, key));
+    return List.of(() -> map.put(-1, 0), () -> map.remove(5), () -> map.put(LARGE / 2, 0));
+  }
+
+  private static List<Runnable> fillCollection(Collection<Integer> elements) {
+    IntStream.range(0, LARGE).forEach(elements::add);
+    return elements instanceof List<Integer> list
+        ? List.of(() -> list.add(3, -1), () -> list.remove(5), () -> list.set(LARGE / 2, 0))
+        : List.of(() -> elements.add(-1), () -> elements.remove(5));
+  }
+
+  private static long bytesSent(Heap heap, Object lock, Runnable change) {
+    long before = heap.statistics().bytesSent();
+    synchronized (lock) {
+      change.run();
+    }
+    return heap.statistics().bytesSent() - before;
+  }
+
+  @Test
+  void callsThatChangeNothingSendNothingAndSplitNoBatch() {
+    writer.run(
+        heap -> {
+          Map<String, String> map = heap.root("quiet", ConcurrentHashMap::new);
+          Shelf shelf = Shelf.of(heap, "quiet shelf");
+          shelf.share("before");
+          map.put("here", "value");
+          map.get("absent");
+          NodeStatistics before = heap.statistics();
+          synchronized (shelf) {
+            shelf.share("private until the end");
+            map.get("here");
+            map.computeIfAbsent("here", key -> "other");
+            map.putIfAbsent("here", "other");
+            map.remove("here", "other");
+            map.replace("here", "other", "third");
+            map.remove("absent");
+            map.replace("absent", "other");
+            map.computeIfPresent("absent", (key, old) -> "other");
+            assertThat(heap.statistics().bytesSent()).isEqualTo(before.bytesSent());
+          }
+          assertThat(heap.statistics().batches()).isEqualTo(before.batches() + 1);
+        });
+  }
+
+  @Test
+  void sharingAPopulatedConcurrentMapLeavesTheCallersWritesPrivate() {
+    reader.run(heap -> Shelf.of(heap, "watched").share(new ArrayList<>(List.of("before"))));
+    writer.run(
+        heap -> {
+          List<Object> watched = Shelf.of(heap, "watched").item();
+          synchronized (watched) {
+            watched.set(0, "after");
+            watched.add(new ConcurrentHashMap<>(Map.of("key", "value")));
+            FutureTask<String> otherThread = new FutureTask<>(watched::toString);
+            new Thread(otherThread).start();
+            assertThat(otherThread.get()).isEqualTo("[before]");
+          }
+          assertThat(watched).hasToString("[after, {key=value}]");
+        });
+  }
+
+  @Test
+  void iteratingReferencesFetchesAhead() {
+    int count = 2_000;
+    writer.run(
+        heap ->
+            Shelf.of(heap, "fares")
+                .share(new ArrayList<>(IntStream.range(0, count).mapToObj(Fare::new).toList())));
+    reader.run(
+        heap -> {
+          List<Fare> fares = Shelf.of(heap, "fares").item();
+          long before = heap.statistics().faults();
+          assertThat(fares.stream().mapToInt(Fare::pence).sum()).isEqualTo(count * (count - 1) / 2);
+          assertThat(heap.statistics().faults() - before).isLessThan(count / 10);
+        });
+  }
+
+  /** {@code -Dentries=3000000} runs it at full size. */
+  @Test
+  void largeConcurrentMapIsNeverLoadedWhole() {
+    int entries = Integer.getInteger("entries", 30_000);
+    int chunk = 10_000;
+    for (int from = 0; from < entries; from += chunk) {
+      int start = from;
+      writer.run(
+          heap -> {
+            Map<String, Fare> fares = new HashMap<>();
+            IntStream.range(start, start + chunk).forEach(i -> fares.put("fare " + i, new Fare(i)));
+            heap.root("large", ConcurrentHashMap::new).putAll(fares);
+          });
+    }
+    reader.run(
+        heap -> {
+          long before = heap.statistics().bytesReceived();
+          Map<String, Fare> fares = heap.root("large", ConcurrentHashMap::new);
+          assertThat(fares.size()).isEqualTo(entries);
+          assertThat(fares.get("fare 12345")).isEqualTo(new Fare(12345));
+          assertThat(heap.statistics().bytesReceived() - before).isLessThan(20_000);
+          assertThat(fares.values().stream().mapToLong(Fare::pence).sum())
+              .isEqualTo((long) entries * (entries - 1) / 2);
+          assertThat(heap.statistics().evictions()).isGreaterThan(entries / 2);
+          assertThat(heap.statistics().cachedBytes()).isLessThan(2 * SMALL_CACHE_BYTES);
+          fares.clear();
+          assertThat(fares.isEmpty()).isTrue();
+        });
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T> T cast(Object collection) {
+    return (T) collection;
+  }
+}
