@@ -25,7 +25,7 @@ final class Batch {
     return settled;
   }
 
-  /** Returns why the batch is not known to be saved, once it is settled. */
+  /** Returns why the batch is not known to be saved, once it is settled or doomed. */
   @Nullable Supplier<HeapException> failure() {
     return failure;
   }
@@ -37,6 +37,11 @@ final class Batch {
     if (!waiters.contains(strand)) {
       waiters.add(strand);
     }
+  }
+
+  /** Notes that the stripe is sure to refuse this batch, before it has said so. */
+  void doom(Supplier<HeapException> cause) {
+    failure = cause;
   }
 
   void settle(@Nullable Supplier<HeapException> cause) {

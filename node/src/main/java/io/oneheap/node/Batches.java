@@ -30,6 +30,7 @@ final class Batches {
   private final StripeLink link;
   private final Cache cache;
   private final Copies copies;
+  private final Locks locks;
   private final ArrayDeque<Pending> unacknowledged = new ArrayDeque<>();
   private final Set<Strand> waitingForRoom = new LinkedHashSet<>();
 
@@ -40,10 +41,11 @@ final class Batches {
   private long lastNumber;
   private long published;
 
-  Batches(StripeLink link, Cache cache, Copies copies) {
+  Batches(StripeLink link, Cache cache, Copies copies, Locks locks) {
     this.link = link;
     this.cache = cache;
     this.copies = copies;
+    this.locks = locks;
   }
 
   long published() {
@@ -52,6 +54,12 @@ final class Batches {
 
   /** Returns the strand's draft of an object, laid over {@code base}. */
   Edit draft(Strand strand, Handle handle, Slots base) {
+    Edit draft = open(strand, handle, base);
+    draft.over(base);
+    return draft;
+  }
+
+  private Edit open(Strand strand, Handle handle, Slots base) {
     Edit draft = strand.drafts.get(handle);
     if (draft == null) {
       draft = new Edit(base);
@@ -61,7 +69,6 @@ final class Batches {
       handle.changes = true;
       copies.refresh(handle);
     }
-    draft.over(base);
     return draft;
   }
 
@@ -178,6 +185,9 @@ final class Batches {
   }
 
   private void settle(Pending pending, long stamp, @Nullable Supplier<HeapException> failure) {
+    if (failure != null) {
+      stopDependents(pending);
+    }
     for (Handle handle : pending.edited()) {
       Overlays overlays = Objects.requireNonNull(handle.overlays);
       Edit edit = overlays.removeOldest();
@@ -200,6 +210,28 @@ final class Batches {
     if (!waitingForRoom.isEmpty() && unacknowledgedBytes < Limits.WINDOW_BYTES) {
       waitingForRoom.forEach(Strand::wake);
       waitingForRoom.clear();
+    }
+  }
+
+  /**
+   * A thread that may have seen part of a failed batch must not go on to read the rest as it was
+   * before, nor a later batch that is laid over the gap. Its next such read throws instead. An
+   * empty draft keeps each object off the lock-free path until the thread's section ends.
+   */
+  private void stopDependents(Pending failed) {
+    for (Strand strand : locks.heirs()) {
+      if (strand.dependencies.contains(failed.batch())) {
+        failed.edited().forEach(handle -> open(strand, handle, Slots.of()));
+      }
+    }
+    if (failed.batch().failure() == null) { // Otherwise its dependents were doomed along with it.
+      long lastDoomed = failed.batch().number;
+      for (Pending later : unacknowledged) {
+        if (later.dependsFrom() != 0 && later.dependsFrom() <= lastDoomed) {
+          later.batch().doom(Failures.refused(Refusal.DEPENDS_ON_REFUSED));
+          lastDoomed = later.batch().number;
+        }
+      }
     }
   }
 

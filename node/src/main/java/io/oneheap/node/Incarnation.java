@@ -44,7 +44,7 @@ final class Incarnation implements ToNode {
     cache = new Cache(settings.cacheBytes());
     copies = new Copies(link, cache, lease);
     locks = new Locks(link, cache, environment.clock());
-    batches = new Batches(link, cache, copies);
+    batches = new Batches(link, cache, copies, locks);
     scans = new Scans(link, cache);
     id = environment.random().nextLong();
     link.deliverTo(this);

@@ -13,6 +13,7 @@ import java.util.function.LongSupplier;
  */
 final class Locks {
   private final Set<Lock> all = new LinkedHashSet<>();
+  private final Set<Strand> heirs = new LinkedHashSet<>();
   private final StripeLink link;
   private final Cache cache;
   private final LongSupplier clock;
@@ -33,6 +34,11 @@ final class Locks {
     return writeGrants;
   }
 
+  /** Returns the strands that hold a lock, and in this section took one behind an unsaved batch. */
+  Set<Strand> heirs() {
+    return heirs;
+  }
+
   /** Takes the lock, or queues the strand. The caller has checked the lease. */
   boolean enter(Strand strand, Handle handle, Mode mode) {
     Lock lock = lockOf(handle);
@@ -40,7 +46,10 @@ final class Locks {
     if (entered) {
       lock.enter(strand, mode);
       strand.add(new Strand.Hold(lock, mode));
-      strand.dependencies = strand.dependencies.plus(lock.dependencies);
+      if (lock.dependencies.newestUnsettled() != null) {
+        strand.dependencies = strand.dependencies.plus(lock.dependencies);
+        heirs.add(strand);
+      }
       writeAcquisitions += mode == Mode.WRITE ? 1 : 0;
     } else {
       lock.enqueue(strand, mode);
@@ -55,6 +64,9 @@ final class Locks {
 
   void exit(Strand strand, Strand.Hold hold) {
     strand.remove(hold);
+    if (strand.holdCount() == 0 && !heirs.isEmpty()) {
+      heirs.remove(strand);
+    }
     hold.lock.exit();
     if (hold.mode == Mode.WRITE) {
       // These include all that the lock had, and batches published under inner locks too.

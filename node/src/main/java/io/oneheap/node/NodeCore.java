@@ -245,10 +245,6 @@ public final class NodeCore {
   }
 
   private boolean publish(Strand strand, Mode mode) {
-    Supplier<HeapException> inherited = strand.dependencies.failure();
-    if (inherited != null) {
-      throw fail(strand, dependencyFailed(inherited));
-    }
     boolean writes = mode == Mode.WRITE && !strand.drafts.isEmpty();
     if (writes && !node.batches.hasRoom(strand)) {
       return false;
@@ -308,6 +304,10 @@ public final class NodeCore {
       throw fail(strand, Failures.unavailable(why()));
     } else if (strand.holdCount() > 0 && strand.incarnation != node.id()) {
       throw fail(strand, Failures.EXPIRED);
+    }
+    Supplier<HeapException> inherited = strand.dependencies.failure();
+    if (inherited != null) {
+      throw fail(strand, dependencyFailed(inherited));
     }
   }
 
