@@ -60,6 +60,7 @@ final class SavedState implements Records.Visitor {
   void apply(Input record, @Nullable Observer watching) {
     observer = watching;
     Records.read(record, this);
+    observer = null; // A deposed active's tables must not outlive its view.
   }
 
   @Override
