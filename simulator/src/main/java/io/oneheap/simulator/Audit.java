@@ -1,0 +1,114 @@
+package io.oneheap.simulator;
+
+import io.oneheap.server.ServerStatus;
+import io.oneheap.simulator.world.FakeProcess;
+import io.oneheap.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+
+/** The end of every run: with all faults healed, work must go on, and then everything drain. */
+final class Audit {
+  private final Simulation simulation;
+
+  Audit(Simulation simulation) {
+    this.simulation = simulation;
+  }
+
+  void run(boolean afterPowerLoss) {
+    simulation.moments.clear();
+    simulation.faults.healAll();
+    simulation.awaitAllInStep();
+    simulation.poll(
+        "every node to have a lease",
+        () -> simulation.nodes.stream().allMatch(node -> !node.isAlive() || isServed(node)));
+    List<SimulatedNode> nodes = simulation.nodes.stream().filter(SimulatedNode::isAlive).toList();
+    nodes.forEach(node -> node.threads.forEach(simulation::finish));
+    demandProgress(nodes);
+    drain(nodes);
+    if (afterPowerLoss) {
+      simulation.servers.forEach(
+          server -> simulation.faults.stop(server, FakeProcess.Death.POWER_LOSS));
+      simulation.faults.healAll();
+    }
+    readEverything();
+    settle(this::troubleOnServers);
+  }
+
+  private static boolean isServed(SimulatedNode node) {
+    return node.hasLease() && !node.isLeaving();
+  }
+
+  /** Every thread overwrites a field, which even a full store allows. */
+  private void demandProgress(List<SimulatedNode> nodes) {
+    List<SimulatedThread> threads = nodes.stream().flatMap(node -> node.threads.stream()).toList();
+    for (SimulatedThread thread : threads) {
+      thread.failures.clear();
+      thread.increment(simulation.world.pick(simulation.layout.groups).field());
+    }
+    for (SimulatedThread thread : threads) {
+      simulation.finish(thread);
+      Promise.PROGRESS.check(thread.failures.isEmpty(), "%s got %s", thread, thread.failures);
+    }
+  }
+
+  private void drain(List<SimulatedNode> nodes) {
+    for (SimulatedNode node : nodes) {
+      settle(() -> troubleOn(node));
+    }
+    nodes.forEach(SimulatedNode::leave);
+    nodes.forEach(simulation::dismiss);
+  }
+
+  /** A node that has cached nothing reads every saved cell, under its lock. */
+  private void readEverything() {
+    SimulatedNode node = simulation.node("auditor");
+    SimulatedThread thread = node.thread();
+    for (Cell cell : simulation.layout.cells) {
+      if (!simulation.layout.isNew(cell) || cell.first().next != null) {
+        thread.readLocked(cell);
+      }
+    }
+    simulation.finish(thread);
+    for (int i = 0; i < node.newObjects.size(); i++) { // Reading one may reveal another.
+      simulation.finish(thread.readLocked(node.newObjects.get(i)));
+    }
+    Promise.PROGRESS.check(thread.failures.isEmpty(), "%s got %s", thread, thread.failures);
+    simulation.dismiss(node);
+  }
+
+  private static List<String> troubleOn(SimulatedNode node) {
+    List<String> trouble = new ArrayList<>(Census.leaksOf(node.core));
+    if (node.core.statistics().cachedBytes() > node.cacheBytes) {
+      trouble.add("the cache of " + node + " is over its bound");
+    }
+    return trouble;
+  }
+
+  private List<String> troubleOnServers() {
+    List<String> trouble = new ArrayList<>();
+    ServerStatus.Contents expected = simulation.active().status().contents();
+    for (SimulatedServer server : simulation.servers) {
+      ServerStatus.Contents contents = server.status().contents();
+      if (contents.nodes() != 0
+          || contents.grants() != 0
+          || contents.objects() != expected.objects()
+          || contents.storeBytes() != expected.storeBytes()) {
+        trouble.add(server + " holds " + contents);
+      }
+    }
+    if (trouble.isEmpty()) {
+      simulation.servers.forEach(server -> trouble.addAll(Census.leaksOf(server.core())));
+    }
+    return trouble;
+  }
+
+  private void settle(Supplier<List<String>> trouble) {
+    long waitNanos = World.MILLISECOND;
+    for (List<String> left = trouble.get(); !left.isEmpty(); left = trouble.get()) {
+      Promise.DRAINS.check(waitNanos < Simulation.PATIENCE_NANOS, "%s", left);
+      simulation.world.runFor(waitNanos);
+      waitNanos *= 2;
+    }
+  }
+}

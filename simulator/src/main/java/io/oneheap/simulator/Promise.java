@@ -1,0 +1,39 @@
+package io.oneheap.simulator;
+
+import org.jspecify.annotations.Nullable;
+
+/** What the checker holds the system to. */
+enum Promise {
+  /** A batch is acknowledged, or shown to a thread that does not depend on it, only once saved. */
+  SAVED_ON_TWO_DISKS,
+  /** Whatever a thread reads is exactly what one batch left there: none is applied twice. */
+  APPLIED_ONCE,
+  ACQUIRER_SEES_EARLIER_RELEASES,
+  /** A thread that has seen any of a batch sees all of it, and all that its writer had seen. */
+  NEVER_NEW_THEN_OLD,
+  ONE_WRITER,
+  TOKENS_RISE,
+  /** A batch whose thread was told that it is not saved never takes effect. */
+  HONEST_FAILURES,
+  NO_FAILURE_WITHOUT_CAUSE,
+  NO_STALE_SERVICE,
+  PROGRESS,
+  /** With the work over, no lock, queue or cache holds what it should have let go. */
+  DRAINS;
+
+  /** The end of a run. */
+  static final class Broken extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Broken(Promise promise, String how) {
+      super(promise + ": " + how);
+    }
+  }
+
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation would cost a dependency.
+  void check(boolean kept, String otherwise, @Nullable Object... arguments) {
+    if (!kept) {
+      throw new Broken(this, otherwise.formatted(arguments));
+    }
+  }
+}

@@ -1,0 +1,220 @@
+package io.oneheap.simulator;
+
+import io.oneheap.node.Environment;
+import io.oneheap.node.Handle;
+import io.oneheap.node.NodeCore;
+import io.oneheap.node.NodeSettings;
+import io.oneheap.node.Slots;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.net.Network;
+import io.oneheap.simulator.world.FakeProcess;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One process that runs the real node core. */
+final class SimulatedNode {
+  static final long ROOMY_CACHE_BYTES = 1 << 30;
+
+  /** Lock-free reads consult no clock, so after a pause they go on until the core's next tick. */
+  private static final long BLIND_NANOS = 2 * NodeCore.TICK_NANOS;
+
+  final NodeCore core;
+  final long cacheBytes;
+  final List<SimulatedThread> threads = new ArrayList<>();
+
+  /** The new objects that this node's threads have made or come across. */
+  final List<Cell> newObjects = new ArrayList<>();
+
+  /** For each lock, the unsaved batches of this node that its next holder is ordered after. */
+  final Map<Long, List<Batch>> behindLocks = new HashMap<>();
+
+  private final Simulation simulation;
+  private final FakeProcess process;
+  private final Set<Wire> wires = new LinkedHashSet<>();
+
+  /** Keeps every handle, since the collector must not decide what the core remembers. */
+  private final Map<Long, Handle> handles = new HashMap<>();
+
+  /** The grants that the node has, going by its messages. */
+  private final Map<Long, Mode> grants = new HashMap<>();
+
+  private @Nullable Wire checkedInOn;
+  private int incarnation;
+  private int dials;
+  private boolean leaving;
+  private long blindUntilNanos;
+
+  SimulatedNode(Simulation simulation, String host, long cacheBytes) {
+    this.simulation = simulation;
+    this.cacheBytes = cacheBytes;
+    this.process = new FakeProcess(simulation.world, host, simulation.setup.drift());
+    Network network = simulation.network.of(process);
+    Network tapped =
+        (address, listener) -> {
+          Wire wire = new Wire(simulation, this, network, address, listener);
+          wires.add(wire);
+          dials++;
+          return wire;
+        };
+    Duration limit = Duration.ofNanos(simulation.setup.timeLimitNanos());
+    core =
+        new NodeCore(
+            new NodeSettings(Simulation.ADDRESSES, cacheBytes, limit, limit, host),
+            new Environment(tapped, process::clockNanos, simulation.world.random().split()));
+    process.afterEachPass(core::flush);
+    process.execute(core::tick);
+    process.every(NodeCore.TICK_NANOS, core::tick);
+  }
+
+  SimulatedThread thread() {
+    SimulatedThread thread = new SimulatedThread(simulation, this, host() + "." + threads.size());
+    threads.add(thread);
+    return thread;
+  }
+
+  Handle handle(long id) {
+    return handles.computeIfAbsent(id, core::handle);
+  }
+
+  Handle create(long id, Slots image) {
+    Handle handle = core.create(id, 1, image);
+    handles.put(id, handle);
+    return handle;
+  }
+
+  /** Makes an object that no batch refers to yet. It may itself refer to another new object. */
+  Cell newObject(@Nullable Cell child) {
+    Cell cell = simulation.layout.addNewObject();
+    create(
+        cell.object,
+        Slots.of(simulation.history.origin.marker, child == null ? null : handle(child.object)));
+    newObjects.add(cell);
+    return cell;
+  }
+
+  void leave() {
+    simulation.trace.note(this, "node leaves");
+    execute(
+        () -> {
+          leaving = true;
+          core.leave();
+        });
+  }
+
+  void die(FakeProcess.Death death) {
+    if (isAlive()) {
+      simulation.trace.add("node evicts", core.statistics().evictions());
+      process.die(death);
+    }
+  }
+
+  void pause() {
+    process.pause();
+  }
+
+  void resume() {
+    blindUntilNanos = simulation.world.nowNanos() + BLIND_NANOS;
+    process.resume();
+  }
+
+  boolean hasJustResumed() {
+    return simulation.world.nowNanos() < blindUntilNanos;
+  }
+
+  String host() {
+    return process.host();
+  }
+
+  boolean isAlive() {
+    return process.isAlive();
+  }
+
+  boolean isLeaving() {
+    return leaving;
+  }
+
+  boolean hasLease() {
+    return isAlive() && core.hasLease();
+  }
+
+  /** Returns how often the node has heard that it has expired. */
+  int incarnation() {
+    return incarnation;
+  }
+
+  int dials() {
+    return dials;
+  }
+
+  /** Returns the connection of the latest check-in. */
+  @Nullable Wire lastWire() {
+    return checkedInOn;
+  }
+
+  void execute(Runnable task) {
+    process.execute(task);
+  }
+
+  void after(long delayNanos, Runnable task) {
+    process.after(delayNanos, task);
+  }
+
+  void sends(Wire wire, Wire.Message message) {
+    switch (message.kind()) {
+      case "checkIn" -> {
+        checkedInOn = wire;
+        grants.clear();
+      }
+      case "claim" -> grants.put(message.id(), (Mode) message.arguments().get(1));
+      case "giveBack" -> grants.put(message.id(), (Mode) message.arguments().get(2));
+      default -> {}
+    }
+  }
+
+  void hears(Wire.Message message) {
+    switch (message.kind()) {
+      case "copy" -> handle(message.id());
+      case "grant" -> granted(message.id(), (Mode) message.arguments().get(1));
+      case "expired" -> {
+        incarnation++;
+        grants.clear();
+        simulation.excuses.checkExpiry(this);
+      }
+      case "rejected" ->
+          Promise.NO_FAILURE_WITHOUT_CAUSE.check(
+              false, "%s was rejected: %s", this, message.arguments());
+      default -> {}
+    }
+  }
+
+  /** Finds a clash of grants at once, even if no thread would have used them together. */
+  private void granted(long lock, Mode mode) {
+    grants.put(lock, mode);
+    for (SimulatedNode other : simulation.nodes) {
+      boolean clash =
+          other != this && !mode.leaves().covers(other.grants.getOrDefault(lock, Mode.NONE));
+      Promise.ONE_WRITER.check(
+          !clash || !hasLease() || !other.hasLease(),
+          "%s is granted lock %d, which %s has",
+          this,
+          lock,
+          other);
+    }
+  }
+
+  /** Returns whether the connection was still open. */
+  boolean forget(Wire wire) {
+    return wires.remove(wire);
+  }
+
+  @Override
+  public String toString() {
+    return host();
+  }
+}

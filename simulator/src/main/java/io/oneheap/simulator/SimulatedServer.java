@@ -1,0 +1,145 @@
+package io.oneheap.simulator;
+
+import io.oneheap.protocol.net.Address;
+import io.oneheap.replication.DataDirectory;
+import io.oneheap.server.Host;
+import io.oneheap.server.ServerCore;
+import io.oneheap.server.ServerSettings;
+import io.oneheap.server.ServerStatus;
+import io.oneheap.simulator.world.FakeDisk;
+import io.oneheap.simulator.world.FakeProcess;
+import io.oneheap.simulator.world.World;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A server's machine: a disk, and one process after another that runs the real core on it. */
+final class SimulatedServer {
+  private static final long HEAP = 0x4EA9;
+
+  final int index;
+  final FakeDisk disk;
+
+  private final Simulation simulation;
+  private final Address address;
+  private @Nullable FakeProcess process;
+  private @Nullable ServerCore core;
+  private long stoppedAtNanos;
+
+  SimulatedServer(Simulation simulation, int index) {
+    this.simulation = simulation;
+    this.index = index;
+    this.address = Simulation.ADDRESSES.get(index);
+    this.disk = new FakeDisk(simulation.world);
+    try {
+      DataDirectory.createHeap(disk.files(), HEAP);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  String host() {
+    return address.host();
+  }
+
+  boolean isAlive() {
+    return process != null && process.isAlive();
+  }
+
+  /** Starts a process unless one is alive. As a supervisor would, it retries one that cannot. */
+  void start() {
+    if (isAlive()) {
+      return;
+    }
+    World world = simulation.world;
+    FakeProcess next = new FakeProcess(world, host(), simulation.setup.drift());
+    process = next;
+    ServerSettings settings =
+        new ServerSettings(
+            Simulation.ADDRESSES, index, simulation.capacityBytes, simulation.setup.replica());
+    try {
+      Host machine =
+          new Host(
+              new WatchedDisk(simulation, this, disk.mount(next)),
+              simulation.network.of(next),
+              next::clockNanos,
+              world.random().split(),
+              ByteBuffer::allocate,
+              0,
+              () -> 0);
+      ServerCore started = new ServerCore(settings, machine);
+      core = started;
+      simulation.network.listen(next, address, started);
+      next.afterEachPass(started::flush);
+      next.every(ServerCore.TICK_NANOS, started::tick);
+      simulation.trace.note(this, "server starts");
+    } catch (IOException e) {
+      simulation.trace.note(this, "server cannot start", e.getMessage());
+      next.die(FakeProcess.Death.KILL);
+      world.after(World.SECOND, () -> retryAfter(next));
+    }
+  }
+
+  void die(FakeProcess.Death death) {
+    noteStop();
+    process().die(death);
+  }
+
+  void pause() {
+    noteStop();
+    process().pause();
+  }
+
+  void resume() {
+    process().resume();
+  }
+
+  /** Returns for how long the server has been dead or paused. */
+  long stoppedNanos() {
+    return isRunning() ? 0 : simulation.world.nowNanos() - stoppedAtNanos;
+  }
+
+  ServerCore core() {
+    return Objects.requireNonNull(core);
+  }
+
+  ServerStatus status() {
+    return core().status();
+  }
+
+  boolean isInStep() {
+    return isRunning() && status().isInStep();
+  }
+
+  /** Returns whether the server runs, and yet does not count as a copy. */
+  boolean isOutOfStep() {
+    return isRunning() && !status().isInStep();
+  }
+
+  @Override
+  public String toString() {
+    return host();
+  }
+
+  private void retryAfter(FakeProcess failed) {
+    if (process == failed) {
+      start();
+    }
+  }
+
+  private boolean isRunning() {
+    return isAlive() && !process().isPaused();
+  }
+
+  private void noteStop() {
+    if (isRunning()) {
+      stoppedAtNanos = simulation.world.nowNanos();
+    }
+  }
+
+  private FakeProcess process() {
+    return Objects.requireNonNull(process);
+  }
+}

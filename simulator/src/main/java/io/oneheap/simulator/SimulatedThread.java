@@ -1,0 +1,253 @@
+package io.oneheap.simulator;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Slots;
+import io.oneheap.protocol.Mode;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread, and the words in which its program is written. Each word adds a step, and the thread
+ * runs whenever it has any. An exception drops the remaining steps and unwinds the locks, as nested
+ * {@code synchronized} blocks would.
+ */
+final class SimulatedThread {
+  private static final int LIST_ITEMS = 12;
+
+  final SimulatedNode node;
+
+  /** The first exception of each section that failed. */
+  final List<HeapException> failures = new ArrayList<>();
+
+  private final Simulation simulation;
+  private final String name;
+  private final Caller caller;
+  private final Steps steps;
+
+  SimulatedThread(Simulation simulation, SimulatedNode node, String name) {
+    this.simulation = simulation;
+    this.node = node;
+    this.name = name;
+    this.steps = new Steps(simulation.world, node, this::unwind);
+    this.caller = new Caller(simulation, node, name, steps::wake);
+  }
+
+  /** Sets the time between steps, and what the thread does each time that it runs out of them. */
+  void drive(LongSupplier pausesNanos, Runnable more) {
+    steps.drive(pausesNanos, more);
+  }
+
+  boolean isIdle() {
+    return steps.isEmpty();
+  }
+
+  boolean holds(long lock) {
+    return caller.holds(lock);
+  }
+
+  /** Returns how many writes the cell had had when the thread last read it. */
+  int saw(Cell cell) {
+    return caller.lastSeen(cell).count;
+  }
+
+  SimulatedThread lock(long lock) {
+    return lock(lock, Mode.WRITE);
+  }
+
+  SimulatedThread lock(long lock, Mode mode) {
+    return step(() -> caller.acquire(lock, mode, true));
+  }
+
+  /** Takes a lock if that needs no waiting, and only then runs the steps that {@code body} adds. */
+  SimulatedThread tryLock(long lock, Mode mode, Runnable body) {
+    return expand(
+        () -> {
+          if (caller.acquire(lock, mode, false)) {
+            body.run();
+            unlock(lock);
+          }
+        });
+  }
+
+  SimulatedThread unlock(long lock) {
+    return step(() -> caller.release(lock));
+  }
+
+  /** Reads as woven code does: by the lock-free path if it is open. */
+  SimulatedThread read(Cell cell) {
+    return read(cell, true);
+  }
+
+  SimulatedThread read(Cell cell, boolean lockFree) {
+    if (cell.tally != null) {
+      read(cell.tally, lockFree);
+    }
+    return step(() -> caller.read(cell, lockFree));
+  }
+
+  SimulatedThread scan(long afterBucket, int limit) {
+    return step(() -> caller.scan(afterBucket, limit));
+  }
+
+  /** Adds one to a cell: reads it, and writes its next version. A list gains an item. */
+  SimulatedThread write(Cell cell) {
+    return switch (cell.kind) {
+      case FIELD -> edit(cell, draft -> draft.set(0, marker()));
+      case LINK -> link(cell, null);
+      case LIST -> splice(cell, 0, 0, 1);
+      case BUCKET -> write(Objects.requireNonNull(cell.tally)).edit(cell, this::put);
+    };
+  }
+
+  SimulatedThread empty(Cell bucket) {
+    return write(Objects.requireNonNull(bucket.tally)).edit(bucket, draft -> draft.splice(0, 3, 0));
+  }
+
+  SimulatedThread link(Cell link, @Nullable Cell target) {
+    return edit(
+        link,
+        draft -> {
+          draft.set(0, marker());
+          draft.set(1, target == null ? null : node.handle(target.object));
+        });
+  }
+
+  /** Replaces some of a list's items. A long list loses its first items too. */
+  SimulatedThread splice(Cell list, int item, int removed, int inserted) {
+    return edit(
+        list,
+        draft -> {
+          draft.set(0, marker());
+          if (draft.content.size() > LIST_ITEMS) {
+            draft.splice(1, LIST_ITEMS / 2, 0);
+          }
+          int index = Math.min(1 + item, draft.content.size());
+          draft.splice(index, removed, inserted);
+          for (int i = 0; i < inserted; i++) {
+            draft.set(index + i, (long) caller.viewpoint.draft().number << 8 | i);
+          }
+        });
+  }
+
+  /** Adds one to each cell in one section, under the lock of the first. */
+  SimulatedThread increment(Cell... cells) {
+    lock(cells[0].lock);
+    Arrays.stream(cells).forEach(this::write);
+    return unlock(cells[0].lock);
+  }
+
+  SimulatedThread readLocked(Cell cell) {
+    return lock(cell.lock, Mode.READ).read(cell).unlock(cell.lock);
+  }
+
+  SimulatedThread sleep(long nanos) {
+    return expand(
+        () -> {
+          long untilNanos = simulation.world.nowNanos() + nanos;
+          simulation.world.after(nanos, steps::wake);
+          step(() -> simulation.world.nowNanos() >= untilNanos);
+        });
+  }
+
+  SimulatedThread then(Runnable action) {
+    return step(
+        () -> {
+          action.run();
+          return true;
+        });
+  }
+
+  /** Creates the layout's objects, in one batch. */
+  SimulatedThread createObjects() {
+    List<Handle> objects = new ArrayList<>();
+    simulation.layout.images.forEach(
+        (id, image) -> objects.add(node.create(id, Slots.of(image.toArray()))));
+    Handle root = node.create(Layout.ROOT, Slots.of(objects.toArray()));
+    return lock(Layout.ROOT)
+        .step(() -> node.core.set(caller.strand, root, objects.size(), null))
+        .unlock(Layout.ROOT);
+  }
+
+  @Override
+  public String toString() {
+    return name;
+  }
+
+  /** A cell's content, and the steps that make the same changes to the real thing. */
+  private final class Draft {
+    final Cell cell;
+    final Handle handle;
+    final List<@Nullable Object> content;
+
+    Draft(Cell.Version base) {
+      cell = base.cell;
+      handle = node.handle(cell.object);
+      content = new ArrayList<>(base.content);
+    }
+
+    void set(int index, @Nullable Object value) {
+      content.addAll(Collections.nCopies(Math.max(0, index + 1 - content.size()), null));
+      content.set(index, value);
+      step(() -> node.core.set(caller.strand, handle, cell.slot + index, value));
+    }
+
+    void splice(int index, int removed, int inserted) {
+      content.subList(index, Math.min(content.size(), index + removed)).clear();
+      content.addAll(index, Collections.nCopies(inserted, null));
+      step(() -> node.core.splice(caller.strand, handle, index, removed, inserted));
+    }
+  }
+
+  private void put(Draft bucket) {
+    bucket.set(0, node.handle(Layout.ROOT));
+    bucket.set(1, "key");
+    bucket.set(2, marker());
+  }
+
+  private String marker() {
+    return caller.viewpoint.draft().marker;
+  }
+
+  private SimulatedThread edit(Cell cell, Consumer<Draft> change) {
+    return step(() -> caller.read(cell, true))
+        .expand(
+            () -> {
+              Cell.Version base = caller.lastSeen(cell);
+              Draft draft = new Draft(base);
+              change.accept(draft);
+              then(() -> caller.wrote(base, draft.content));
+            });
+  }
+
+  /** When the thread gets here, it runs the steps that {@code more} adds, ahead of the rest. */
+  SimulatedThread expand(Runnable more) {
+    return then(() -> steps.insert(more));
+  }
+
+  private SimulatedThread step(BooleanSupplier step) {
+    steps.add(step);
+    return this;
+  }
+
+  private void unwind(HeapException failure, long sinceNanos) {
+    if (caller.failed(failure, sinceNanos)) {
+      failures.add(failure);
+    }
+    unwind();
+  }
+
+  private void unwind() {
+    long lock = caller.innermostLock();
+    if (lock != 0) {
+      unlock(lock).then(this::unwind);
+    }
+  }
+}

@@ -1,0 +1,228 @@
+package io.oneheap.simulator;
+
+import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.world.World;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives every thread random programs. Threads mostly doze, and work flat out during a <i>rush</i>.
+ * Faults start rushes, so most of the work that a run pays for is in flight when something breaks.
+ */
+final class Workload {
+  private static final int MAX_NEW_OBJECTS = 40;
+  private static final int MAX_PROGRAMS = 1500;
+
+  private final Simulation simulation;
+  private final World world;
+  private final Layout layout;
+  private final Set<SimulatedThread> dozing = new LinkedHashSet<>();
+
+  // The mix, which differs from seed to seed.
+  private final long hotPercent;
+  private final long readPercent;
+  private final long unlockedPercent;
+  private final long nestPercent;
+  private final long newObjectPercent;
+  private final long pausePercent;
+  private final long maxPauseNanos;
+  private final long tinyCachePercent;
+
+  private long rushEndNanos;
+  private int programs;
+  private boolean stopped;
+
+  Workload(Simulation simulation) {
+    this.simulation = simulation;
+    this.world = simulation.world;
+    this.layout = simulation.layout;
+    hotPercent = world.pick(List.of(0, 30, 90));
+    readPercent = world.pick(List.of(0, 20, 60));
+    unlockedPercent = world.pick(List.of(10, 30, 60));
+    nestPercent = world.pick(List.of(0, 20, 50));
+    newObjectPercent = world.pick(List.of(0, 10, 40));
+    pausePercent = world.pick(List.of(5, 15, 40));
+    maxPauseNanos = world.pick(List.of(20, 300, 1500)) * World.MICROSECOND;
+    tinyCachePercent = world.pick(List.of(0, 50, 100));
+  }
+
+  void startNode(String host) {
+    long cacheBytes =
+        chance(tinyCachePercent) ? world.between(0, 2500) : SimulatedNode.ROOMY_CACHE_BYTES;
+    SimulatedNode node = simulation.node(host, cacheBytes);
+    for (long count = world.between(1, 4); count > 0; count--) {
+      SimulatedThread thread = node.thread();
+      thread.drive(this::drawPauseNanos, () -> next(thread));
+      next(thread);
+    }
+  }
+
+  void rush(long nanos) {
+    rushEndNanos = Math.max(rushEndNanos, world.nowNanos() + nanos);
+    List.copyOf(dozing).forEach(this::rouse);
+  }
+
+  /** Lets each thread end the program that it is in. */
+  void stop() {
+    stopped = true;
+  }
+
+  private void next(SimulatedThread thread) {
+    if (stopped || thread.node.isLeaving()) {
+      return;
+    }
+    if (world.nowNanos() < rushEndNanos && programs < MAX_PROGRAMS) {
+      program(thread);
+    } else {
+      dozing.add(thread);
+      world.after(world.between(0, World.SECOND), () -> rouse(thread));
+    }
+  }
+
+  private void rouse(SimulatedThread thread) {
+    if (dozing.remove(thread) && !stopped) {
+      program(thread);
+    }
+  }
+
+  private void program(SimulatedThread thread) {
+    programs++;
+    if (chance(unlockedPercent)) {
+      browse(thread);
+    } else if (world.oneIn(10)) {
+      long lock = drawLock(thread);
+      section(thread, lock, Mode.READ, new ArrayList<>());
+      section(thread, lock, Mode.WRITE, new ArrayList<>());
+    } else {
+      section(thread, drawLock(thread), drawMode(), new ArrayList<>());
+    }
+    thread.sleep(world.between(1, 300 * World.MICROSECOND));
+  }
+
+  /** Reads with no regard for locks, mostly cells that batches change together. */
+  private void browse(SimulatedThread thread) {
+    SimulatedNode node = thread.node;
+    long lock = drawLock(thread);
+    if (world.oneIn(12)) {
+      long after = world.oneIn(2) ? 0 : world.pick(layout.buckets).object;
+      thread.scan(after, (int) world.between(0, 4));
+    } else if (world.oneIn(12)) {
+      Mode mode = drawMode();
+      thread.then(() -> node.core.request(node.handle(lock), mode));
+    } else if (world.oneIn(12)) {
+      thread.then(() -> node.core.prefetch(List.of(node.handle(lock))));
+    }
+    for (long reads = world.between(1, 4); reads > 0; reads--) {
+      thread.read(drawCell(world.oneIn(4) ? drawLock(thread) : lock), !world.oneIn(4));
+    }
+  }
+
+  /** Nests locks in the order of their ids, so programs cannot deadlock by themselves. */
+  private void section(SimulatedThread thread, long lock, Mode mode, List<Long> writable) {
+    thread.lock(lock, mode);
+    if (mode == Mode.WRITE) {
+      writable.add(lock);
+    }
+    work(thread, lock, writable);
+    long inner = drawLock(thread);
+    if (inner > lock && chance(nestPercent)) {
+      if (writable.equals(List.of(lock)) && world.oneIn(6)) { // Hand over hand.
+        thread.lock(inner).unlock(lock);
+        work(thread, inner, List.of(inner));
+        thread.unlock(inner);
+        writable.remove(Long.valueOf(lock));
+        return;
+      }
+      section(thread, inner, drawMode(), writable);
+      work(thread, lock, writable);
+    } else if (world.oneIn(8)) {
+      attempt(thread, inner, lock, mode);
+    }
+    if (world.oneIn(4)) {
+      thread.then(() -> simulation.moments.reach(Moments.INSIDE_A_LOCK, thread.node.host()));
+      thread.sleep(world.between(1, world.oneIn(100) ? 4 * World.SECOND : World.MICROSECOND));
+      work(thread, lock, writable);
+    }
+    thread.unlock(lock);
+    writable.remove(Long.valueOf(lock));
+  }
+
+  /** Re-enters the lock, or tries another without waiting. */
+  private void attempt(SimulatedThread thread, long inner, long lock, Mode mode) {
+    if (inner == lock) {
+      thread.lock(lock, mode).read(drawCell(lock)).unlock(lock);
+    } else {
+      thread.expand(
+          () -> {
+            if (!thread.holds(inner)) {
+              thread.tryLock(inner, Mode.WRITE, () -> work(thread, inner, List.of(inner)));
+            }
+          });
+    }
+  }
+
+  private void work(SimulatedThread thread, long lock, List<Long> writable) {
+    boolean writes = !writable.isEmpty() && !world.oneIn(6);
+    for (long steps = world.between(1, 3); steps > 0; steps--) {
+      if (writes && !world.oneIn(4)) {
+        write(thread, drawCell(world.pick(writable)));
+      } else {
+        thread.read(drawCell(world.oneIn(3) ? drawLock(thread) : lock), !world.oneIn(4));
+      }
+    }
+  }
+
+  private void write(SimulatedThread thread, Cell cell) {
+    if (cell.kind == Cell.Kind.LINK) {
+      thread.link(cell, world.oneIn(5) ? null : drawNewObject(thread.node));
+    } else if (cell.kind == Cell.Kind.LIST) {
+      thread.splice(
+          cell, (int) world.between(0, 8), (int) world.between(0, 2), (int) world.between(0, 3));
+    } else if (cell.kind == Cell.Kind.BUCKET && world.oneIn(2)) {
+      thread.empty(cell);
+    } else {
+      thread.write(cell);
+    }
+  }
+
+  private long drawLock(SimulatedThread thread) {
+    if (chance(hotPercent)) {
+      return layout.groups.get(0).lock();
+    }
+    Cell created = chance(newObjectPercent) ? drawNewObject(thread.node) : null;
+    if (created != null) {
+      return created.lock;
+    }
+    return world.oneIn(4) ? world.pick(layout.buckets).lock : world.pick(layout.groups).lock();
+  }
+
+  /** Prefers the latest, so that several threads get at an object before it is saved. */
+  private @Nullable Cell drawNewObject(SimulatedNode node) {
+    List<Cell> known = node.newObjects;
+    Cell latest = known.isEmpty() ? null : known.get(known.size() - 1);
+    int allowed = Math.min(MAX_NEW_OBJECTS, 2 + programs / 20);
+    if (layout.newObjectCount() < allowed && world.oneIn(2)) {
+      return node.newObject(world.oneIn(2) ? latest : null);
+    }
+    return latest == null || !world.oneIn(4) ? latest : world.pick(known);
+  }
+
+  private Cell drawCell(long lock) {
+    return world.pick(layout.guardedBy(lock));
+  }
+
+  private Mode drawMode() {
+    return chance(readPercent) ? Mode.READ : Mode.WRITE;
+  }
+
+  private long drawPauseNanos() {
+    return chance(pausePercent) ? world.between(0, maxPauseNanos) : 0;
+  }
+
+  private boolean chance(long percent) {
+    return world.between(1, 100) <= percent;
+  }
+}

@@ -1,0 +1,94 @@
+package io.oneheap.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import org.junit.jupiter.api.Test;
+import picocli.CommandLine;
+
+/** A quick fixed set of seeds, and the tools for a long run. */
+class RandomRunTest {
+  private static final int SEEDS = 300;
+
+  @Test
+  void everyQuickSeedKeepsThePromisesAndTogetherTheyReachEveryKindOfTrouble() {
+    Set<String> exercised = new TreeSet<>();
+    for (long seed = 0; seed < SEEDS; seed++) {
+      try {
+        exercised.addAll(RandomRun.run(seed, null).keySet());
+      } catch (RuntimeException e) {
+        throw new AssertionError(SimulatorMain.explain(seed), e);
+      }
+    }
+    assertThat(exercised)
+        .contains(
+            "thread gets BatchRefusedException",
+            "thread gets HeapUnavailableException",
+            "thread gets LeaseExpiredException",
+            "thread gets OutcomeUnknownException",
+            "thread reads lock-free",
+            "thread scans",
+            "thread takes at once",
+            "snapshots loaded",
+            "fault aimed",
+            "fault: all servers lose power",
+            "fault: connection stalled",
+            "fault: cut both ways",
+            "fault: cut one way",
+            "fault: disk corrupted",
+            "fault: disk emptied",
+            "fault: disk full",
+            "fault: disk rolled back",
+            "fault: disk stuck",
+            "fault: failovers back to back",
+            "fault: network slow",
+            "fault: node dies with the active",
+            "fault: node paused",
+            "fault: reset",
+            "fault: server paused",
+            "fault: two servers gone");
+  }
+
+  @Test
+  void aSeedReplaysExactlyWhateverTheCollectorDoes() {
+    for (long seed = 0; seed < 20; seed++) {
+      List<String> first = new ArrayList<>();
+      List<String> second = new ArrayList<>();
+      var counts = RandomRun.run(seed, first::add);
+      RandomRun.run(
+          seed,
+          line -> {
+            second.add(line);
+            if (second.size() % (first.size() / 3) == 0) {
+              System.gc();
+            }
+          });
+
+      assertThat(second).as("seed %d", seed).isEqualTo(first);
+      assertThat(RandomRun.run(seed, null)).as("seed %d with no trace", seed).isEqualTo(counts);
+    }
+  }
+
+  @Test
+  void theCommandCountsWhatManySeedsDid() {
+    assertThat(simulate("--from", "5", "--seeds", "4", "--threads", "2"))
+        .contains(" 4  seeds", "thread writes", "0 of 4 seeds failed");
+  }
+
+  @Test
+  void theCommandReplaysOneSeedWithItsTrace() {
+    assertThat(simulate("--replay", "5")).contains("thread takes", "Seed 5 kept every promise.");
+  }
+
+  private static String simulate(String... arguments) {
+    StringWriter out = new StringWriter();
+    CommandLine command = new CommandLine(new SimulatorMain()).setOut(new PrintWriter(out));
+    assertThat(command.execute(arguments)).isZero();
+    return out.toString();
+  }
+}

@@ -1,0 +1,86 @@
+package io.oneheap.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import org.junit.jupiter.api.Test;
+
+/** Switches off one safeguard at a time, and sees that the random runs catch it. */
+class SabotageTest {
+  private static final int SEEDS = 1000;
+
+  @Test
+  void withoutDeduplicationABatchIsAppliedTwice() throws Exception {
+    assertBreaks(
+        Promise.APPLIED_ONCE,
+        new Sabotage.Cut("server.Active", "batch", "hasLogged", false),
+        // The server's own checks would otherwise stop it before the simulator's could.
+        new Sabotage.Cut("server.Active", "batch", "logging", Sabotage.NOTHING),
+        new Sabotage.Cut("server.Locks", "giveBack", "hasLogged", true),
+        new Sabotage.Cut("server.SavedState", "batch", "check", Sabotage.NOTHING));
+  }
+
+  @Test
+  void withoutFencingAnExpiredSectionOverwritesTheNextHolder() throws Exception {
+    assertBreaks(
+        Promise.ONE_WRITER,
+        new Sabotage.Cut("node.NodeCore", "enter", "id", 0L),
+        new Sabotage.Cut("node.NodeCore", "throwIfFailed", "id", 0L));
+  }
+
+  @Test
+  void withoutTheLeaseCheckACutOffNodeServesStaleData() throws Exception {
+    assertBreaks(
+        Promise.NO_STALE_SERVICE, new Sabotage.Cut("node.NodeCore", "mayGoOn", "isValid", true));
+  }
+
+  @Test
+  void withoutTheWaitForAMirrorABatchIsAcknowledgedFromOneDisk() throws Exception {
+    assertBreaks(
+        Promise.SAVED_ON_TWO_DISKS,
+        new Sabotage.Cut("replication.Active", "save", "isAlone", true));
+  }
+
+  @Test
+  void withoutTheWaitForMissingNodesALockIsGrantedTwice() throws Exception {
+    assertBreaks(
+        Promise.ONE_WRITER, new Sabotage.Cut("server.Locks", "mayGrant", "contains", true));
+  }
+
+  @Test
+  void withoutInvalidationAnAcquirerMissesAnEarlierRelease() throws Exception {
+    assertBreaks(
+        Promise.ACQUIRER_SEES_EARLIER_RELEASES,
+        new Sabotage.Cut("node.Incarnation", "invalidate", "onInvalidate", Sabotage.NOTHING));
+  }
+
+  @Test
+  void withoutTheDependencyCheckARefusedBatchTakesEffectThroughTheNext() throws Exception {
+    assertBreaks(
+        Promise.HONEST_FAILURES,
+        new Sabotage.Cut("server.SavedState", "batch", "hasRefusedSince", false));
+  }
+
+  @Test
+  void withoutReclaimingAnExpiredNodeStaysInMemory() throws Exception {
+    assertBreaks(Promise.DRAINS, new Sabotage.Cut("server.Locks", "reclaim", "add", true));
+  }
+
+  @Test
+  void aNodeThatBreaksTheProtocolIsNotHiddenByItsReconnecting() throws Exception {
+    assertBreaks(
+        Promise.NO_FAILURE_WITHOUT_CAUSE,
+        new Sabotage.Cut("node.Batches", "resendAll", "forEach", Sabotage.NOTHING));
+  }
+
+  @Test
+  void aCutThatMatchesNothingIsAnError() {
+    assertThatThrownBy(() -> new Sabotage(new Sabotage.Cut("server.Active", "gone", "tick", true)))
+        .hasMessageContaining("The product has changed");
+  }
+
+  private static void assertBreaks(Promise promise, Sabotage.Cut... cuts) throws Exception {
+    assertThat(new Sabotage(cuts).firstBreach(promise, SEEDS))
+        .contains(promise.name(), "Replay: java -jar");
+  }
+}
