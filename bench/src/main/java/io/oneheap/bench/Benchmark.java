@@ -45,7 +45,7 @@ public final class Benchmark {
       measurement.run(settings.ratePerSecond(), settings.faults());
 
       progress.accept("Auditing from new nodes, which know only what the servers saved");
-      nodes.forEach(NodeProcess::stop);
+      NodeProcess.stopAll(nodes);
       return Result.of(settings, measurement, audit(rig));
     }
   }

@@ -130,8 +130,19 @@ public final class NodeProcess implements AutoCloseable {
 
   /** Ends the node cleanly, which frees its locks at once. Fails if it does not end. */
   public void stop() {
-    process.toHandle().destroy();
-    thaw();
+    stopAll(List.of(this));
+  }
+
+  /** Stops several nodes side by side, since each JVM takes a third of a second to exit. */
+  public static void stopAll(List<NodeProcess> nodes) {
+    for (NodeProcess node : nodes) {
+      node.process.toHandle().destroy();
+      node.thaw();
+    }
+    nodes.forEach(NodeProcess::awaitStop);
+  }
+
+  private void awaitStop() {
     if (!Await.within(STOP_LIMIT, () -> !isRunning())) {
       kill();
       throw failure("did not shut down in " + STOP_LIMIT.toSeconds() + " s");
