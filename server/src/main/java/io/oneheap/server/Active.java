@@ -173,7 +173,8 @@ final class Active implements SavedState.Observer {
     }
     ObjectStore.check(changes);
     member.logging(number, confirmed, changes.remaining());
-    boolean full = saved.store().usedBytes() >= settings.capacityBytes();
+    // Batches on their way count too, or a burst of large ones would all find room.
+    boolean full = saved.store().usedBytes() + log.unsavedBytes() >= settings.capacityBytes();
     var batch =
         new Records.Batch(
             member.incarnation, number, confirmed, dependsFrom, ++lastLoggedStamp, full, changes);

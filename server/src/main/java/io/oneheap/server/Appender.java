@@ -30,6 +30,10 @@ final class Appender {
     appended++;
   }
 
+  long unsavedBytes() {
+    return replica.unsavedBytes();
+  }
+
   void recordApplied() {
     applied++;
     sinceProgress.heard();

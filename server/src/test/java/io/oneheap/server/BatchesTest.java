@@ -46,6 +46,17 @@ class BatchesTest {
   }
 
   @Test
+  void batchesThatAreNotYetSavedCountTowardsAFullStore() {
+    stripe.holdDisks();
+    a.publish(edits().create(1, "x".repeat(100_000)));
+    b.publish(edits().create(2, "x".repeat(100_000)));
+
+    stripe.releaseDisks();
+    a.hears("saved 1");
+    b.hears("refused 1 STORE_FULL");
+  }
+
+  @Test
   void aConfirmedRefusalIsNotToldAgainButStillRefusesItsDependents() {
     a.save(edits().create(1, "x"));
     a.publish(edits().prepend(1, Limits.OBJECT_SLOTS));
