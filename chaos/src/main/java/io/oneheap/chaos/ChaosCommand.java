@@ -1,0 +1,77 @@
+package io.oneheap.chaos;
+
+import io.oneheap.chaos.check.Verdicts;
+import io.oneheap.chaos.faults.Nemesis;
+import io.oneheap.chaos.faults.Scenario;
+import io.oneheap.cluster.NodeSpec;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ThreadLocalRandom;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.ParameterException;
+import picocli.CommandLine.Spec;
+
+/** {@code oneheap chaos}. */
+@Command(
+    name = "chaos",
+    description = {
+      "Runs load with random faults on real processes, and checks every promise.",
+      "Exits with 0 only if all are kept. Otherwise it keeps the record and the logs."
+    })
+public final class ChaosCommand implements Callable<Integer> {
+  /** A longer run starts afresh this often, which bounds the record and the checker's memory. */
+  private static final int ROUND_SECONDS = 60;
+
+  @SuppressWarnings("NullAway.Init") // Set by picocli.
+  @Spec
+  CommandSpec spec;
+
+  @Option(
+      names = "--seconds",
+      description = "For how long faults begin. Default: ${DEFAULT-VALUE}.")
+  int seconds = ROUND_SECONDS;
+
+  @Option(names = "--seed", description = "Chooses the faults and the calls. Default: random.")
+  long seed = ThreadLocalRandom.current().nextInt(1_000_000);
+
+  @Option(names = "--stripes", description = "Must be 1.")
+  int stripes = 1;
+
+  @Option(
+      names = "--faults",
+      split = ",",
+      paramLabel = "FAULT",
+      description = "Play only these: ${COMPLETION-CANDIDATES}.")
+  List<Scenario> scenarios = List.of();
+
+  @Override
+  public Integer call() throws IOException {
+    if (stripes != 1) {
+      throw new ParameterException(
+          spec.commandLine(), "--stripes must be 1: this version of OneHeap runs one stripe.");
+    }
+    if (seconds < 1) {
+      throw new ParameterException(spec.commandLine(), "--seconds must be at least 1.");
+    }
+    NodeSpec.agentJar(); // A missing agent is the user's to fix, and no broken promise.
+    PrintWriter out = spec.commandLine().getOut();
+    Nemesis nemesis =
+        new Nemesis(scenarios.isEmpty() ? List.of(Scenario.values()) : scenarios, seed);
+    Verdicts verdicts = new Verdicts();
+    for (int left = seconds; left > 0 && verdicts.broken().isEmpty(); left -= ROUND_SECONDS) {
+      int length = Math.min(left, ROUND_SECONDS);
+      out.printf("Seed %d: a new heap, and %d s of faults%n", seed, length);
+      new Round(seed + left, verdicts, out).run(nemesis, Duration.ofSeconds(length));
+    }
+    verdicts.lines().forEach(out::println);
+    boolean kept = verdicts.broken().isEmpty();
+    out.println(
+        kept ? "No promise was broken." : "Broken with seed " + seed + ": " + verdicts.broken());
+    return kept ? 0 : 1;
+  }
+}

@@ -1,0 +1,107 @@
+package io.oneheap.chaos;
+
+import io.oneheap.chaos.check.Checker;
+import io.oneheap.chaos.check.Promise;
+import io.oneheap.chaos.check.Verdicts;
+import io.oneheap.chaos.faults.Nemesis;
+import io.oneheap.chaos.faults.Stage;
+import io.oneheap.chaos.history.Call;
+import io.oneheap.chaos.history.CallFile;
+import io.oneheap.chaos.history.Fault;
+import io.oneheap.chaos.history.FinalHeap;
+import io.oneheap.chaos.history.History;
+import io.oneheap.cluster.ClusterException;
+import io.oneheap.cluster.Directories;
+import io.oneheap.cluster.Jvm;
+import java.io.IOException;
+import java.io.PrintWriter;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+
+/** One heap's life: load, faults, audit and check. It leaves files only if a promise is broken. */
+final class Round {
+  private final Path directory;
+  private final Stage stage;
+  private final Verdicts verdicts;
+  private final PrintWriter out;
+  private final List<Fault> faults = new ArrayList<>();
+
+  Round(long seed, Verdicts verdicts, PrintWriter out) throws IOException {
+    this.directory = Files.createTempDirectory("oneheap-chaos-");
+    this.stage = new Stage(directory, seed, Jvm.current());
+    this.verdicts = verdicts;
+    this.out = out;
+  }
+
+  void run(Nemesis nemesis, Duration length) throws IOException {
+    Thread onInterrupt = new Thread(this::discard);
+    Runtime.getRuntime().addShutdownHook(onInterrupt);
+    try {
+      if (endure(nemesis, length)) {
+        check();
+      }
+    } finally {
+      removeHookOrAwaitExit(onInterrupt);
+      if (verdicts.broken().isEmpty()) {
+        discard();
+      }
+    }
+    if (!verdicts.broken().isEmpty()) {
+      Files.write(directory.resolve("faults.txt"), faults.stream().map(Fault::toString).toList());
+      out.println("The record, logs and disks are in " + directory);
+    }
+  }
+
+  /** Returns whether the cluster lasted to the end, so that there is a final heap to check. */
+  private boolean endure(Nemesis nemesis, Duration length) {
+    try (stage) {
+      stage.start();
+      long startNanos = System.nanoTime();
+      do {
+        nemesis.strike(stage, this::report);
+        verdicts.expect(Promise.RECOVERING, true, String::new);
+      } while (System.nanoTime() - startNanos < length.toNanos());
+      stage.audit();
+      return true;
+    } catch (ClusterException e) {
+      verdicts.expect(Promise.RECOVERING, false, e::toString);
+      return false;
+    }
+  }
+
+  private void report(Fault fault) {
+    faults.add(fault);
+    out.printf(
+        "%5.1f s to %5.1f s  %s%n",
+        fault.span().fromMicros() / 1e6, fault.span().untilMicros() / 1e6, fault.description());
+  }
+
+  private void check() throws IOException {
+    List<Call> calls = CallFile.readAll(directory);
+    out.printf(
+        "Checking %,d calls: %s%n",
+        calls.size(),
+        calls.stream()
+            .collect(Collectors.groupingBy(Call::outcome, TreeMap::new, Collectors.counting())));
+    Checker.check(new History(calls, faults, FinalHeap.read(directory), Stage.TIMEOUT), verdicts);
+  }
+
+  /** After Ctrl-C this thread must not blame OneHeap for the killed processes, so it waits. */
+  private static void removeHookOrAwaitExit(Thread onInterrupt) {
+    try {
+      Runtime.getRuntime().removeShutdownHook(onInterrupt);
+    } catch (IllegalStateException shuttingDown) {
+      System.exit(1); // Blocks until the shutdown under way has finished.
+    }
+  }
+
+  private void discard() {
+    stage.close();
+    Directories.delete(directory);
+  }
+}

@@ -1,0 +1,61 @@
+package io.oneheap.chaos.check;
+
+import io.oneheap.chaos.history.Call;
+import io.oneheap.chaos.history.Fault;
+import io.oneheap.chaos.history.History;
+import io.oneheap.chaos.history.Span;
+import java.util.concurrent.TimeUnit;
+
+/** Checks that calls fail only when a fault gives them cause, and stop when it must stop them. */
+record FaultCheck(History history, Verdicts verdicts) {
+  void run() {
+    for (Call call : history.calls()) {
+      boolean metFault = false;
+      boolean excused = false;
+      for (Fault fault : history.faults()) {
+        if (fault.span().overlaps(call.span())) {
+          metFault = true;
+          if (fault.endangered().contains(call.node())) {
+            excused |= excuses(fault, call);
+            checkRefusal(fault, call);
+          }
+        }
+      }
+      if (metFault || call.outcome().isException()) {
+        verdicts.expect(
+            Promise.QUIET,
+            excused || !call.outcome().isException(),
+            () -> call + " has no fault to explain it");
+      }
+    }
+  }
+
+  private boolean excuses(Fault fault, Call call) {
+    long sinceMicros = Math.min(fault.span().fromMicros(), call.span().fromMicros());
+    long waitedMicros = call.span().untilMicros() - sinceMicros;
+    return switch (call.outcome()) {
+      case LEASE_EXPIRED, REFUSED -> true;
+      case UNAVAILABLE, OUTCOME_UNKNOWN ->
+          waitedMicros >= TimeUnit.MICROSECONDS.convert(history.timeout());
+      case RETURNED, UNFINISHED, UNEXPECTED -> false;
+    };
+  }
+
+  private void checkRefusal(Fault fault, Call call) {
+    Span blackout = fault.blackout();
+    long beganMicros = call.span().fromMicros();
+    if (blackout.equals(Span.NONE) || !blackout.overlaps(call.span())) {
+      return;
+    }
+    boolean saved =
+        beganMicros >= blackout.fromMicros() && call.acknowledgedMicros() < blackout.untilMicros();
+    boolean servedPastLease =
+        beganMicros >= blackout.fromMicros() + Checker.LEASE_MICROS
+            && call.returned()
+            && call.span().untilMicros() < blackout.untilMicros();
+    verdicts.expect(
+        Promise.REFUSING,
+        !saved && !servedPastLease,
+        () -> call + " was served during " + blackout + " us: " + fault.description());
+  }
+}

@@ -1,0 +1,181 @@
+package io.oneheap.chaos.faults;
+
+import io.oneheap.chaos.faults.Strike.Direction;
+import io.oneheap.cluster.LocalServer;
+import java.util.List;
+
+/**
+ * The faults. Each begins on a healthy cluster and harms one disk at most. One that endangers no
+ * node must cause no exception.
+ */
+public enum Scenario {
+  ACTIVE_KILLED,
+  ACTIVE_FROZEN,
+  ACTIVE_ISOLATED,
+  MIRROR_LOST,
+  SERVER_RESTARTED,
+  SERVERS_CUT,
+  LAGGING_MIRROR_OUTLIVES_ACTIVE,
+  TWO_FAILOVERS,
+  DISK_WIPED,
+  DISK_ROLLED_BACK,
+  DISK_DAMAGED,
+  ALL_SERVERS_KILLED,
+  TWO_SERVERS_GONE,
+  ACKNOWLEDGEMENTS_LOST,
+  RESETS,
+  NODE_KILLED,
+  NODE_FROZEN,
+  NODE_CUT_OFF,
+  NODES_CUT_FROM_ACTIVE,
+  NODE_DIES_WITH_ACTIVE,
+  NODE_CUT_OFF_AS_ACTIVE_DIES;
+
+  private static final int PAST_LEASE_MILLIS = 4500;
+
+  void play(Strike strike) {
+    switch (this) {
+      case ACTIVE_KILLED -> {
+        strike.kill(strike.active);
+        strike.pause(0, 1500);
+      }
+      case ACTIVE_FROZEN -> {
+        strike.freeze(strike.active);
+        strike.pause(300, PAST_LEASE_MILLIS);
+      }
+      case ACTIVE_ISOLATED -> isolateActive(strike);
+      case MIRROR_LOST -> {
+        killOrFreeze(strike, strike.mirror);
+        strike.pause(300, 2000);
+      }
+      case SERVER_RESTARTED -> strike.stop(strike.anyOf(strike.servers()));
+      case SERVERS_CUT -> cutServers(strike);
+      case LAGGING_MIRROR_OUTLIVES_ACTIVE -> {
+        strike.cutBothWays(strike.active, strike.mirror);
+        strike.pause(200, 1500);
+        strike.kill(strike.active);
+        strike.pause(500, 1500);
+      }
+      case TWO_FAILOVERS -> failOverTwice(strike);
+      case DISK_WIPED -> strike.wipe(strike.anyOf(strike.servers()));
+      case DISK_ROLLED_BACK -> strike.rollBack(strike.anyOf(strike.servers()));
+      case DISK_DAMAGED -> {
+        LocalServer server = strike.anyOf(strike.servers());
+        strike.kill(server);
+        strike.damage(server);
+      }
+      case ALL_SERVERS_KILLED -> {
+        strike.servers().forEach(strike::kill);
+        strike.blackOut(strike.seats(), 0, PAST_LEASE_MILLIS);
+      }
+      case TWO_SERVERS_GONE -> {
+        killOrFreeze(strike, strike.mirror);
+        strike.kill(strike.anyOf(List.of(strike.active, strike.otherMirror)));
+        blackOutPastLeaseOrTimeout(strike, strike.seats());
+      }
+      case ACKNOWLEDGEMENTS_LOST -> loseAcknowledgements(strike);
+      case RESETS -> resetOften(strike);
+      case NODE_KILLED -> strike.kill(strike.victim);
+      case NODE_FROZEN -> {
+        strike.freeze(strike.victim);
+        strike.pause(2000, 6000);
+      }
+      case NODE_CUT_OFF -> {
+        cutOff(strike, strike.anyOf(List.of(Direction.values())));
+        blackOutPastLeaseOrTimeout(strike, List.of(strike.victim));
+      }
+      case NODES_CUT_FROM_ACTIVE -> {
+        strike.endanger(strike.seats());
+        strike.cut(
+            strike.seats(), List.of(strike.active), strike.anyOf(List.of(Direction.values())));
+        strike.pause(1000, PAST_LEASE_MILLIS);
+      }
+      case NODE_DIES_WITH_ACTIVE -> {
+        killOrFreeze(strike, strike.active);
+        strike.kill(strike.victim);
+        strike.pause(500, 2000);
+      }
+      case NODE_CUT_OFF_AS_ACTIVE_DIES -> {
+        cutOff(strike, Direction.ALL);
+        strike.kill(strike.active);
+        strike.blackOut(List.of(strike.victim), 2000, 5000);
+      }
+    }
+  }
+
+  /** Nodes still reach the old active, which must acknowledge nothing more. */
+  private static void isolateActive(Strike strike) {
+    int ways = strike.random.nextInt(3);
+    for (LocalServer mirror : List.of(strike.mirror, strike.otherMirror)) {
+      if (ways != 0) {
+        strike.cut(strike.active, mirror);
+      }
+      if (ways != 1) {
+        strike.cut(mirror, strike.active);
+      }
+    }
+    strike.pause(1500, PAST_LEASE_MILLIS);
+    if (strike.random.nextBoolean()) {
+      strike.reset(strike.active);
+    }
+  }
+
+  /** Any two servers lose each other, one way or both. The third reaches both. */
+  private static void cutServers(Strike strike) {
+    LocalServer one = strike.anyOf(List.of(strike.active, strike.otherMirror));
+    switch (strike.random.nextInt(3)) {
+      case 0 -> strike.cut(one, strike.mirror);
+      case 1 -> strike.cut(strike.mirror, one);
+      default -> strike.cutBothWays(one, strike.mirror);
+    }
+    strike.pause(1500, PAST_LEASE_MILLIS);
+  }
+
+  /** The second active dies while nodes check in, and perhaps before the first is back. */
+  private static void failOverTwice(Strike strike) {
+    strike.endanger(strike.seats());
+    strike.kill(strike.active);
+    strike.restart(strike.active);
+    LocalServer successor = strike.currentActive();
+    strike.pause(0, 200);
+    strike.kill(successor);
+    strike.pause(0, 1500);
+  }
+
+  /** Batches are saved but no node hears so, and all must be sent again. */
+  private static void loseAcknowledgements(Strike strike) {
+    strike.cut(strike.seats(), List.of(strike.active), Direction.REPLIES);
+    strike.pause(50, 300);
+    if (strike.random.nextBoolean()) {
+      strike.kill(strike.active);
+    }
+    strike.seats().forEach(strike::reset);
+  }
+
+  private static void resetOften(Strike strike) {
+    for (int i = 0; i < 3; i++) {
+      strike.reset(strike.anyOf(strike.seats()));
+      strike.pause(0, 200);
+      strike.reset(strike.anyOf(strike.servers()));
+      strike.pause(0, 200);
+    }
+  }
+
+  private static void cutOff(Strike strike, Direction direction) {
+    strike.cut(List.of(strike.victim), strike.servers(), direction);
+  }
+
+  private static void killOrFreeze(Strike strike, LocalServer server) {
+    if (strike.random.nextBoolean()) {
+      strike.kill(server);
+    } else {
+      strike.freeze(server);
+    }
+  }
+
+  private static void blackOutPastLeaseOrTimeout(Strike strike, List<Stage.Seat> seats) {
+    int pastTimeoutMillis = (int) Stage.TIMEOUT.toMillis() + PAST_LEASE_MILLIS;
+    int millis = strike.random.nextInt(3) == 0 ? pastTimeoutMillis : PAST_LEASE_MILLIS;
+    strike.blackOut(seats, millis - 500, millis);
+  }
+}

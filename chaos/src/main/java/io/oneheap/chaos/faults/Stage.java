@@ -1,0 +1,168 @@
+package io.oneheap.chaos.faults;
+
+import io.oneheap.chaos.history.Clock;
+import io.oneheap.chaos.load.AuditMain;
+import io.oneheap.chaos.load.LoadMain;
+import io.oneheap.cluster.ClusterException;
+import io.oneheap.cluster.ClusterSpec;
+import io.oneheap.cluster.Jvm;
+import io.oneheap.cluster.LocalCluster;
+import io.oneheap.cluster.LocalServer;
+import io.oneheap.cluster.NodeProcess;
+import io.oneheap.cluster.NodeSpec;
+import io.oneheap.cluster.Ports;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Three servers and the nodes that load them, with a proxy on every link. One thread uses it. Any
+ * may close it, after which it starts nothing.
+ */
+public final class Stage implements AutoCloseable {
+  /** The nodes' time limit: short, so that a run can afford outages that outlast it. */
+  public static final Duration TIMEOUT = Duration.ofSeconds(10);
+
+  static final int SERVERS = 3;
+
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final String WOVEN = LoadMain.class.getPackageName();
+
+  final Clock clock = new Clock(System.nanoTime());
+  final Links links = new Links();
+  private final Path directory;
+  private final long seed;
+  private final Jvm jvm;
+  private final int firstPort = Ports.free(SERVERS);
+  private final List<Seat> seats = new ArrayList<>();
+  private final List<NodeProcess> everyNode = new ArrayList<>();
+  private @Nullable LocalCluster cluster;
+  private boolean closed;
+
+  /** One node's place: its links, and the process that sits there now. */
+  record Seat(int index, String servers, int node, NodeProcess process) {
+    /** Its end of the links. */
+    String end() {
+      return seatEnd(index);
+    }
+  }
+
+  public Stage(Path directory, long seed, Jvm jvm) {
+    this.directory = directory;
+    this.seed = seed;
+    this.jvm = jvm.plusOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+  }
+
+  /** Starts everything, and returns once every thread of the load has been served. */
+  public void start() {
+    launchServers();
+    cluster().awaitServing();
+    for (int index = 0; index < LoadMain.SEATS; index++) {
+      seats.add(seat(index, linksFrom(seatEnd(index))));
+    }
+    awaitService();
+  }
+
+  /** Kills the load in mid-flight, and has a new node write the final heap to the directory. */
+  public void audit() {
+    seats.forEach(seat -> seat.process.kill());
+    startNode(jvm, cluster().addresses(), AuditMain.class, directory.toString()).receive(PATIENCE);
+  }
+
+  @Override
+  public synchronized void close() {
+    closed = true;
+    everyNode.forEach(NodeProcess::kill);
+    if (cluster != null) {
+      cluster.killAll();
+    }
+    links.close();
+  }
+
+  LocalCluster cluster() {
+    return Objects.requireNonNull(cluster);
+  }
+
+  List<Seat> seats() {
+    return List.copyOf(seats);
+  }
+
+  static String end(LocalServer server) {
+    return serverEnd(server.index());
+  }
+
+  /** Does what leaves a process or a file behind, unless the stage is closed. */
+  synchronized void whileOpen(Runnable action) {
+    requireOpen();
+    action.run();
+  }
+
+  /** Gives the seat of a node that has ended to a new one. */
+  void refill(Seat seat) {
+    seats.set(seat.index, seat(seat.index, seat.servers));
+  }
+
+  /**
+   * Returns once no call can still fail of an earlier fault. The first answers show that each node
+   * has saved a change, and the second that the calls which were then under way have ended.
+   */
+  void awaitService() {
+    for (int round = 0; round < 2; round++) {
+      seats.forEach(seat -> seat.process.send("served?"));
+      seats.forEach(seat -> seat.process.receive(PATIENCE));
+    }
+  }
+
+  private synchronized void launchServers() {
+    requireOpen();
+    List<String> dials =
+        IntStream.range(0, SERVERS).mapToObj(i -> "--dial=" + linksFrom(serverEnd(i))).toList();
+    ClusterSpec spec = ClusterSpec.defaults().withJvm(jvm).withPort(firstPort);
+    cluster = LocalCluster.launch(directory, spec.withArguments(i -> List.of(dials.get(i))));
+  }
+
+  private synchronized Seat seat(int index, String servers) {
+    int node = everyNode.size();
+    Jvm nodeJvm = jvm.plusOptions("-Doneheap.timeout=" + TIMEOUT.toSeconds() + "s");
+    if (index % 2 == 1) {
+      nodeJvm = nodeJvm.plusOptions("-Doneheap.cache.size=1m"); // Less than the bank.
+    }
+    String[] arguments = LoadMain.arguments(directory, clock, node, index, seed * 1000 + node);
+    return new Seat(index, servers, node, startNode(nodeJvm, servers, LoadMain.class, arguments));
+  }
+
+  private synchronized NodeProcess startNode(
+      Jvm nodeJvm, String servers, Class<?> main, String... arguments) {
+    requireOpen();
+    Path log = directory.resolve("node-" + everyNode.size() + ".log");
+    NodeProcess node =
+        NodeProcess.start(new NodeSpec(nodeJvm, WOVEN, servers), log, main, arguments);
+    everyNode.add(node);
+    return node;
+  }
+
+  private String linksFrom(String end) {
+    return IntStream.range(0, SERVERS)
+        .mapToObj(server -> links.open(end, serverEnd(server), firstPort + server).toString())
+        .collect(Collectors.joining(","));
+  }
+
+  private void requireOpen() {
+    if (closed) {
+      throw new ClusterException("The run was stopped.");
+    }
+  }
+
+  private static String serverEnd(int index) {
+    return "server " + index;
+  }
+
+  private static String seatEnd(int index) {
+    return "seat " + index;
+  }
+}

@@ -1,0 +1,12 @@
+package io.oneheap.chaos.history;
+
+import java.util.Set;
+
+/**
+ * One fault, and what it may cost.
+ *
+ * @param span from before it struck until every thread was served again
+ * @param endangered the nodes that it kept from the stripe; only they may see exceptions
+ * @param blackout a time throughout which those nodes certainly had no working stripe
+ */
+public record Fault(String description, Span span, Set<Integer> endangered, Span blackout) {}

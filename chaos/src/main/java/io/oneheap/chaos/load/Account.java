@@ -1,0 +1,55 @@
+package io.oneheap.chaos.load;
+
+import io.oneheap.chaos.history.Call;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * A ledger with a balance, guarded by its monitor. It names its last writer in five ways, which one
+ * batch changes together, so a torn batch shows as a disagreement.
+ */
+final class Account {
+  static final int VIEWS = 5;
+
+  /** No call has this id. */
+  private static final long GARBLED = -1;
+
+  long balance;
+  Page page = new Page(null, Call.NOBODY);
+  private long writer = Call.NOBODY;
+  private Receipt receipt = new Receipt(Call.NOBODY);
+  private final long[] cell = {Call.NOBODY};
+  private final Map<Long, String> notes = new HashMap<>(Map.of(Call.NOBODY, ""));
+
+  /** A new object for each write. */
+  private static final class Receipt {
+    final long writer;
+
+    Receipt(long writer) {
+      this.writer = writer;
+    }
+  }
+
+  void pay(long id, long amount) {
+    notes.remove(writer);
+    notes.put(id, "paid " + amount);
+    balance += amount;
+    page = page.append(id);
+    writer = id;
+    receipt = new Receipt(id);
+    cell[0] = id;
+  }
+
+  long lastWriter(int view) {
+    return switch (view) {
+      case 0 -> writer;
+      case 1 -> receipt.writer;
+      case 2 -> cell[0];
+      case 3 -> page.last();
+      default -> {
+        Object[] keys = notes.keySet().toArray();
+        yield keys.length == 1 ? (Long) keys[0] : GARBLED;
+      }
+    };
+  }
+}

@@ -1,0 +1,63 @@
+package io.oneheap.chaos.load;
+
+import io.oneheap.Heap;
+import io.oneheap.chaos.history.Call;
+import io.oneheap.chaos.history.FinalHeap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * All that the load shares. Accounts are the first ledgers, in groups within which money moves: one
+ * hot group, a home group for each seat, a quiet group with an account for each seat, and the cold
+ * rest. The other ledgers are values of a concurrent map.
+ */
+final class Bank {
+  static final int GROUP_SIZE = LoadMain.SEATS;
+  static final int HOT_GROUP = 0;
+  static final int FIRST_HOME_GROUP = 1;
+  static final int QUIET_GROUP = FIRST_HOME_GROUP + LoadMain.SEATS;
+  static final int GROUPS = 256;
+  static final int ACCOUNTS = GROUPS * GROUP_SIZE;
+  static final int MAP_KEYS = 32;
+
+  final Account[] accounts = new Account[ACCOUNTS];
+
+  /** By ledger number. A value is replaced, never changed. */
+  final Map<Integer, Page> pages = new ConcurrentHashMap<>();
+
+  /** By key, the id of the call that put it. */
+  final Map<Integer, Long> entries = new ConcurrentHashMap<>();
+
+  private Bank() {
+    for (int i = 0; i < ACCOUNTS; i++) {
+      accounts[i] = new Account();
+    }
+  }
+
+  static Bank of(Heap heap) {
+    return heap.root("bank", Bank::new);
+  }
+
+  /** Reads everything, under the locks. */
+  FinalHeap audit() {
+    List<List<Long>> ledgers = new ArrayList<>();
+    Map<Integer, Long> balances = new TreeMap<>();
+    for (Account account : accounts) {
+      synchronized (account) {
+        balances.put(ledgers.size(), account.balance);
+        ledgers.add(account.page.ledger());
+      }
+    }
+    Map<Integer, Long> remaining = new TreeMap<>();
+    for (int key = 0; key < MAP_KEYS; key++) {
+      Page page = pages.get(ACCOUNTS + key);
+      ledgers.add(page == null ? List.of() : page.ledger());
+      remaining.put(key, Objects.requireNonNullElse(entries.get(key), Call.NOBODY));
+    }
+    return new FinalHeap(ledgers, balances, remaining);
+  }
+}

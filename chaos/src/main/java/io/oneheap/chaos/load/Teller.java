@@ -1,0 +1,204 @@
+package io.oneheap.chaos.load;
+
+import io.oneheap.Heap;
+import io.oneheap.chaos.history.Call;
+import io.oneheap.chaos.history.Kind;
+import io.oneheap.chaos.load.Recorder.Attempt;
+import io.oneheap.cluster.Await;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+
+/** The calls that one thread makes on the bank. */
+final class Teller {
+  private static final int READS_PER_WATCH = 6;
+
+  private final Heap heap;
+  private final Bank bank;
+  private final Recorder recorder;
+  private final Random random;
+  private final int homeGroup;
+  private final int ownQuietAccount;
+
+  Teller(Heap heap, Recorder recorder, Random random, int seat) {
+    this.heap = heap;
+    this.bank = Bank.of(heap);
+    this.recorder = recorder;
+    this.random = random;
+    this.homeGroup = Bank.FIRST_HOME_GROUP + seat;
+    this.ownQuietAccount = Bank.QUIET_GROUP * Bank.GROUP_SIZE + seat;
+  }
+
+  /** Any call, on hot, home or cold accounts. */
+  void mix() {
+    int key = random.nextInt(Bank.MAP_KEYS);
+    switch (random.nextInt(12)) {
+      case 0, 1, 2 -> deposit(accountIn(anyGroup()), Duration.ZERO);
+      case 3, 4, 5 -> transfer(anyGroup());
+      case 6 -> read(accountIn(anyGroup()));
+      case 7 -> watchAnyGroup();
+      case 8 -> compute(Bank.ACCOUNTS + key);
+      case 9 -> get(Bank.ACCOUNTS + key);
+      case 10 -> swap(Kind.PUT, key);
+      default -> swap(random.nextBoolean() ? Kind.PUT : Kind.REMOVE, key);
+    }
+  }
+
+  /** Uses locks that mostly stay on this node, so that batches follow each other closely. */
+  void workAtHome() {
+    if (random.nextBoolean()) {
+      transfer(homeGroup);
+    } else {
+      deposit(accountIn(homeGroup), Duration.ZERO);
+    }
+  }
+
+  /** Holds a lock for long enough that faults strike between its reads and its release. */
+  void dawdle() {
+    deposit(accountIn(Bank.QUIET_GROUP), Duration.ofMillis(random.nextInt(60)));
+    Await.sleep(Duration.ofMillis(random.nextInt(120)));
+  }
+
+  /** Reuses one cached grant, which is how a cut-off node would come to read stale data. */
+  void readOwnAccount() {
+    read(ownQuietAccount);
+  }
+
+  /** Reuses one cached copy, for the same reason. */
+  void watchOwnAccount() {
+    recorder.call(Kind.WATCH, List.of(), call -> glance(call, ownQuietAccount));
+  }
+
+  void watchAnyGroup() {
+    int group = anyGroup();
+    recorder.call(
+        Kind.WATCH,
+        List.of(),
+        call -> {
+          for (int i = 0; i < READS_PER_WATCH; i++) {
+            glance(call, accountIn(group));
+          }
+        });
+  }
+
+  private void deposit(int number, Duration thinking) {
+    recorder.call(
+        Kind.WRITE,
+        List.of(number),
+        call -> {
+          Account account = bank.accounts[number];
+          synchronized (account) {
+            call.locked();
+            call.fenced(heap.fencingToken(account));
+            inspect(call, number);
+            account.pay(call.id, Call.payment(call.id, true));
+            if (!thinking.isZero()) {
+              Await.sleep(thinking);
+            }
+            call.publishing();
+          }
+          call.acknowledged();
+        });
+  }
+
+  private void transfer(int group) {
+    int offset = random.nextInt(Bank.GROUP_SIZE - 1);
+    int low = group * Bank.GROUP_SIZE + offset;
+    int high = low + random.nextInt(1, Bank.GROUP_SIZE - offset);
+    recorder.call(
+        Kind.WRITE,
+        List.of(low, high),
+        call -> {
+          Account payee = bank.accounts[low];
+          Account payer = bank.accounts[high];
+          synchronized (payee) {
+            synchronized (payer) {
+              call.locked();
+              call.fenced(heap.fencingToken(payee));
+              inspect(call, low);
+              inspect(call, high);
+              payee.pay(call.id, Call.payment(call.id, true));
+              payer.pay(call.id, Call.payment(call.id, false));
+              call.publishing();
+            }
+            call.acknowledged(); // The inner release publishes both changes.
+          }
+        });
+  }
+
+  private void read(int number) {
+    recorder.call(
+        Kind.READ,
+        List.of(),
+        call -> {
+          synchronized (bank.accounts[number]) {
+            inspect(call, number);
+          }
+        });
+  }
+
+  private void compute(int ledger) {
+    recorder.call(
+        Kind.WRITE,
+        List.of(ledger),
+        call -> {
+          bank.pages.compute(
+              ledger,
+              (key, old) -> {
+                call.locked();
+                Page page = old == null ? new Page(null, Call.NOBODY) : old.copy();
+                call.saw(ledger, page.last());
+                call.publishing();
+                return page.append(call.id);
+              });
+          call.acknowledged();
+        });
+  }
+
+  private void get(int ledger) {
+    recorder.call(
+        Kind.READ,
+        List.of(),
+        call -> {
+          Page page = bank.pages.get(ledger);
+          call.saw(ledger, page == null ? Call.NOBODY : page.last());
+        });
+  }
+
+  private void swap(Kind kind, int key) {
+    recorder.call(
+        kind,
+        List.of(key),
+        call -> {
+          call.publishing();
+          Long old = kind == Kind.PUT ? bank.entries.put(key, call.id) : bank.entries.remove(key);
+          call.saw(key, Objects.requireNonNullElse(old, Call.NOBODY));
+          if (kind == Kind.PUT || old != null) { // Removing an absent key changes nothing.
+            call.acknowledged();
+          }
+        });
+  }
+
+  private void inspect(Attempt call, int number) {
+    for (int view = 0; view < Account.VIEWS; view++) {
+      call.saw(number, bank.accounts[number].lastWriter(view));
+    }
+  }
+
+  private void glance(Attempt call, int number) {
+    call.saw(number, bank.accounts[number].lastWriter(random.nextInt(Account.VIEWS)));
+  }
+
+  private int anyGroup() {
+    return switch (random.nextInt(4)) {
+      case 0 -> Bank.HOT_GROUP;
+      case 1 -> Bank.FIRST_HOME_GROUP + random.nextInt(LoadMain.SEATS);
+      default -> random.nextInt(Bank.QUIET_GROUP + 1, Bank.GROUPS);
+    };
+  }
+
+  private int accountIn(int group) {
+    return group * Bank.GROUP_SIZE + random.nextInt(Bank.GROUP_SIZE);
+  }
+}

@@ -1,0 +1,25 @@
+package io.oneheap.chaos;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.PrintWriter;
+import java.io.StringWriter;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import picocli.CommandLine;
+
+class ChaosCommandTest {
+  @ParameterizedTest
+  @CsvSource({
+    "--stripes=2, --stripes must be 1",
+    "--stripes=0, --stripes must be 1",
+    "--seconds=0, --seconds must be at least 1",
+    "--faults=METEOR, ACTIVE_KILLED"
+  })
+  void aBadOptionIsRefusedBeforeAnythingStarts(String option, String explanation) {
+    StringWriter errors = new StringWriter();
+    int exit = new CommandLine(new ChaosCommand()).setErr(new PrintWriter(errors)).execute(option);
+    assertThat(exit).isEqualTo(CommandLine.ExitCode.USAGE);
+    assertThat(errors.toString().lines().findFirst().orElseThrow()).contains(explanation);
+  }
+}

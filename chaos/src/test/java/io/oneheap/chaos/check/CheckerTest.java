@@ -1,0 +1,314 @@
+package io.oneheap.chaos.check;
+
+import static io.oneheap.chaos.check.Story.A;
+import static io.oneheap.chaos.check.Story.B;
+import static io.oneheap.chaos.check.Story.empty;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.chaos.check.Story.Step;
+import io.oneheap.chaos.history.Call;
+import io.oneheap.chaos.history.Kind;
+import io.oneheap.chaos.history.Outcome;
+import java.time.Duration;
+import java.util.EnumSet;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Each violation breaks exactly its own promise, and what is allowed breaks none. */
+class CheckerTest {
+  private final Story story = new Story();
+
+  @Test
+  void aFaithfulHistoryTriesEveryCheckAndBreaksNothing() {
+    Step transfer = story.write(1, A, B);
+    transfer.token = 5;
+    story.balances.put(B, Call.payment(transfer.id, false));
+    story.read(2, transfer.in(A));
+    story.watch(3, empty(A), transfer.in(B), transfer.in(A));
+    story.swap(1, Kind.PUT);
+    story.swap(2, Kind.REMOVE);
+    story.blackOut(1);
+    story.write(1, A).ending(Outcome.LEASE_EXPIRED).undone();
+    Verdicts verdicts = story.verdicts();
+    assertThat(EnumSet.complementOf(EnumSet.of(Promise.RECOVERING)))
+        .allMatch(promise -> verdicts.cases(promise) > 0);
+    assertBroken();
+  }
+
+  @Test
+  void aLostAcknowledgedWrite() {
+    story.write(1, A).undone();
+    assertBroken(Promise.SAVED);
+  }
+
+  @Test
+  void aWriteAppliedTwice() {
+    long id = story.write(1, A).id;
+    story.ledgers.get(A).add(id);
+    assertBroken(Promise.ONCE);
+  }
+
+  @Test
+  void aWriteThatNobodySent() {
+    story.ledgers.get(A).add(77L);
+    assertBroken(Promise.ONCE);
+  }
+
+  @Test
+  void aWriteInTheWrongLedger() {
+    story.ledgers.get(B).add(story.write(1, A).id);
+    assertBroken(Promise.ONCE);
+  }
+
+  @Test
+  void halfADeadNodesTransfer() {
+    story.write(1, A, B).ending(Outcome.UNFINISHED);
+    story.ledgers.get(B).clear();
+    assertBroken(Promise.WHOLE);
+  }
+
+  @Test
+  void aDeadNodesTransferMayBeSavedOrNot() {
+    story.write(1, A, B).ending(Outcome.UNFINISHED);
+    story.write(2, A, B).ending(Outcome.UNFINISHED).undone();
+    assertBroken();
+  }
+
+  @Test
+  void aBalanceThatMissedItsBatch() {
+    story.write(1, A);
+    story.balances.put(A, 0L);
+    assertBroken(Promise.WHOLE);
+  }
+
+  @Test
+  void aReaderSeesHalfATransfer() {
+    story.watch(2, story.write(1, A, B).in(A), empty(B));
+    assertBroken(Promise.WHOLE);
+  }
+
+  @Test
+  void aReaderSeesHalfATransferBeneathALaterWrite() {
+    story.write(1, A, B);
+    story.watch(2, story.write(1, A).in(A));
+    story.watch(2, empty(B));
+    assertBroken(Promise.WHOLE);
+  }
+
+  @Test
+  void aThreadMissesItsOwnWrite() {
+    story.write(1, A);
+    story.watch(1, empty(A));
+    assertBroken(Promise.WHOLE);
+  }
+
+  @Test
+  void aStaleReadUnderALock() {
+    story.write(1, A);
+    story.read(2, empty(A));
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aReadUnderALockMissesWhatAnotherThreadSaw() {
+    story.watch(2, story.write(1, A).ending(Outcome.UNFINISHED).in(A));
+    story.read(3, empty(A));
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aReadMayMissAWriteThatItOverlaps() {
+    Step write = story.write(1, A);
+    story.read(2, empty(A)).span = write.span;
+    assertBroken();
+  }
+
+  @Test
+  void anUnknownOutcomeIsDecidedAfterItsThreadsNextCall() {
+    story.endanger(1);
+    story.pass(Story.TIMEOUT);
+    story.write(1, A).ending(Outcome.OUTCOME_UNKNOWN);
+    story.read(1, empty(B));
+    story.read(2, empty(A));
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void aReaderSeesAWriteThatIsThenDropped() {
+    story.watch(2, story.write(1, A).ending(Outcome.UNFINISHED).undone().in(A));
+    assertBroken(Promise.CLEAN);
+  }
+
+  @Test
+  void aHolderMaySeeADroppedWriteOnlyIfItFailsToo() {
+    story.endanger(1);
+    Step dropped = story.write(1, A).ending(Outcome.LEASE_EXPIRED).undone();
+    story.read(1, dropped.in(A)).ending(Outcome.REFUSED);
+    assertBroken();
+    story.read(1, dropped.in(A));
+    assertBroken(Promise.CLEAN);
+  }
+
+  @Test
+  void anUnlockedReadMayLagByALeaseAndNoMore() {
+    story.write(1, A);
+    story.pass(Duration.ofMillis(2900));
+    story.watch(2, empty(A));
+    assertBroken();
+    story.pass(Duration.ofMillis(200));
+    story.watch(2, empty(A));
+    assertBroken(Promise.RECENT);
+  }
+
+  @Test
+  void twoWritersBuildOnTheSameVersion() {
+    Step first = story.write(1, A);
+    Step second = story.write(2, A);
+    second.span = first.span;
+    second.seen = first.seen;
+    assertBroken(Promise.EXCLUSIVE);
+  }
+
+  @Test
+  void twoAcceptedWritersHeldTheLockAtOnce() {
+    Step first = story.write(1, A);
+    story.write(2, A).held = first.held;
+    assertBroken(Promise.EXCLUSIVE);
+  }
+
+  @Test
+  void aLedgerChangesUnderItsHolder() {
+    Step write = story.write(1, A);
+    story.read(2, empty(A), write.in(A)).span = write.span;
+    assertBroken(Promise.EXCLUSIVE);
+  }
+
+  @Test
+  void aTokenFalls() {
+    story.write(1, A).token = 6;
+    story.write(2, A).token = 5;
+    assertBroken(Promise.FENCED);
+  }
+
+  @Test
+  void aRefusedHolderSharesItsSuccessorsToken() {
+    story.endanger(1);
+    story.write(1, A).ending(Outcome.LEASE_EXPIRED).undone().token = 5;
+    story.write(2, A).token = 5;
+    assertBroken(Promise.FENCED);
+  }
+
+  @Test
+  void anEntryIsTakenTwice() {
+    Step put = story.swap(1, Kind.PUT);
+    story.swap(2, Kind.REMOVE);
+    story.entry = put.id;
+    assertBroken(Promise.ENTRIES);
+  }
+
+  @Test
+  void anEntryIsTakenBeforeItIsPut() {
+    Step remove = story.swap(2, Kind.REMOVE);
+    remove.seen = List.of(story.swap(1, Kind.PUT).in(Story.KEY));
+    story.entry = Call.NOBODY;
+    assertBroken(Promise.ENTRIES);
+  }
+
+  @Test
+  void aDeadNodeExplainsOneMissingEntryButNotTwo() {
+    story.swap(1, Kind.PUT);
+    story.swap(2, Kind.REMOVE).ending(Outcome.UNFINISHED);
+    assertBroken();
+    story.swap(1, Kind.PUT);
+    story.entry = Call.NOBODY;
+    assertBroken(Promise.ENTRIES);
+  }
+
+  @Test
+  void aLateChangeIsAccepted() {
+    story.endanger(1);
+    story.write(1, A).ending(Outcome.LEASE_EXPIRED);
+    assertBroken(Promise.TRUTHFUL);
+  }
+
+  @Test
+  void aFailedPutTakesEffect() {
+    story.endanger(1);
+    story.swap(1, Kind.PUT).ending(Outcome.LEASE_EXPIRED);
+    assertBroken(Promise.TRUTHFUL);
+  }
+
+  @Test
+  void anOuterReleaseMayFailAfterTheInnerSaved() {
+    story.endanger(1);
+    story.write(1, A, B).outcome = Outcome.LEASE_EXPIRED;
+    assertBroken();
+  }
+
+  @Test
+  void anExceptionWithNoFault() {
+    story.read(1).ending(Outcome.LEASE_EXPIRED);
+    assertBroken(Promise.QUIET);
+  }
+
+  @Test
+  void anExceptionOnANodeThatTheFaultSpared() {
+    story.endanger(2);
+    story.read(1).ending(Outcome.LEASE_EXPIRED);
+    assertBroken(Promise.QUIET);
+  }
+
+  @Test
+  void anExceptionAfterTheFaultIsOver() {
+    story.endanger(1);
+    story.pass(Duration.ofMinutes(2));
+    story.read(1).ending(Outcome.LEASE_EXPIRED);
+    assertBroken(Promise.QUIET);
+  }
+
+  @Test
+  void aCallGivesUpBeforeTheTimeout() {
+    story.endanger(1);
+    story.read(1).ending(Outcome.UNAVAILABLE);
+    assertBroken(Promise.QUIET);
+  }
+
+  @Test
+  void noFaultExcusesAnUnexpectedException() {
+    story.endanger(1);
+    story.read(1).ending(Outcome.UNEXPECTED);
+    assertBroken(Promise.QUIET);
+  }
+
+  @Test
+  void aWriteIsAcknowledgedWithNoStripe() {
+    story.blackOut(1);
+    story.write(1, A);
+    assertBroken(Promise.REFUSING);
+  }
+
+  @Test
+  void readsGoOnWithNoStripeForALeaseAndNoMore() {
+    story.blackOut(1);
+    story.watch(1, empty(A));
+    assertBroken();
+    story.pass(Duration.ofSeconds(3));
+    story.watch(1, empty(A));
+    assertBroken(Promise.REFUSING);
+  }
+
+  @Test
+  void theReportNamesTheCallAndWhatWasNotTried() {
+    long id = story.write(1, A).undone().id;
+    assertThat(story.verdicts().lines())
+        .anyMatch(line -> line.matches("BROKEN +1 cases +saved .*"))
+        .anyMatch(line -> line.contains("WRITE " + id))
+        .anyMatch(line -> line.matches("untried +0 cases +refusing .*"));
+    assertBroken(Promise.SAVED);
+  }
+
+  private void assertBroken(Promise... promises) {
+    Verdicts verdicts = story.verdicts();
+    assertThat(verdicts.broken()).as("%s", verdicts.lines()).containsExactly(promises);
+  }
+}
