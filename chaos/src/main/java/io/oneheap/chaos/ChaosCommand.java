@@ -63,9 +63,9 @@ public final class ChaosCommand implements Callable<Integer> {
     Nemesis nemesis =
         new Nemesis(scenarios.isEmpty() ? List.of(Scenario.values()) : scenarios, seed);
     Verdicts verdicts = new Verdicts();
+    out.println("Seed " + seed);
     for (int left = seconds; left > 0 && verdicts.broken().isEmpty(); left -= ROUND_SECONDS) {
       int length = Math.min(left, ROUND_SECONDS);
-      out.printf("Seed %d: a new heap, and %d s of faults%n", seed, length);
       new Round(seed + left, verdicts, out).run(nemesis, Duration.ofSeconds(length));
     }
     verdicts.lines().forEach(out::println);

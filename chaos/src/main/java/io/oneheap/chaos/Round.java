@@ -41,6 +41,7 @@ final class Round {
   void run(Nemesis nemesis, Duration length) throws IOException {
     Thread onInterrupt = new Thread(this::discard);
     Runtime.getRuntime().addShutdownHook(onInterrupt);
+    out.println(length.toSeconds() + " s of faults on a new heap in " + directory);
     try {
       if (endure(nemesis, length)) {
         check();

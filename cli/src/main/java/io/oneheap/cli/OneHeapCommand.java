@@ -1,5 +1,6 @@
 package io.oneheap.cli;
 
+import io.oneheap.chaos.ChaosCommand;
 import io.oneheap.cluster.ClusterException;
 import java.io.PrintWriter;
 import picocli.CommandLine;
@@ -23,6 +24,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       AgentPathCommand.class,
       BenchCommand.class,
+      ChaosCommand.class,
       RecoverCommand.class
     },
     exitCodeListHeading = "%nExit codes:%n",
