@@ -58,6 +58,13 @@ final class ArrayCallees {
 
   private ArrayCallees() {}
 
+  /** Tells whether a callee might read the elements of an array that it takes as an object. */
+  static boolean mayLookInside(String owner, String method) {
+    return !owner.startsWith("java/")
+        || owner.startsWith("java/io/")
+        || method.equals("deepEquals");
+  }
+
   static boolean letsGo(String owner, String method) {
     return CLASSES.contains(owner) || (owner.startsWith("java/") && METHODS.contains(method));
   }

@@ -18,6 +18,7 @@ import static org.objectweb.asm.Type.VOID_TYPE;
 import io.oneheap.agent.Code.Temporary;
 import io.oneheap.runtime.ArrayAccess;
 import io.oneheap.runtime.ArrayCalls;
+import io.oneheap.runtime.Showing;
 import java.util.Optional;
 import java.util.Set;
 import org.objectweb.asm.Type;
@@ -35,7 +36,7 @@ final class ArrayWeaver {
 
   /** Calls that {@link ArrayCalls} does itself, with the same parameters. */
   private static final Set<String> REPLACED =
-      Set.of("java/lang/System.arraycopy", "java/util/Arrays.asList");
+      Set.of("java/lang/System.arraycopy", "java/util/Arrays.asList", "java/util/Arrays.setAll");
 
   private final MethodNode method;
   private final StackTypes stacks;
@@ -91,11 +92,11 @@ final class ArrayWeaver {
   /** A private method's caller is woven, unless the method is a lambda's body. */
   private void weaveReturn(AbstractInsnNode instruction) {
     boolean callerIsWoven = (method.access & (ACC_PRIVATE | ACC_SYNTHETIC)) == ACC_PRIVATE;
-    if (!callerIsWoven && stacks.arrayAt(instruction, 0) != null) {
+    if (!callerIsWoven
+        && (stacks.arrayAt(instruction, 0) != null || stacks.isObjectAt(instruction, 0))) {
       method.instructions.insertBefore(
           instruction,
-          Code.listOf(
-              new InsnNode(DUP), Code.hook(ArrayCalls.class, "returning", VOID_TYPE, OBJECT)));
+          Code.listOf(new InsnNode(DUP), Code.hook(Showing.class, "returning", VOID_TYPE, OBJECT)));
     }
   }
 
@@ -105,20 +106,23 @@ final class ArrayWeaver {
       return;
     }
     Type[] parameters = Type.getArgumentTypes(call.desc);
-    boolean[] isArray = new boolean[parameters.length];
+    boolean[] mayBeArray = new boolean[parameters.length];
     boolean any = false;
     int words = 0;
     for (int i = parameters.length - 1; i >= 0; i--) {
-      isArray[i] = stacks.arrayAt(call, words) != null;
-      any |= isArray[i];
+      mayBeArray[i] =
+          stacks.arrayAt(call, words) != null
+              || (stacks.isObjectAt(call, words)
+                  && ArrayCallees.mayLookInside(call.owner, call.name));
+      any |= mayBeArray[i];
       words += parameters[i].getSize();
     }
     Optional<String> declarer = any ? hierarchy.unwovenDeclarer(call) : Optional.empty();
-    declarer.ifPresent(owner -> weaveArguments(call, owner, parameters, isArray));
+    declarer.ifPresent(owner -> weaveArguments(call, owner, parameters, mayBeArray));
   }
 
   private void weaveArguments(
-      MethodInsnNode call, String declarer, Type[] parameters, boolean[] isArray) {
+      MethodInsnNode call, String declarer, Type[] parameters, boolean[] mayBeArray) {
     InsnList before = new InsnList();
     InsnList after = new InsnList();
     String callee = declarer.replace('/', '.') + "." + call.name;
@@ -126,15 +130,15 @@ final class ArrayWeaver {
       Temporary argument = Temporary.in(method, parameters[i]);
       before.insert(argument.store());
       before.add(argument.load());
-      if (!isArray[i]) {
+      if (!mayBeArray[i]) {
         continue;
       }
       before.add(new InsnNode(DUP));
       if (parameters[i].getSort() != Type.ARRAY) {
-        before.add(Code.hook(ArrayCalls.class, "show", VOID_TYPE, OBJECT));
+        before.add(Code.hook(Showing.class, "show", VOID_TYPE, OBJECT));
       } else if (ArrayCallees.letsGo(declarer, call.name)) {
         if (call.name.startsWith("deep")) {
-          before.add(Code.hook(ArrayCalls.class, "show", VOID_TYPE, OBJECT));
+          before.add(Code.hook(Showing.class, "show", VOID_TYPE, OBJECT));
           before.add(new InsnNode(DUP));
         }
         lend(call, argument, before, after);

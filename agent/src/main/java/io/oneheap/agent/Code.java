@@ -4,12 +4,16 @@ import static org.objectweb.asm.Opcodes.ILOAD;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.ISTORE;
 
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
@@ -66,12 +70,32 @@ final class Code {
     return from;
   }
 
-  /** A fresh local variable. No frame knows it, so it must not live across a jump target. */
+  /** A local variable that a pass has added. */
   record Temporary(Type type, int index) {
+    /** Returns a variable that no frame knows, so it must not live across a jump target. */
     static Temporary in(MethodNode method, Type type) {
       Temporary temporary = new Temporary(type, method.maxLocals);
       method.maxLocals += type.getSize();
       return temporary;
+    }
+
+    /** Returns a variable for any object that every frame knows, and so may live anywhere. */
+    static Temporary everywhereIn(MethodNode method) {
+      Temporary variable = in(method, OBJECT);
+      method.instructions.insert(listOf(new InsnNode(Opcodes.ACONST_NULL), variable.store()));
+      for (AbstractInsnNode instruction : method.instructions) {
+        if (instruction instanceof FrameNode frame) {
+          List<Object> locals = new ArrayList<>(frame.local);
+          long wide =
+              locals.stream().filter(List.of(Opcodes.LONG, Opcodes.DOUBLE)::contains).count();
+          while (locals.size() + wide < variable.index()) {
+            locals.add(Opcodes.TOP);
+          }
+          locals.add(OBJECT.getInternalName());
+          frame.local = locals;
+        }
+      }
+      return variable;
     }
 
     VarInsnNode load() {

@@ -70,7 +70,7 @@ final class Hierarchy {
     if (declarer.isEmpty()) {
       return isNamed(call.owner) ? Optional.empty() : Optional.of(call.owner);
     }
-    return declarer.filter(each -> !each.reach().includes(Reach.CODE)).map(Outline::name);
+    return declarer.filter(each -> !each.weaves(method)).map(Outline::name);
   }
 
   /** Tells whether a class is in the named packages. */

@@ -12,14 +12,18 @@ import static org.objectweb.asm.Opcodes.MONITORENTER;
 import static org.objectweb.asm.Opcodes.MONITOREXIT;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
+import io.oneheap.agent.Code.Temporary;
 import io.oneheap.runtime.Monitors;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -50,10 +54,13 @@ final class MonitorWeaver {
 
   private final MethodNode method;
   private final InsnList code;
+  private final Map<LabelNode, Integer> variablesByHandler = new HashMap<>();
+  private final Map<Integer, Temporary> monitors = new HashMap<>();
 
   private MonitorWeaver(MethodNode method) {
     this.method = method;
     this.code = method.instructions;
+    method.tryCatchBlocks.forEach(range -> noteHandler(range.handler));
   }
 
   static void weave(MethodNode method) {
@@ -89,35 +96,37 @@ final class MonitorWeaver {
   }
 
   private void weaveEnter(AbstractInsnNode enter) {
-    if (!(enter.getPrevious() instanceof VarInsnNode store
-        && store.getOpcode() == ASTORE
-        && store.getPrevious().getOpcode() == DUP)) {
-      throw unknownShape();
-    }
+    int variable = variableBefore(enter);
     AbstractInsnNode body = Code.firstReal(enter.getNext());
     LabelNode handler =
         method.tryCatchBlocks.stream()
-            .filter(range -> Code.firstReal(range.start) == body && unlocks(range, store.var))
+            .filter(range -> Code.firstReal(range.start) == body && unlocks(range, variable))
             .findFirst()
             .orElseThrow(MonitorWeaver::unknownShape)
             .handler;
-    code.insertBefore(store.getPrevious(), Code.hook(Monitors.class, "monitorFor", OBJECT, OBJECT));
+    Temporary monitor = monitorIn(variable);
+    code.insertBefore(
+        enter,
+        Code.listOf(
+            Code.hook(Monitors.class, "monitorFor", OBJECT, OBJECT),
+            new InsnNode(DUP),
+            monitor.store()));
     LabelNode start = new LabelNode();
     LabelNode end = new LabelNode();
-    code.insert(enter, between(start, "entered", store.var, end));
+    code.insert(enter, between(start, "entered", monitor.index(), end));
     method.tryCatchBlocks.add(0, new TryCatchBlockNode(start, end, handler, null));
   }
 
   private void weaveExit(AbstractInsnNode exit) {
-    if (!(exit.getPrevious() instanceof VarInsnNode load)) {
-      throw unknownShape();
-    }
+    int variable = variableBefore(exit);
+    int monitor = monitorIn(variable).index();
+    code.set(exit.getPrevious(), new VarInsnNode(ALOAD, monitor));
     LabelNode start = new LabelNode();
     LabelNode end = new LabelNode();
-    code.insert(exit, between(start, "exited", load.var, end));
+    code.insert(exit, between(start, "exited", monitor, end));
     List<TryCatchBlockNode> ranges = new ArrayList<>();
     for (TryCatchBlockNode range : method.tryCatchBlocks) {
-      if (unlocks(range, load.var) && covers(range, exit)) {
+      if (unlocks(range, variable) && covers(range, exit)) {
         ranges.add(new TryCatchBlockNode(range.start, start, range.handler, null));
         if (Code.firstReal(end) != Code.firstReal(range.end)) {
           ranges.add(new TryCatchBlockNode(end, range.end, range.handler, null));
@@ -127,6 +136,20 @@ final class MonitorWeaver {
       }
     }
     method.tryCatchBlocks = ranges;
+  }
+
+  /** Returns the variable in which the compiler keeps the object that an instruction takes. */
+  private static int variableBefore(AbstractInsnNode instruction) {
+    if (instruction.getPrevious() instanceof VarInsnNode access
+        && (access.getOpcode() == ALOAD || access.getPrevious().getOpcode() == DUP)) {
+      return access.var;
+    }
+    throw unknownShape();
+  }
+
+  /** The monitor cannot go in the compiler's variable, whose frames may give it a narrow type. */
+  private Temporary monitorIn(int variable) {
+    return monitors.computeIfAbsent(variable, any -> Temporary.everywhereIn(method));
   }
 
   private static InsnList between(LabelNode start, String hook, int monitor, LabelNode end) {
@@ -142,25 +165,35 @@ final class MonitorWeaver {
     return code.indexOf(range.start) < index && index < code.indexOf(range.end);
   }
 
-  /** Tells whether a range's handler is the one that unlocks the monitor in this variable. */
-  private static boolean unlocks(TryCatchBlockNode range, int monitor) {
-    AbstractInsnNode first = Code.firstReal(range.handler);
-    if (first != null && first.getOpcode() == ASTORE) {
-      first = Code.firstReal(first.getNext());
-    }
-    return range.type == null
-        && first instanceof VarInsnNode load
-        && load.var == monitor
-        && isMonitorExit(load.getNext());
+  private boolean unlocks(TryCatchBlockNode range, int variable) {
+    return range.type == null && Objects.equals(variablesByHandler.get(range.handler), variable);
   }
 
-  private static boolean isMonitorExit(@Nullable AbstractInsnNode instruction) {
-    return instruction != null && instruction.getOpcode() == MONITOREXIT;
+  /** Notes a handler that does nothing but unlock and rethrow. */
+  private void noteHandler(LabelNode handler) {
+    AbstractInsnNode first = Code.firstReal(handler);
+    while (first != null && isPreamble(first)) {
+      first = Code.firstReal(first.getNext());
+    }
+    if (first instanceof VarInsnNode load && load.getNext().getOpcode() == MONITOREXIT) {
+      variablesByHandler.put(handler, load.var);
+    }
+  }
+
+  /** Matches the store of the exception, and the marker that Kotlin puts in inline functions. */
+  private static boolean isPreamble(AbstractInsnNode instruction) {
+    return instruction.getOpcode() == ASTORE
+        || isInlineMarker(instruction)
+        || isInlineMarker(instruction.getNext());
+  }
+
+  private static boolean isInlineMarker(@Nullable AbstractInsnNode instruction) {
+    return instruction instanceof MethodInsnNode call
+        && call.owner.equals("kotlin/jvm/internal/InlineMarker");
   }
 
   private static UnweavableException unknownShape() {
     return new UnweavableException(
-        "it locks a monitor in a way that javac does not. Compile it with javac, or use a"
-            + " synchronized method");
+        "it locks a monitor in a way that no known compiler does. Use a" + " synchronized method");
   }
 }

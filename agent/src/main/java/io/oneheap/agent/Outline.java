@@ -2,6 +2,7 @@ package io.oneheap.agent;
 
 import static org.objectweb.asm.Opcodes.ACC_ENUM;
 import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
+import static org.objectweb.asm.Opcodes.ACC_NATIVE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 
@@ -48,6 +49,10 @@ record Outline(
   /** Tells whether instances can be shared. An enum constant is a value, and needs no handle. */
   boolean shareable() {
     return reach == Reach.INSTANCES && (access & (ACC_INTERFACE | ACC_ENUM)) == 0;
+  }
+
+  boolean weaves(String method) {
+    return reach.includes(Reach.CODE) && (methods.getOrDefault(method, 0) & ACC_NATIVE) == 0;
   }
 
   /** Returns the fields that live in slots once an instance is shared. */

@@ -10,6 +10,7 @@ import io.oneheap.agent.Code.Temporary;
 import io.oneheap.runtime.ArrayCalls;
 import io.oneheap.runtime.Lookups;
 import io.oneheap.runtime.ReflectiveAccess;
+import io.oneheap.runtime.Showing;
 import java.lang.reflect.Field;
 import java.util.Set;
 import java.util.regex.Pattern;
@@ -128,7 +129,7 @@ final class ReflectionWeaver {
           Code.listOf(
               index.store(),
               new InsnNode(DUP),
-              Code.hook(ArrayCalls.class, "showElements", VOID_TYPE, OBJECT),
+              Code.hook(Showing.class, "showElements", VOID_TYPE, OBJECT),
               index.load()));
       return;
     }

@@ -31,6 +31,11 @@ final class StackTypes {
         : null;
   }
 
+  /** Tells whether nothing is known of a reference, so that it could be an array. */
+  boolean isObjectAt(AbstractInsnNode instruction, int words) {
+    return Code.OBJECT.getInternalName().equals(at(instruction, words));
+  }
+
   boolean isUnconstructedThis(AbstractInsnNode instruction, int words) {
     return Opcodes.UNINITIALIZED_THIS.equals(at(instruction, words));
   }

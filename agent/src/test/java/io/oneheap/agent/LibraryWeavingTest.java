@@ -19,6 +19,8 @@ class LibraryWeavingTest {
     "com.google.common, com.google.common.collect.ImmutableList",
     "com.google.gson, com.google.gson.Gson",
     "io.netty.buffer, io.netty.buffer.ByteBuf",
+    "kotlin, kotlin.Lazy",
+    "org.eclipse.jdt.internal.compiler, org.eclipse.jdt.internal.compiler.Compiler",
     "org.assertj.core, org.assertj.core.api.Assertions"
   })
   void everyClassVerifiesAndKeepsItsSerialVersion(String packageName, Class<?> member)

@@ -135,7 +135,7 @@ public final class ArrayAccess {
 
   public static @Nullable Object load(@Nullable Object[] array, int index) {
     Handle handle = handleOf(array, OBJECT, array.length, index);
-    return handle == null ? array[index] : Shared.get(Shared.read(handle), index);
+    return handle == null ? array[index] : Shared.load(Shared.read(handle), index);
   }
 
   public static void store(@Nullable Object[] array, int index, @Nullable Object value) {

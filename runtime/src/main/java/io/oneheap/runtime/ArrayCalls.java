@@ -2,37 +2,29 @@ package io.oneheap.runtime;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
-import io.oneheap.node.Slots;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
 import java.lang.reflect.Array;
 import java.util.AbstractList;
-import java.util.ArrayDeque;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.Deque;
-import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
 import java.util.RandomAccess;
-import java.util.Set;
+import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * What woven code calls where an array leaves it. Not for programs.
  *
- * <p>Unwoven code sees only an array's real elements, which are not a shared array's contents. A
- * callee that is known to let go of the array is <i>lent</i> a copy, and its changes are written
- * back. Code that takes it as an {@code Object}, or from a getter, is <i>shown</i> the contents in
- * the real elements. Any other call is refused.
+ * <p>A shared array's real elements are not its contents. A callee that is known to let go of the
+ * array is <i>lent</i> a copy, and its changes are written back. One that takes it as an {@code
+ * Object} is {@linkplain Showing shown} it. Any other call is refused.
  */
 public final class ArrayCalls {
-  /** Showing an array up to this long costs less than finding out who the caller is. */
-  private static final int SHORT_LENGTH = 1024;
-
-  private static final StackWalker STACK =
-      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
-
   private record Loan(Object array, Handle handle, Object before, Object copy) {}
 
   private ArrayCalls() {}
@@ -45,7 +37,7 @@ public final class ArrayCalls {
     }
     int length = Array.getLength(array);
     Object before = copyOf(array, handle, 0, length);
-    Object copy = newLike(array, length);
+    Object copy = Elements.newLike(array, length);
     System.arraycopy(before, 0, copy, 0, length);
     return new Loan(array, handle, before, copy);
   }
@@ -80,69 +72,6 @@ public final class ArrayCalls {
     }
   }
 
-  /** Precedes the return of an array from a method that unwoven code could have called. */
-  public static void returning(@Nullable Object array) {
-    Identities.Entry entry = Identities.find(array);
-    if (array == null || entry == null) {
-      return;
-    }
-    if (Array.getLength(array) <= SHORT_LENGTH && !mayHoldArrays(array)) {
-      showElements(array);
-    } else if (!callerIsWoven()) {
-      show(array);
-    }
-  }
-
-  private static boolean callerIsWoven() {
-    return STACK.walk(
-        frames ->
-            frames
-                .dropWhile(frame -> frame.getDeclaringClass() == ArrayCalls.class)
-                .skip(1)
-                .limit(1)
-                .allMatch(frame -> frame.getDeclaringClass().isAnnotationPresent(Woven.class)));
-  }
-
-  /** Shows an array, and all arrays nested in it. Any other value is left alone. */
-  public static void show(@Nullable Object value) {
-    showElements(value);
-    if (value == null || !mayHoldArrays(value)) {
-      return;
-    }
-    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>(2));
-    Deque<Object> outers = new ArrayDeque<>(List.of(value));
-    while (!outers.isEmpty()) {
-      for (Object element : (Object[]) outers.remove()) {
-        showElements(element);
-        if (element != null && mayHoldArrays(element) && seen.add(element)) {
-          outers.add(element);
-        }
-      }
-    }
-  }
-
-  /** Brings a shared array's real elements up to the version that this thread reads. */
-  public static void showElements(@Nullable Object array) {
-    Identities.Entry entry = Identities.find(array);
-    if (array == null || entry == null || !array.getClass().isArray()) {
-      return;
-    }
-    Slots version = Shared.read(entry.handle());
-    if (entry.shown != version) {
-      Object copy = newLike(array, version.length());
-      Elements.of(array).load(version, 0, version.length(), copy);
-      synchronized (entry) {
-        System.arraycopy(copy, 0, array, 0, version.length());
-        entry.shown = version;
-      }
-    }
-  }
-
-  private static boolean mayHoldArrays(Object value) {
-    return value instanceof Object[]
-        && (value.getClass() == Object[].class || value.getClass().getComponentType().isArray());
-  }
-
   public static void arraycopy(Object source, int from, Object target, int to, int count) {
     Handle sourceHandle = Shared.handleOf(source);
     Handle targetHandle = Shared.handleOf(target);
@@ -171,25 +100,47 @@ public final class ArrayCalls {
     if (targetHandle == null) {
       System.arraycopy(values, start, target, to, count);
     } else {
-      Object checked = newLike(target, count);
+      Object checked = Elements.newLike(target, count);
       System.arraycopy(values, start, checked, 0, count);
       write(checked, IntStream.range(0, count).toArray(), targetHandle, to);
     }
   }
 
-  @SuppressWarnings("AvoidObjectArrays") // It stands in for Arrays.asList.
+  /** A generator may read earlier elements, so it cannot fill a lent copy. */
+  public static void setAll(int[] array, IntUnaryOperator generator) {
+    Objects.requireNonNull(generator);
+    for (int i = 0; i < array.length; i++) {
+      ArrayAccess.store(array, i, generator.applyAsInt(i));
+    }
+  }
+
+  public static void setAll(long[] array, IntToLongFunction generator) {
+    Objects.requireNonNull(generator);
+    for (int i = 0; i < array.length; i++) {
+      ArrayAccess.store(array, i, generator.applyAsLong(i));
+    }
+  }
+
+  public static void setAll(double[] array, IntToDoubleFunction generator) {
+    Objects.requireNonNull(generator);
+    for (int i = 0; i < array.length; i++) {
+      ArrayAccess.store(array, i, generator.applyAsDouble(i));
+    }
+  }
+
+  public static void setAll(@Nullable Object[] array, IntFunction<?> generator) {
+    Objects.requireNonNull(generator);
+    for (int i = 0; i < array.length; i++) {
+      ArrayAccess.store(array, i, generator.apply(i));
+    }
+  }
+
   public static List<@Nullable Object> asList(@Nullable Object[] array) {
     return Shared.handleOf(array) == null ? Arrays.asList(array) : new SharedArrayList(array);
   }
 
   private static Object copyOf(Object array, Handle handle, int from, int count) {
-    Object copy = newLike(array, count);
-    Elements.of(array).load(Shared.read(handle), from, count, copy);
-    return copy;
-  }
-
-  private static Object newLike(Object array, int length) {
-    return Array.newInstance(array.getClass().getComponentType(), length);
+    return Elements.copy(array, Shared.read(handle), from, count);
   }
 
   /** Writes some elements of a local array to the slots {@code offset} further on. */

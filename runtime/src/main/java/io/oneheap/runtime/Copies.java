@@ -1,7 +1,6 @@
 package io.oneheap.runtime;
 
 import io.oneheap.node.Handle;
-import io.oneheap.node.Slots;
 import java.lang.reflect.Array;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -27,19 +26,15 @@ public final class Copies {
 
   /** Returns what serialization should write for an object: a copy, if it is shared. */
   public static @Nullable Object forSerialization(@Nullable Object object) {
-    Handle handle = Shared.handleOf(object);
-    if (object == null
-        || handle == null
-        || !(Kinds.of(object.getClass()) instanceof Layout layout)) {
-      ArrayCalls.show(object);
+    if (object == null || !(Kinds.of(object.getClass()) instanceof Layout layout)) {
+      Showing.show(object);
       return object;
     }
-    Slots version = Shared.read(handle);
-    Object copy = layout.copyOf(version);
-    for (Object value : layout.contents(copy)) {
-      ArrayCalls.show(value);
+    Handle handle = Shared.handleOf(object);
+    Object written = handle == null ? object : layout.copyOf(object, Shared.read(handle));
+    for (Object value : layout.realValues(written)) {
+      Showing.show(value);
     }
-    layout.copyLocalFields(object, copy);
-    return copy;
+    return written;
   }
 }

@@ -47,6 +47,17 @@ enum Elements {
     return ordinal();
   }
 
+  static Object newLike(Object array, int length) {
+    return Array.newInstance(array.getClass().getComponentType(), length);
+  }
+
+  /** Returns some slots as an unshared array of the same type as {@code array}. */
+  static Object copy(Object array, Slots version, int from, int count) {
+    Object copy = newLike(array, count);
+    of(array).load(version, from, count, copy);
+    return copy;
+  }
+
   /** Tells whether an array of primitives differs from a version. */
   static boolean differ(Object array, Slots version) {
     Elements elements = of(array);
@@ -95,7 +106,7 @@ enum Elements {
         case LONG -> ((long[]) array)[i] = version.bits(slot);
         case FLOAT -> ((float[]) array)[i] = Float.intBitsToFloat((int) version.bits(slot));
         case DOUBLE -> ((double[]) array)[i] = Double.longBitsToDouble(version.bits(slot));
-        case OBJECT -> ((Object[]) array)[i] = Shared.get(version, slot);
+        case OBJECT -> ((Object[]) array)[i] = Shared.load(version, slot);
       }
     }
   }

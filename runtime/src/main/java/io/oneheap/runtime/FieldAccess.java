@@ -56,7 +56,7 @@ public final class FieldAccess {
   }
 
   public static @Nullable Object getObject(Handle handle, int number) {
-    return Shared.get(Shared.read(handle), layoutOf(handle).slot(number));
+    return Shared.load(Shared.read(handle), layoutOf(handle).slot(number));
   }
 
   private static @Nullable Object box(Handle handle, int number) {

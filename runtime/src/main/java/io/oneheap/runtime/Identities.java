@@ -7,6 +7,7 @@ import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
@@ -30,11 +31,11 @@ final class Identities {
    */
   private static final boolean[] SEEN = new boolean[16 << LENGTH_BITS];
 
+  private static final AtomicInteger SIZE = new AtomicInteger();
   private static final ReferenceQueue<Object> COLLECTED = new ReferenceQueue<>();
   private static volatile AtomicReferenceArray<@Nullable Link> table =
       new AtomicReferenceArray<>(1024);
   private static volatile boolean anyPlainObjects;
-  private static int size;
 
   /** One shared instance. */
   static final class Entry extends WeakReference<Object> {
@@ -90,6 +91,10 @@ final class Identities {
     return anyPlainObjects && object.getClass() == Object.class ? lookUp(object) : null;
   }
 
+  static boolean isEmpty() {
+    return SIZE.get() == 0;
+  }
+
   static boolean mayHave(int sort, int length) {
     return SEEN[seenIndex(sort, length)];
   }
@@ -131,7 +136,7 @@ final class Identities {
     } else {
       anyPlainObjects = true;
     }
-    if (++size > table.length() / 2) {
+    if (SIZE.incrementAndGet() > table.length() / 2) {
       grow();
     }
     link(table, entry);
@@ -163,7 +168,7 @@ final class Identities {
     }
     table.set(index, rest);
     entry.shown = null;
-    size--;
+    SIZE.decrementAndGet();
   }
 
   static void startSweeping(Node node) {

@@ -100,7 +100,7 @@ final class Kinds {
       Class<?> declared = type.isEnum() ? type : type.getSuperclass();
       boolean allowed = declared.isEnum() && (isJdk(declared) || isNamed(declared));
       return allowed ? new EnumKind(declared) : new Refusal(whyNot(type));
-    } else if (type.isAnnotationPresent(Woven.class)) {
+    } else if (isNamed(type) && type.isAnnotationPresent(Woven.class)) {
       String flaw = Layout.flawOf(type);
       return flaw == null ? new Layout(type) : new Refusal(flaw);
     }

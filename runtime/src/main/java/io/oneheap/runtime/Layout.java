@@ -123,7 +123,7 @@ final class Layout implements Kind {
 
   /** Returns a field's value in one version, boxed. A slot that was never set is the default. */
   @Nullable Object value(Slots version, int number) {
-    Object value = Shared.get(version, slots[number]);
+    Object value = Shared.load(version, slots[number]);
     Class<?> declared = fields[number].getType();
     return value == null && declared.isPrimitive()
         ? Array.get(Array.newInstance(declared, 1), 0)
@@ -138,6 +138,10 @@ final class Layout implements Kind {
   @Override
   public @Nullable Object[] contents(Object instance) {
     startUsing();
+    return realValues(instance);
+  }
+
+  @Nullable Object[] realValues(Object instance) {
     @Nullable Object[] values = new Object[fields.length];
     Arrays.setAll(values, number -> realValue(instance, number));
     return values;
@@ -188,10 +192,11 @@ final class Layout implements Kind {
   }
 
   /** Makes an unshared instance with the values of one version. */
-  Object copyOf(Slots version) {
+  Object copyOf(Object shared, Slots version) {
     if (!javaClass.isRecord()) {
       Object copy = newInstance();
       detach(copy, version);
+      copyLocalFields(shared, copy);
       return copy;
     }
     @Nullable Object[] values = new Object[fields.length];
@@ -208,7 +213,7 @@ final class Layout implements Kind {
   }
 
   /** Copies the transient fields, which a class's own {@code writeObject} may read. */
-  void copyLocalFields(Object from, Object to) {
+  private void copyLocalFields(Object from, Object to) {
     for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
       for (Field field : each.getDeclaredFields()) {
         if (Modifier.isTransient(field.getModifiers())

@@ -27,13 +27,13 @@ public final class Lookups {
   public static MethodHandle findGetter(Lookup lookup, Class<?> owner, String name, Class<?> type)
       throws ReflectiveOperationException {
     MethodHandle real = lookup.findGetter(owner, name, type);
-    return getter(real, MethodHandles.reflectAs(Field.class, real));
+    return isWoven(owner) ? getter(real, MethodHandles.reflectAs(Field.class, real)) : real;
   }
 
   public static MethodHandle findSetter(Lookup lookup, Class<?> owner, String name, Class<?> type)
       throws ReflectiveOperationException {
     MethodHandle real = lookup.findSetter(owner, name, type);
-    return setter(real, MethodHandles.reflectAs(Field.class, real));
+    return isWoven(owner) ? setter(real, MethodHandles.reflectAs(Field.class, real)) : real;
   }
 
   public static MethodHandle unreflectGetter(Lookup lookup, Field field)
@@ -49,7 +49,9 @@ public final class Lookups {
   public static VarHandle findVarHandle(Lookup lookup, Class<?> owner, String name, Class<?> type)
       throws ReflectiveOperationException {
     VarHandle real = lookup.findVarHandle(owner, name, type);
-    reachDirectly(MethodHandles.reflectAs(Field.class, lookup.findGetter(owner, name, type)));
+    if (isWoven(owner)) {
+      reachDirectly(MethodHandles.reflectAs(Field.class, lookup.findGetter(owner, name, type)));
+    }
     return real;
   }
 
@@ -88,6 +90,10 @@ public final class Lookups {
             + " field under synchronized, or mark it transient.");
   }
 
+  private static boolean isWoven(Class<?> owner) {
+    return Shareable.class.isAssignableFrom(owner);
+  }
+
   private static String nameOf(Field field) {
     return field.getDeclaringClass().getName() + "." + field.getName();
   }
@@ -104,7 +110,7 @@ public final class Lookups {
     }
     MethodHandle show =
         MethodHandles.lookup()
-            .findStatic(ArrayCalls.class, "show", methodType(void.class, Object.class))
+            .findStatic(Showing.class, "show", methodType(void.class, Object.class))
             .asType(methodType(void.class, type));
     return MethodHandles.filterReturnValue(
         getter, MethodHandles.foldArguments(MethodHandles.identity(type), show));

@@ -18,7 +18,7 @@ public final class ReflectiveAccess {
   public static @Nullable Object got(Field field, @Nullable Object target, @Nullable Object real) {
     Handle handle = handleOf(field, target);
     Object value = handle == null ? real : value(handle, field);
-    ArrayCalls.show(value);
+    Showing.show(value);
     return value;
   }
 

@@ -38,8 +38,13 @@ public final class Shared {
     return clean != null ? clean : node().read(node().strand(), handle);
   }
 
-  /** Returns the Java value in a slot. */
+  /** Returns the Java value in a slot, fit for any caller. */
   public static @Nullable Object get(Slots version, int slot) {
+    return Showing.handingOut(load(version, slot));
+  }
+
+  /** Returns the Java value in a slot, for woven code: an array is not shown. */
+  static @Nullable Object load(Slots version, int slot) {
     Object value = version.get(slot);
     if (value instanceof Handle handle) {
       return instanceOf(handle);
@@ -67,7 +72,8 @@ public final class Shared {
 
   public static @Nullable Object decode(@Nullable Object slotValue) {
     if (slotValue instanceof Ref ref) {
-      return instanceOf(ref instanceof Handle handle ? handle : node().handle(ref.id()));
+      return Showing.handingOut(
+          instanceOf(ref instanceof Handle handle ? handle : node().handle(ref.id())));
     }
     return slotValue instanceof Composite composite ? instanceOf(composite) : slotValue;
   }

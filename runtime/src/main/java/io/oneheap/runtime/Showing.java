@@ -1,0 +1,119 @@
+package io.oneheap.runtime;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Slots;
+import java.lang.reflect.Array;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Unwoven code sees only an array's real elements. So as a shared array goes to such code, it is
+ * <i>shown</i>: its real elements are brought up to the version that the thread reads. Woven code
+ * never looks at them. Not for programs.
+ */
+public final class Showing {
+  /** Showing an array up to this long costs less than finding out who will get it. */
+  private static final int SHORT_LENGTH = 1024;
+
+  private static final String RUNTIME_PREFIX = Showing.class.getPackageName() + ".";
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  private Showing() {}
+
+  /** Precedes a return from a woven method that unwoven code could have called. */
+  public static void returning(@Nullable Object value) {
+    if (value != null && value.getClass().isArray()) {
+      showUnlessCallerIsWoven(value, 1);
+    }
+  }
+
+  /** Precedes a return from the runtime, as from a collection. */
+  static @Nullable Object handingOut(@Nullable Object value) {
+    if (value != null && value.getClass().isArray()) {
+      showUnlessCallerIsWoven(value, 0);
+    }
+    return value;
+  }
+
+  private static void showUnlessCallerIsWoven(Object array, int framesToSkip) {
+    if (Identities.find(array) == null) {
+      return;
+    }
+    if (Array.getLength(array) <= SHORT_LENGTH && !mayHoldArrays(array)) {
+      showElements(array);
+    } else if (!callerIsWoven(framesToSkip)) {
+      show(array);
+    }
+  }
+
+  private static boolean callerIsWoven(int framesToSkip) {
+    return STACK.walk(
+        frames ->
+            frames
+                .dropWhile(frame -> frame.getClassName().startsWith(RUNTIME_PREFIX))
+                .skip(framesToSkip)
+                .limit(1)
+                .allMatch(frame -> frame.getDeclaringClass().isAnnotationPresent(Woven.class)));
+  }
+
+  /** Shows an array, and all arrays nested in it. Any other value is left alone. */
+  public static void show(@Nullable Object value) {
+    if (value == null || !value.getClass().isArray() || Identities.isEmpty()) {
+      return;
+    }
+    showElements(value);
+    if (mayHoldArrays(value)) {
+      showNested(value);
+    }
+  }
+
+  private static void showNested(Object outermost) {
+    Set<Object> seen = Collections.newSetFromMap(new IdentityHashMap<>(2));
+    Deque<Object> outers = new ArrayDeque<>(List.of(outermost));
+    while (!outers.isEmpty()) {
+      for (Object element : (Object[]) outers.remove()) {
+        showElements(element);
+        if (element != null && mayHoldArrays(element) && seen.add(element)) {
+          outers.add(element);
+        }
+      }
+    }
+  }
+
+  /** Shows one array, and none nested in it. */
+  public static void showElements(@Nullable Object array) {
+    Identities.Entry entry = Identities.find(array);
+    if (array == null || entry == null || !array.getClass().isArray()) {
+      return;
+    }
+    Slots version = Shared.read(entry.handle());
+    if (entry.shown == version) {
+      return;
+    }
+    Object contents = Elements.copy(array, version, 0, version.length());
+    synchronized (entry) {
+      Slots before = entry.shown;
+      boolean tampered = before != null && Elements.differ(array, before);
+      System.arraycopy(contents, 0, array, 0, version.length());
+      entry.shown = version;
+      if (tampered) {
+        throw new UnshareableException(
+            "Code outside the agent's packages wrote to a shared "
+                + array.getClass().getTypeName()
+                + ", and that write is lost. Give such code array.clone(), or add its package to"
+                + " the agent's packages= option.");
+      }
+    }
+  }
+
+  private static boolean mayHoldArrays(Object value) {
+    return value instanceof Object[]
+        && (value.getClass() == Object[].class || value.getClass().getComponentType().isArray());
+  }
+}

@@ -1,0 +1,243 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.Heap;
+import io.oneheap.UnlockedWriteException;
+import io.oneheap.UnshareableException;
+import io.oneheap.cluster.Await;
+import io.oneheap.systemtests.harness.TestNode;
+import io.oneheap.unwoven.Library;
+import java.io.ByteArrayInputStream;
+import java.lang.ref.WeakReference;
+import java.nio.ByteBuffer;
+import java.nio.charset.StandardCharsets;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+class ArraysIT extends TwoNodes {
+  static class Tables {
+    final boolean[] flags = {true, false};
+    final byte[] bytes = {-1, 2};
+    final char[] chars = {'\uffff', 'a'};
+    final short[] shorts = {-3, 4};
+    final int[] ints = {-5, 6};
+    final long[] longs = {Long.MIN_VALUE, 8};
+    final float[] floats = {-0f, Float.NaN};
+    final double[] doubles = {-1.5, 1e300};
+    final String[] strings = {"a", null};
+    final int[][] grid = {{1}, {2, 3}};
+
+    void change() {
+      flags[1] = flags[0];
+      bytes[1] += bytes[0];
+      chars[1] = --chars[0];
+      shorts[1] *= shorts[0];
+      ints[1] -= ints[0];
+      longs[1] = --longs[0];
+      floats[1] = floats[0];
+      doubles[1] *= doubles[0];
+      strings[1] = strings[0] + "b";
+      grid[1][1] += grid[0][0];
+      grid[0] = new int[] {9, 9};
+    }
+
+    Object[] all() {
+      return new Object[] {
+        flags, bytes, chars, shorts, ints, longs, floats, doubles, strings, grid
+      };
+    }
+  }
+
+  @Test
+  void arraysOfEveryKindArriveAndChange() {
+    Root<Tables> root = share(Tables::new);
+    root.locked(bob, Tables::change);
+    root.locked(
+        alice,
+        shared -> {
+          Tables plain = new Tables();
+          plain.change();
+          assertThat(Arrays.deepToString(shared.all())).isEqualTo(Arrays.deepToString(plain.all()));
+          assertThat(Library.describe(shared::all)).isEqualTo(Arrays.deepToString(plain.all()));
+        });
+  }
+
+  @Test
+  void badAccessesThrowAsTheyDoInOneJvm() {
+    share(() -> new String[2])
+        .locked(
+            bob,
+            strings -> {
+              Object[] objects = strings;
+              assertThatThrownBy(() -> objects[0] = 1).isInstanceOf(ArrayStoreException.class);
+              assertThatThrownBy(() -> strings[2] = "a")
+                  .isInstanceOf(ArrayIndexOutOfBoundsException.class);
+              assertThatThrownBy(() -> strings[-1].length())
+                  .isInstanceOf(ArrayIndexOutOfBoundsException.class);
+              assertThatThrownBy(() -> System.arraycopy(new String[3], 0, strings, 0, 3))
+                  .isInstanceOf(ArrayIndexOutOfBoundsException.class);
+              assertThatThrownBy(() -> System.arraycopy(new Object[] {1}, 0, strings, 0, 1))
+                  .isInstanceOf(ArrayStoreException.class);
+            });
+  }
+
+  /** Applies the same random bulk calls to whichever array it is given. */
+  static long churn(int[] numbers, long seed) {
+    Random random = new Random(seed);
+    long trace = 0;
+    for (int step = 0; step < 100; step++) {
+      int from = random.nextInt(numbers.length);
+      int to = from + random.nextInt(numbers.length - from);
+      switch (random.nextInt(6)) {
+        case 0 -> Arrays.fill(numbers, from, to, random.nextInt());
+        case 1 -> Arrays.sort(numbers, from, to);
+        case 2 -> System.arraycopy(numbers, from, numbers, to - from, Math.min(from, to - from));
+        case 3 -> Arrays.setAll(numbers, i -> numbers[i / 2] + random.nextInt());
+        case 4 -> numbers[from] = Arrays.stream(numbers).sum();
+        default -> numbers[to] = Arrays.copyOf(numbers, from + 1)[from] + numbers.clone()[to];
+      }
+      trace = 31 * trace + Arrays.hashCode(numbers);
+    }
+    return trace;
+  }
+
+  @Test
+  void bulkCallsFromTwoNodesMatchAPlainArray() {
+    Root<int[]> root = share(() -> new int[200]);
+    int[] plain = new int[200];
+    for (long seed = 0; seed < 6; seed++) {
+      long thisSeed = seed;
+      long expected = churn(plain, seed);
+      root.locked(
+          seed % 2 == 0 ? bob : alice,
+          shared -> assertThat(churn(shared, thisSeed)).isEqualTo(expected));
+    }
+  }
+
+  @Test
+  void theJdksReadersAndWritersSeeTheContents() {
+    Root<Tables> root = share(Tables::new);
+    root.locked(
+        bob,
+        tables -> {
+          assertThat(new ByteArrayInputStream(new byte[] {'h', 'i'}).read(tables.bytes))
+              .isEqualTo(2);
+          assertThat(List.of("y", "x").toArray(tables.strings) == tables.strings).isTrue();
+          Stream.<String[]>of(tables.strings).forEach(Arrays::sort);
+          Arrays.asList(tables.strings).set(1, "z");
+        });
+    root.locked(
+        alice,
+        tables -> {
+          assertThat(new String(tables.bytes, StandardCharsets.US_ASCII)).isEqualTo("hi");
+          assertThat(String.format("%s%s", (Object[]) tables.strings)).isEqualTo("xz");
+          assertThat(Arrays.asList(tables.strings)).containsExactly("x", "z");
+        });
+  }
+
+  @Test
+  void aCalleeThatMayKeepTheArrayIsRefused() {
+    share(Tables::new)
+        .on(
+            bob,
+            tables -> {
+              assertThatThrownBy(() -> ByteBuffer.wrap(tables.bytes))
+                  .isInstanceOf(UnshareableException.class)
+                  .hasMessageContainingAll("byte[]", "java.nio.ByteBuffer.wrap", "clone()");
+              assertThatThrownBy(() -> Library.sum(tables.ints))
+                  .hasMessageContaining("Library.sum");
+              assertThat(Library.sum(tables.ints.clone())).isEqualTo(1);
+            });
+  }
+
+  @Test
+  void librariesSeeArraysThatComeAsObjects() {
+    share(() -> new Box(new String[] {"a", "b"}))
+        .on(bob, box -> assertThat(Library.describe(box::get)).isEqualTo("[a, b]"));
+    share(() -> new Box(new String[] {"a", "b"}))
+        .on(
+            bob,
+            box -> assertThat(Objects.deepEquals(box.value, new String[] {"a", "b"})).isTrue());
+  }
+
+  @Test
+  void aLibrarysWriteIsReportedWhenTheArrayIsNextShown() {
+    share(() -> new Box(new int[2]))
+        .locked(
+            bob,
+            box -> {
+              int[] numbers = box.get();
+              Library.scribble(numbers);
+              numbers[1] = 1;
+              assertThatThrownBy(box::get).hasMessageContaining("that write is lost");
+            });
+  }
+
+  @Test
+  void writesNeedALockEvenInBulk() {
+    share(() -> new int[] {2, 1})
+        .on(
+            bob,
+            numbers -> {
+              assertThatThrownBy(() -> numbers[0] = 3)
+                  .isInstanceOf(UnlockedWriteException.class)
+                  .hasMessageContaining("an element of int[]");
+              assertThatThrownBy(() -> Arrays.sort(numbers))
+                  .isInstanceOf(UnlockedWriteException.class);
+              assertThat(numbers.clone()).containsExactly(2, 1);
+            });
+  }
+
+  @Test
+  void changingOneElementSendsOneElement() {
+    Root<long[]> root = share(() -> new long[100_000]);
+    root.locked(alice, numbers -> numbers[0] = 1);
+    root.on(
+        alice,
+        numbers -> {
+          long before = Heap.connect().statistics().bytesSent();
+          synchronized (numbers) {
+            Arrays.fill(numbers, 70_000, 70_001, 5);
+          }
+          assertThat(Heap.connect().statistics().bytesSent() - before).isLessThan(100);
+        });
+  }
+
+  @Test
+  void evictedArraysAndShellsAreCollectedAndThoseInUseKeepTheirIdentity() {
+    TestNode small = CLUSTER.node("-Doneheap.cache.size=1m");
+    Root<Box[]> root =
+        share(
+            () -> Stream.generate(() -> new Box(new byte[20_000])).limit(300).toArray(Box[]::new));
+    root.on(
+        small,
+        boxes -> {
+          byte[] kept = boxes[0].get();
+          List<WeakReference<Object>> arrays =
+              Stream.of(boxes).map(box -> new WeakReference<>(box.value)).toList();
+          boolean collected =
+              Await.within(
+                  Duration.ofSeconds(60),
+                  () -> {
+                    System.gc();
+                    return arrays.stream().filter(each -> each.refersTo(null)).count() >= 240;
+                  });
+          assertThat(collected).isTrue();
+          assertThat(boxes[0].value == kept).isTrue();
+          synchronized (boxes) {
+            kept[7] = 7;
+            ((byte[]) boxes[1].value)[8] = 8;
+          }
+        });
+    root.locked(
+        bob,
+        boxes -> assertThat(boxes[0].<byte[]>get()[7] + boxes[1].<byte[]>get()[8]).isEqualTo(15));
+  }
+}
