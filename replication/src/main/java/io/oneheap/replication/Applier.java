@@ -7,7 +7,7 @@ import org.jspecify.annotations.Nullable;
  * does a bounded amount in each pass, so that heartbeats go on during a long replay.
  */
 final class Applier {
-  private static final int BLOCKS_PER_PASS = 16;
+  private static final int BLOCKS_PER_PASS = 4;
 
   private final StateMachine machine;
   private final Log log;

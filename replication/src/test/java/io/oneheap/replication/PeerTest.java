@@ -132,6 +132,14 @@ class PeerTest {
   }
 
   @Test
+  void aBlockOfAnotherTailDoesNotContinueTheLogEvenAtTheSamePosition() {
+    Block marker = blocks(START, 9).get(0);
+
+    assertThat(marker.continues(START)).isTrue();
+    assertThat(marker.continues(new Point(4, START.position()))).isFalse();
+  }
+
+  @Test
   void framesOutOfTurnOrMalformedCloseOnlyTheirOwnConnection() {
     int closed = 0;
     for (int round = 0; round < 500; round++) {

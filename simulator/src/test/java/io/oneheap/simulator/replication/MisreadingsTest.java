@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.replication.ReplicaStatus.Phase;
 import io.oneheap.simulator.world.FakeDirectory;
 import io.oneheap.simulator.world.FakeProcess.Death;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Each story loses saved records under a plausible but wrong reading of the protocol. */
@@ -26,6 +27,28 @@ class MisreadingsTest extends Story {
     await(() -> c.status().forced() > behind + SETTINGS.windowBytes());
 
     assertTheServerWithTheSavedRecordsWins();
+  }
+
+  @Test
+  void anInheritedRecordIsNotSavedUntilAMirrorHoldsTheWholeStartingLog() {
+    stripe.maxAppendsPerTick = 0;
+    world.runFor(SECOND);
+    long end = a.status().end();
+    int saved = saved();
+    network.isolate(a.host());
+    IntStream.range(0, 500).forEach(unused -> a.append(40));
+    await(() -> b.status().end() > end || c.status().end() > end);
+    ToyServer rival = b.status().end() > end ? b : c; // It alone holds the next view's marker.
+    ToyServer voter = rival == b ? c : b;
+    network.isolate(rival.host());
+
+    network.heal(a.host(), voter.host());
+    await(() -> voter.status().forced() > end + 4 * SETTINGS.windowBytes());
+    a.stop(Death.POWER_LOSS);
+    network.healAll();
+    await(rival::isActive);
+
+    assertThat(saved()).isEqualTo(saved);
   }
 
   @Test

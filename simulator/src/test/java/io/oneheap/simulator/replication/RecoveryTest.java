@@ -67,6 +67,22 @@ class RecoveryTest extends Story {
   }
 
   @Test
+  void whatAKilledServerFindsAtItsStartSurvivesAPowerLoss() {
+    c.disk.setLatency(10 * MILLISECOND, 20 * MILLISECOND);
+    for (int round = 0; round < 50; round++) {
+      awaitHealth();
+      c.stop(Death.KILL);
+      c.start();
+      long forced = c.status().forced();
+
+      c.stop(Death.POWER_LOSS);
+      c.start();
+
+      assertThat(c.status().forced()).isEqualTo(forced);
+    }
+  }
+
+  @Test
   void aServerWhoseSnapshotIsDamagedFetchesTheHeapAgain() throws IOException {
     outrunTheLog();
     c.stop(Death.KILL);
