@@ -133,6 +133,7 @@ inline vouchFor(who) {
 inline becomeGood() {
   vouchFor(me);
   me.good = true;
+  me.badDisk = false;
   me.olderRecords = 0
 }
 
@@ -202,7 +203,7 @@ inline follow(v) {
   me.log = (HOLDS(streams[v], me.log) -> me.log | (MISSING(v) & -MISSING(v)) : me.log & streams[v]);
   checkNothingIsLost();
   if
-  :: me.good || CAUGHT_UP -> becomeGood(); me.badDisk = false
+  :: me.good || CAUGHT_UP -> becomeGood()
   :: else
   fi
 }
@@ -214,8 +215,7 @@ inline follow(v) {
 inline confirm() {
   assert(HOLDS(me.log, saved) || HOLDS(saved, me.log)); /* one saved entry at each position */
   saved = saved | me.log;
-  leader.unforced = leader.unforced & ~me.log;
-  leader.badDisk = false
+  leader.unforced = leader.unforced & ~me.log
 }
 
 /* Faults */
