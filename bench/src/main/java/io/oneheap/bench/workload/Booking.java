@@ -38,6 +38,8 @@ final class Booking implements Workload {
   public void load(int item) {
     if (item < scale.sessions()) {
       service.open(item + 1, RandomSessions.create(scale.seed(), item + 1));
+      // The customer's first request. A short warm-up would not reach every session.
+      service.view(item + 1, new SummingPage());
     } else {
       service.schedule(item - scale.sessions(), FARE_CENTS);
     }
