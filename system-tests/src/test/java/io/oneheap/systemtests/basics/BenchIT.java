@@ -1,0 +1,65 @@
+package io.oneheap.systemtests.basics;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import io.oneheap.systemtests.harness.Program;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Small runs. They check the method and the audit, and say nothing of speed. */
+class BenchIT {
+  @TempDir Path scratch;
+
+  @Test
+  void bookingKeepsItsMixAndPassesItsAudit() {
+    JsonObject result = bench("booking --plain --seconds 3 --rate 300 --warm-up 1");
+
+    assertThat(result.get("errors").getAsLong()).isZero();
+    assertThat(result.get("bytesPerRequest").getAsDouble()).isPositive();
+    assertThat(result.get("serverCpuMicrosPerRequest").getAsDouble()).isPositive();
+    assertThat(result.get("seatsInCarts").getAsInt()).isPositive();
+    JsonObject classes = result.getAsJsonObject("classes");
+    assertThat(classes.keySet()).contains("read", "change", "seat");
+    long served =
+        classes.asMap().values().stream()
+            .mapToLong(one -> one.getAsJsonObject().get("requests").getAsLong())
+            .sum();
+    assertThat(served + result.get("unserved").getAsLong()).isEqualTo(3 * 300);
+  }
+
+  @Test
+  void hotMovesOneLockBetweenNodesAndPassesItsAudit() {
+    JsonObject result = bench("hot --seconds 2 --warm-up 0");
+
+    assertThat(result.get("errors").getAsLong()).isZero();
+    assertThat(result.get("handOffsPerSecond").getAsDouble()).isPositive();
+    assertThat(result.get("acquisitionsPerSecond")).isEqualTo(result.get("requestsPerSecond"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"kill-active-and-node", "freeze-active"})
+  void auditHoldsThroughAFaultAndSurvivorsSeeNoException(String fault) {
+    JsonObject result = bench("booking --seconds 5 --warm-up 0 --fault " + fault);
+
+    JsonObject felt = result.getAsJsonArray("faults").get(0).getAsJsonObject();
+    assertThat(felt.get("fault").getAsString()).isEqualTo(fault);
+    assertThat(felt.get("exceptions").getAsLong()).isZero();
+    assertThat(felt.get("longestStallMillis").getAsDouble()).isPositive();
+    assertThat(result.get("unserved").getAsLong()).isZero();
+    assertThat(result.getAsJsonArray("perSecond")).hasSize(5);
+  }
+
+  private JsonObject bench(String options) {
+    String command = "bench " + options + " --nodes 2 --threads 4 --sessions 200 --dir . --json";
+    JsonObject result = Program.oneheap(scratch, command.split(" ")).finish().succeeded().json();
+    assertThat(result.get("audit").getAsString()).isEqualTo("ok");
+    assertThat(result.get("requestsPerSecond").getAsDouble()).isPositive();
+    assertThat(result.get("p99Millis").getAsDouble()).isPositive();
+    assertThat(scratch).isEmptyDirectory();
+    return result;
+  }
+}
