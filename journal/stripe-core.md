@@ -59,3 +59,15 @@ The second row leaves out the deferred inserts. The one tick that did nearly all
   by shard first took 145 ms with 8 nodes, but 217 ms with 200, whose lists are too short.
 - Deferring the inserts gave up the check for conflicting claims. It was no real defence: the stripe
   does not check batches against locks either.
+
+## What a batch costs
+
+One core with an in-memory disk took 3-field batches on 20,000 sessions of 13 objects, 128 to a pass.
+Its thread spent 2.8 to 3.2 µs of CPU and allocated 1.46 KB for each, with the machine's load average
+near 100. About 70% of the time in applying went to the store, and 20% to finding the followers. The
+three hottest places were cache misses: the store's index, the object, and the followers' table.
+Reading, checking and logging the batch were about 3% of the samples, so moving them to the network
+threads would gain little.
+
+A profile of the booking benchmark on that machine was too thin to rank anything (135 samples). It
+showed only that a quarter of the active's time went to the neighbours of cold sessions.

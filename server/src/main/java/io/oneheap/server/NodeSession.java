@@ -95,6 +95,10 @@ final class NodeSession implements ToStripe {
         }
       }
     } catch (MalformedException e) {
+      if (phase == Phase.CHECKING_IN && member != null) {
+        // It would repeat this on every connection, keeping its locks and holding up a new view.
+        active().expire(member, "cannot check in, and has expired");
+      }
       disconnect(e.getMessage());
     }
   }

@@ -100,6 +100,18 @@ class CheckInTest {
   }
 
   @Test
+  void aNodeWhoseCheckInIsMalformedExpiresInsteadOfRetryingForEver() {
+    a.take(1, WRITE);
+    b.acquire(1, WRITE);
+    a.heard();
+    a.checkIn(s -> s.batch(2, 0, 0, edits().create(1).build()));
+    b.hears("grant #1 WRITE");
+
+    a.checkIn(s -> {});
+    a.hears("expired 0");
+  }
+
+  @Test
   void aLateCheckInFromAnEarlierConnectionIsIgnored() {
     a.checkIn(s -> {});
     a.hears("welcome 0");
