@@ -58,16 +58,27 @@ final class Round {
     }
   }
 
-  /** Returns whether the cluster lasted to the end, so that there is a final heap to check. */
+  /** Returns whether there is a final heap to check. It may outlast a crash, and explain it. */
   private boolean endure(Nemesis nemesis, Duration length) {
     try (stage) {
-      stage.start();
+      if (!succeeds(stage::start)) {
+        return false;
+      }
       long startNanos = System.nanoTime();
+      boolean recovered;
       do {
-        nemesis.strike(stage, this::report);
-        verdicts.expect(Promise.RECOVERING, true, String::new);
-      } while (System.nanoTime() - startNanos < length.toNanos());
-      stage.audit();
+        recovered = succeeds(() -> nemesis.strike(stage, this::report));
+        if (recovered) {
+          verdicts.expect(Promise.RECOVERING, true, String::new);
+        }
+      } while (recovered && System.nanoTime() - startNanos < length.toNanos());
+      return succeeds(stage::audit);
+    }
+  }
+
+  private boolean succeeds(Runnable step) {
+    try {
+      step.run();
       return true;
     } catch (ClusterException e) {
       verdicts.expect(Promise.RECOVERING, false, e::toString);

@@ -71,6 +71,9 @@ public final class Stage implements AutoCloseable {
   /** Kills the load in mid-flight, and has a new node write the final heap to the directory. */
   public void audit() {
     seats.forEach(seat -> seat.process.kill());
+    links.heal(); // A fault may have been left unmended.
+    cluster().servers().forEach(LocalServer::thaw);
+    whileOpen(cluster()::startAll);
     startNode(jvm, cluster().addresses(), AuditMain.class, directory.toString()).receive(PATIENCE);
   }
 

@@ -4,6 +4,7 @@ import io.oneheap.chaos.faults.Stage.Seat;
 import io.oneheap.chaos.history.Fault;
 import io.oneheap.chaos.history.Span;
 import io.oneheap.cluster.Await;
+import io.oneheap.cluster.ClusterException;
 import io.oneheap.cluster.Directories;
 import io.oneheap.cluster.LocalServer;
 import java.nio.file.Path;
@@ -74,12 +75,14 @@ final class Strike {
   }
 
   void kill(LocalServer server) {
+    requireRunning(server.isRunning(), server.log());
     steps.add("kill " + name(server));
     server.kill();
     deadServers.add(server);
   }
 
   void stop(LocalServer server) {
+    requireRunning(server.isRunning(), server.log());
     steps.add("stop " + name(server));
     server.stop();
     deadServers.add(server);
@@ -129,6 +132,7 @@ final class Strike {
   }
 
   void kill(Seat seat) {
+    requireRunning(seat.process().isRunning(), seat.process().log());
     steps.add("kill node " + seat.node());
     seat.process().kill();
     emptySeats.add(seat);
@@ -222,6 +226,13 @@ final class Strike {
   Fault toFault() {
     Span span = new Span(beganMicros, stage.clock.micros());
     return new Fault(String.join(", ", steps), span, Set.copyOf(endangered), blackout);
+  }
+
+  /** Killing a process that has already crashed would hide the crash. */
+  private static void requireRunning(boolean running, Path log) {
+    if (!running) {
+      throw new ClusterException("A process has ended by itself. See " + log);
+    }
   }
 
   private String name(LocalServer server) {

@@ -16,6 +16,10 @@ final class Account {
 
   long balance;
   Page page = new Page(null, Call.NOBODY);
+
+  /** Bulk that nobody reads, apart from the account so that its readers do not fetch it. */
+  final String[] memo = {""};
+
   private long writer = Call.NOBODY;
   private Receipt receipt = new Receipt(Call.NOBODY);
   private final long[] cell = {Call.NOBODY};

@@ -9,10 +9,12 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.Consumer;
 
 /** The calls that one thread makes on the bank. */
 final class Teller {
   private static final int READS_PER_WATCH = 6;
+  private static final int LONGEST_MEMO_BYTES = 400_000;
 
   private final Heap heap;
   private final Bank bank;
@@ -34,7 +36,7 @@ final class Teller {
   void mix() {
     int key = random.nextInt(Bank.MAP_KEYS);
     switch (random.nextInt(12)) {
-      case 0, 1, 2 -> deposit(accountIn(anyGroup()), Duration.ZERO);
+      case 0, 1, 2 -> deposit(accountIn(anyGroup()), unused -> {});
       case 3, 4, 5 -> transfer(anyGroup());
       case 6 -> read(accountIn(anyGroup()));
       case 7 -> watchAnyGroup();
@@ -50,13 +52,21 @@ final class Teller {
     if (random.nextBoolean()) {
       transfer(homeGroup);
     } else {
-      deposit(accountIn(homeGroup), Duration.ZERO);
+      deposit(accountIn(homeGroup), unused -> {});
     }
   }
 
-  /** Holds a lock for long enough that faults strike between its reads and its release. */
+  /**
+   * Holds a lock for long enough that faults strike between its reads and its release. Its large
+   * batches also fill the log, so that servers take snapshots.
+   */
   void dawdle() {
-    deposit(accountIn(Bank.QUIET_GROUP), Duration.ofMillis(random.nextInt(60)));
+    deposit(
+        accountIn(Bank.QUIET_GROUP),
+        account -> {
+          account.memo[0] = "x".repeat(random.nextInt(LONGEST_MEMO_BYTES));
+          Await.sleep(Duration.ofMillis(random.nextInt(60)));
+        });
     Await.sleep(Duration.ofMillis(random.nextInt(120)));
   }
 
@@ -82,7 +92,7 @@ final class Teller {
         });
   }
 
-  private void deposit(int number, Duration thinking) {
+  private void deposit(int number, Consumer<Account> extra) {
     recorder.call(
         Kind.WRITE,
         List.of(number),
@@ -93,9 +103,7 @@ final class Teller {
             call.fenced(heap.fencingToken(account));
             inspect(call, number);
             account.pay(call.id, Call.payment(call.id, true));
-            if (!thinking.isZero()) {
-              Await.sleep(thinking);
-            }
+            extra.accept(account);
             call.publishing();
           }
           call.acknowledged();

@@ -1,0 +1,52 @@
+package io.oneheap.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.cluster.Await;
+import io.oneheap.systemtests.harness.Program;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+
+class ChaosIT {
+  @Test
+  void aShortRunKeepsEveryPromiseAndLeavesNothing() {
+    String out =
+        Program.oneheap(Program.ROOT, "chaos", "--seconds=25", "--seed=1")
+            .finish()
+            .succeeded()
+            .out();
+
+    for (String promise :
+        List.of("saved", "once", "whole", "fresh", "exclusive", "quiet", "recovering")) {
+      assertThat(out).containsPattern("kept +[\\d,]+ cases +" + promise);
+    }
+    assertThat(directoryNamedIn(out)).doesNotExist();
+  }
+
+  @Test
+  void anInterruptedRunLeavesNothing() {
+    try (Program chaos = Program.oneheap(Program.ROOT, "chaos", "--faults=MIRROR_LOST")) {
+      chaos.awaitOutput("mirror");
+      List<ProcessHandle> children = chaos.handle().descendants().toList();
+      chaos.handle().destroy();
+      Program.Outcome outcome = chaos.finish();
+
+      assertThat(outcome.exitCode()).isNotZero();
+      assertThat(outcome.out()).doesNotContain("BROKEN");
+      assertThat(directoryNamedIn(outcome.out())).doesNotExist();
+      Await.within(
+          Duration.ofMinutes(1), () -> children.stream().noneMatch(ProcessHandle::isAlive));
+      assertThat(children).isNotEmpty().noneMatch(ProcessHandle::isAlive);
+    }
+  }
+
+  private static Path directoryNamedIn(String out) {
+    Matcher named = Pattern.compile("a new heap in (.+)").matcher(out);
+    assertThat(named.find()).as(out).isTrue();
+    return Path.of(named.group(1));
+  }
+}

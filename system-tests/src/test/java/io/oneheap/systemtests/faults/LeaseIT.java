@@ -1,0 +1,123 @@
+package io.oneheap.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.Heap;
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.cluster.Await;
+import io.oneheap.server.ServerStatus;
+import io.oneheap.systemtests.harness.Pending;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.harness.TestNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class LeaseIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster();
+
+  private static final Duration TWO_LEASES = Duration.ofSeconds(6);
+  private static TestNode first;
+  private static TestNode second;
+
+  @BeforeAll
+  static void startNodes() {
+    first = cluster.node();
+    second = cluster.node();
+    first.run(heap -> {});
+    second.run(heap -> {});
+  }
+
+  @Test
+  void fullCpuCostsNoLease() {
+    Holder holder = Holder.enter(first, "busy");
+    Pending<Long> waiter = second.submit(heap -> Tally.of(heap, "busy").read());
+    first.run(heap -> spinOnEveryCore());
+
+    assertThat(waiter.isDone()).isFalse();
+    holder.leave();
+    assertThat(waiter.get()).isEqualTo(100);
+  }
+
+  @Test
+  void aFrozenHolderLosesItsLeaseAndItsBatchAndRejoins() {
+    long oldToken = first.call(heap -> token(heap, "frozen"));
+    Holder holder = Holder.enter(first, "frozen");
+    first.process().freeze();
+    try {
+      assertThat(second.<Long>call(heap -> Tally.of(heap, "frozen").add(1))).isEqualTo(1);
+      assertThat(second.<Long>call(heap -> token(heap, "frozen"))).isGreaterThan(oldToken);
+    } finally {
+      first.process().thaw();
+    }
+
+    assertThatThrownBy(holder::leave).isInstanceOf(LeaseExpiredException.class);
+    assertThat(first.<Long>call(heap -> Tally.of(heap, "frozen").count)).isEqualTo(1);
+    assertThat(first.<Long>call(heap -> Tally.of(heap, "frozen").add(1))).isEqualTo(2);
+    assertThat(second.<Long>call(heap -> Tally.of(heap, "frozen").read())).isEqualTo(2);
+  }
+
+  @Test
+  void aHolderKeepsItsLockAndItsChangesThroughAFailover() {
+    Holder holder = Holder.enter(first, "failover");
+    Pending<Long> waiter = second.submit(heap -> Tally.of(heap, "failover").read());
+    cluster.servers().active().kill();
+    second.run(heap -> Tally.of(heap, "after failover").add(1));
+    cluster.servers().startAll();
+    cluster.servers().awaitServing();
+
+    assertThat(waiter.isDone()).isFalse();
+    holder.leave();
+    assertThat(waiter.get()).isEqualTo(100);
+  }
+
+  /** A node that is killed stays a member until its lease runs out. */
+  @Test
+  void aCleanShutdownFreesLocksWithoutWaitingForTheLease() {
+    TestNode leaver = cluster.node();
+    leaver.run(heap -> Tally.of(heap, "cached").add(1));
+    Holder.enter(leaver, "held");
+    long members = active().contents().nodes();
+    leaver.process().stop();
+
+    assertThat(active().contents().nodes()).isEqualTo(members - 1);
+    assertThat(second.<Long>call(heap -> Tally.of(heap, "cached").read())).isEqualTo(1);
+    assertThat(second.<Long>call(heap -> Tally.of(heap, "held").read())).isZero();
+  }
+
+  private static ServerStatus active() {
+    return Await.value(Duration.ofMinutes(1), cluster.servers().active()::status).orElseThrow();
+  }
+
+  private static long token(Heap heap, String name) {
+    Tally tally = Tally.of(heap, name);
+    synchronized (tally) {
+      return heap.fencingToken(tally);
+    }
+  }
+
+  /** Each thread also makes garbage, as a busy application does. */
+  private static void spinOnEveryCore() throws InterruptedException {
+    long endNanos = System.nanoTime() + TimeUnit.NANOSECONDS.convert(TWO_LEASES);
+    List<Thread> threads = new ArrayList<>();
+    for (int i = 0; i < 2 * Runtime.getRuntime().availableProcessors(); i++) {
+      threads.add(
+          new Thread(
+              () -> {
+                byte[][] garbage = new byte[1024][];
+                for (int n = 0; System.nanoTime() - endNanos < 0; n = (n + 1) % garbage.length) {
+                  garbage[n] = new byte[n];
+                }
+              }));
+    }
+    threads.forEach(Thread::start);
+    for (Thread thread : threads) {
+      thread.join();
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package io.oneheap.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.harness.TestNode;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class SlowNodeIT {
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+
+  private static final int WRITES = 1000;
+  private static final int TEXT_BYTES = 10_000;
+
+  static final class Notice {
+    String text = "";
+    int edition;
+
+    static Notice of(Heap heap) {
+      return heap.root("notice", Notice::new);
+    }
+  }
+
+  /**
+   * The reader reads nothing from its socket while it is frozen. Neither waiting for it nor
+   * queueing for it can go unseen: the first write must return while it is still a member, and the
+   * bytes sent to nodes must be a small part of the bytes changed.
+   */
+  @Test
+  void aStalledReaderOfAHotObjectDelaysNoWriterAndIsQueuedNothing() {
+    TestNode writer = cluster.node();
+    TestNode reader = cluster.node();
+    writer.run(heap -> publish(heap, 1));
+    assertThat(reader.<Integer>call(heap -> Notice.of(heap).edition)).isEqualTo(1);
+    var active = cluster.servers().active();
+    long sentBefore = active.status().orElseThrow().counters().nodeBytesSent();
+
+    reader.process().freeze();
+    writer.run(heap -> publish(heap, 1));
+    assertThat(active.status().orElseThrow().contents().nodes()).isEqualTo(2);
+    writer.run(heap -> publish(heap, WRITES));
+    long sent = active.status().orElseThrow().counters().nodeBytesSent() - sentBefore;
+    reader.process().thaw();
+
+    assertThat(sent).isLessThan(WRITES * TEXT_BYTES / 100);
+    assertThat(
+            reader.<Boolean>call(
+                heap ->
+                    Await.within(
+                        Duration.ofMinutes(1), () -> Notice.of(heap).edition == WRITES + 2)))
+        .isTrue();
+  }
+
+  private static void publish(Heap heap, int editions) {
+    Notice notice = Notice.of(heap);
+    for (int i = 0; i < editions; i++) {
+      synchronized (notice) {
+        notice.text = ++notice.edition + "x".repeat(TEXT_BYTES);
+      }
+    }
+  }
+}

@@ -1,0 +1,5 @@
+/** The promises under faults, on real processes. docs/promises.md says which test shows which. */
+@NullMarked
+package io.oneheap.systemtests.faults;
+
+import org.jspecify.annotations.NullMarked;
