@@ -64,7 +64,7 @@ The second row leaves out the deferred inserts. The one tick that did nearly all
 
 One core with an in-memory disk took 3-field batches on 20,000 sessions of 13 objects, 128 to a pass.
 Its thread spent 2.8 to 3.2 µs of CPU and allocated 1.46 KB for each, with the machine's load average
-near 100. About 70% of the time in applying went to the store, and 20% to finding the followers. The
+near 100. Of the time in applying, 74% went to the store and 23% to finding the followers. The
 three hottest places were cache misses: the store's index, the object, and the followers' table.
 Reading, checking and logging the batch were about 3% of the samples, so moving them to the network
 threads would gain little.

@@ -16,7 +16,7 @@ import java.util.concurrent.locks.LockSupport;
  * the inbox, so a pause lasts only as long as the work ahead of it.
  */
 final class Inbox implements Executor {
-  private static final long MAX_BYTES = 64 << 20;
+  static final long MAX_BYTES = 64 << 20;
 
   /** Roughly the memory that a waiting frame takes beyond its bytes. */
   private static final int EVENT_BYTES = 80;

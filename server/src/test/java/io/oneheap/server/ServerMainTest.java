@@ -85,7 +85,7 @@ class ServerMainTest {
     }
   }
 
-  private static Address freeAddress() throws IOException {
+  static Address freeAddress() throws IOException {
     try (ServerSocket socket = new ServerSocket(0, 1, InetAddress.getByName("127.0.0.1"))) {
       return new Address("127.0.0.1", socket.getLocalPort());
     }
