@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections;
 
+import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,15 @@ final class Calls {
       throw e.getCause() instanceof RuntimeException thrown ? thrown : new IllegalStateException(e);
     } catch (IllegalAccessException e) {
       throw new LinkageError("cannot call " + method, e);
+    }
+  }
+
+  /** Calls a constructor that does not throw for these arguments. */
+  static Object construct(Constructor<?> constructor, Object... arguments) {
+    try {
+      return constructor.newInstance(arguments);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot call " + constructor, e);
     }
   }
 }

@@ -2,6 +2,8 @@ package io.oneheap.runtime.collections;
 
 import io.oneheap.UnshareableException;
 import java.lang.reflect.Method;
+import java.util.AbstractList;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.Enumeration;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,8 +50,16 @@ final class Early {
         && (Collection.class.isAssignableFrom(result) || Map.class.isAssignableFrom(result));
   }
 
+  /** The JDK's hashed and sorted iterators need no guard: they never end early, and fail fast. */
   static <E> Iterator<E> iterator(Iterator<E> plain, Shell shell) {
-    return plain instanceof EarlyIterator ? plain : new EarlyIterator<>(plain, shell);
+    boolean mayEndEarly =
+        shell instanceof AbstractList
+            || shell instanceof ArrayDeque
+            || shell instanceof ConcurrentHashMap
+            || shell instanceof ConcurrentKeySet;
+    return mayEndEarly && !(plain instanceof EarlyIterator)
+        ? new EarlyIterator<>(plain, shell)
+        : plain;
   }
 
   static <E> ListIterator<E> listIterator(ListIterator<E> plain, Shell shell) {

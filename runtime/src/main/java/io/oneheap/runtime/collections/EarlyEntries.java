@@ -22,10 +22,21 @@ final class EarlyEntries<K, V> extends EarlyView.OfSet<Map.Entry<K, V>> {
     if (!isPlain()) {
       return super.iterator();
     }
-    return new EarlyIterator<>(plain.iterator(), shell) {
+    Iterator<Map.Entry<K, V>> entries = Early.iterator(plain.iterator(), shell);
+    return new Iterator<>() {
+      @Override
+      public boolean hasNext() {
+        return entries.hasNext();
+      }
+
       @Override
       public Map.Entry<K, V> next() {
-        return new Entry<>(super.next(), shell);
+        return new Entry<>(entries.next(), shell);
+      }
+
+      @Override
+      public void remove() {
+        entries.remove();
       }
     };
   }

@@ -11,7 +11,7 @@ import java.util.ListIterator;
 @SuppressWarnings("JdkObsolete") // ConcurrentHashMap still hands out enumerations.
 class EarlyIterator<E> implements Iterator<E>, Enumeration<E> {
   private final Iterator<E> plain;
-  final Shell shell;
+  private final Shell shell;
 
   EarlyIterator(Iterator<E> plain, Shell shell) {
     this.plain = plain;
@@ -28,7 +28,7 @@ class EarlyIterator<E> implements Iterator<E>, Enumeration<E> {
   }
 
   @Override
-  public E next() {
+  public final E next() {
     Early.requirePlain(shell);
     return plain.next();
   }

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections;
 
+import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -24,6 +25,18 @@ final class EarlyProxy implements InvocationHandler {
   interface Replaced {
     Object writeReplace();
   }
+
+  /** Looking up a proxy's class costs several times more than making one. */
+  private static final ClassValue<Constructor<?>> PROXIES =
+      new ClassValue<>() {
+        @Override
+        protected Constructor<?> computeValue(Class<?> type) {
+          Class<?>[] interfaces = {type, Replaced.class};
+          ClassLoader loader = Replaced.class.getClassLoader();
+          Object sample = Proxy.newProxyInstance(loader, interfaces, (proxy, call, given) -> null);
+          return sample.getClass().getConstructors()[0];
+        }
+      };
 
   private final Object plain;
   private final Shell shell;
@@ -60,10 +73,7 @@ final class EarlyProxy implements InvocationHandler {
     } else if (plain instanceof NavigableSet) {
       type = NavigableSet.class;
     }
-    return Proxy.newProxyInstance(
-        EarlyProxy.class.getClassLoader(),
-        new Class<?>[] {type, Replaced.class},
-        new EarlyProxy(plain, shell, again, entries));
+    return Calls.construct(PROXIES.get(type), new EarlyProxy(plain, shell, again, entries));
   }
 
   @Override

@@ -33,7 +33,7 @@ class EarlyView<E> extends AbstractCollection<E> {
 
   @Override
   public Iterator<E> iterator() {
-    return isPlain() ? new EarlyIterator<>(plain.iterator(), shell) : now().iterator();
+    return isPlain() ? Early.iterator(plain.iterator(), shell) : now().iterator();
   }
 
   @Override

@@ -19,6 +19,8 @@ import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
 import java.util.List;
@@ -150,12 +152,21 @@ final class ShellGenerator {
         iterator,
         code -> {
           if (Map.class.isAssignableFrom(plainType)) {
-            callSuper(code, "entrySet", "()Ljava/util/Set;");
+            Method entries = ownEntrySet();
+            callSuper(code, entries.getName(), Type.getMethodDescriptor(entries));
             code.visitMethodInsn(INVOKEINTERFACE, "java/util/Set", "iterator", iterator, true);
           } else {
             callSuper(code, "iterator", iterator);
           }
         });
+  }
+
+  /** From Java 21 on, LinkedHashMap's entrySet calls its sequencedEntrySet, and so the shell's. */
+  private Method ownEntrySet() {
+    return Arrays.stream(plainType.getDeclaredMethods())
+        .filter(method -> Set.of("entrySet", "sequencedEntrySet").contains(method.getName()))
+        .max(Comparator.comparing(Method::getName))
+        .orElseThrow();
   }
 
   private void override(GeneratorAdapter code, Method method) {

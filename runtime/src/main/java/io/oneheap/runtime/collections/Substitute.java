@@ -113,11 +113,7 @@ public final class Substitute implements Kind {
   /** Returns a new, empty and unshared collection. */
   @SuppressWarnings("TypeParameterUnusedInFormals")
   <T> T create() {
-    try {
-      return Contents.cast(emptyShell().newInstance());
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot create a shareable " + name(), e);
-    }
+    return Contents.cast(Calls.construct(emptyShell()));
   }
 
   /** Returns a new hashed collection that holds {@code expected} entries without growing. */

@@ -1,0 +1,184 @@
+package io.oneheap.systemtests.collections;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.harness.TestNode;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Enumeration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.TreeSet;
+import java.util.function.IntFunction;
+import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/**
+ * Calls every public method that the node's JDK gives a collection, on a shared one and on the
+ * JDK's own. So a method that a later JDK adds is checked with no change here.
+ */
+class EveryMethodIT {
+  private static final Set<String> LINKED_VIEWS =
+      Set.of("reversed", "sequencedKeySet", "sequencedValues", "sequencedEntrySet");
+
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+  private static TestNode node;
+
+  @BeforeAll
+  static void startNode() {
+    node = CLUSTER.node();
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "KEY_SET")
+  void eachDoesWhatTheJdksDoesOrIsKnownToRefuse(Species species) {
+    node.run(
+        heap -> {
+          Shelf shelf = Shelf.of(heap, species.name());
+          Class<?> jdkClass = species.create().getClass().getSuperclass();
+          Set<String> refused = new TreeSet<>();
+          for (Method method : jdkClass.getMethods()) {
+            if (Modifier.isStatic(method.getModifiers())
+                || method.getDeclaringClass() == Object.class) {
+              continue;
+            }
+            String expected =
+                outcome(species, fill(jdkClass.getConstructor().newInstance()), method);
+            assertThat(outcome(species, fill(species.create()), method))
+                .as("%s, unshared", method)
+                .isEqualTo(expected);
+            synchronized (shelf) {
+              String actual = outcome(species, shelf.share(fill(species.create())), method);
+              if (actual.contains(UnshareableException.class.getName())) {
+                refused.add(method.getName());
+              } else {
+                assertThat(actual).as("%s, shared", method).isEqualTo(expected);
+              }
+            }
+          }
+          assertThat(refused)
+              .isSubsetOf(
+                  switch (species) {
+                    case LINKED_HASH_MAP, LINKED_HASH_SET -> LINKED_VIEWS;
+                    case CONCURRENT_HASH_MAP -> Set.of("keySet");
+                    default -> Set.<String>of();
+                  });
+        });
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Object fill(Object collection) {
+    for (int number : List.of(3, 2, 5)) {
+      if (collection instanceof Map) {
+        ((Map<Integer, Integer>) collection).put(number, 2 * number - 2);
+      } else {
+        ((Collection<Integer>) collection).add(number);
+      }
+    }
+    return collection;
+  }
+
+  /** Describes the result, what any function was given, and the collection afterwards. */
+  private static String outcome(Species species, Object collection, Method method)
+      throws IllegalAccessException {
+    List<String> heard = new ArrayList<>();
+    Object[] arguments =
+        Arrays.stream(method.getParameterTypes()).map(type -> argument(type, heard)).toArray();
+    Object result;
+    try {
+      result = method.invoke(collection, arguments);
+    } catch (InvocationTargetException e) {
+      result = e.getCause().getClass();
+    }
+    if (method.getName().equals("toString") && !species.isOrdered()) {
+      result = Arrays.asList(result.toString().split("\\W+"));
+    }
+    return text(species, result) + text(species, heard) + text(species, collection);
+  }
+
+  private static Object argument(Class<?> type, List<String> heard) {
+    Map<Class<?>, Object> samples =
+        Map.of(
+            int.class,
+            0,
+            long.class,
+            0L,
+            double.class,
+            0.0,
+            boolean.class,
+            true,
+            Object.class,
+            2,
+            Object[].class,
+            new Object[0],
+            Collection.class,
+            List.of(2, 7),
+            Map.class,
+            Map.of(2, 7, 7, 2),
+            Comparator.class,
+            Comparator.reverseOrder(),
+            IntFunction.class,
+            (IntFunction<Object[]>) Object[]::new);
+    return samples.containsKey(type) ? samples.get(type) : function(type, heard);
+  }
+
+  /** Returns a function whose results do not depend on the order of its calls. */
+  private static Object function(Class<?> type, List<String> heard) {
+    return Proxy.newProxyInstance(
+        EveryMethodIT.class.getClassLoader(),
+        new Class<?>[] {type},
+        (proxy, call, given) -> {
+          Class<?> result = call.getReturnType();
+          if (result == void.class) {
+            heard.add(Arrays.toString(given));
+            return null;
+          } else if (result == boolean.class) {
+            return given[0].equals(2);
+          } else if (result == Object.class) {
+            return given[0] instanceof Map.Entry && given.length == 2 ? Map.entry(9, 9) : 9;
+          }
+          int sum =
+              Stream.of(given).mapToInt(part -> part instanceof Number n ? n.intValue() : 1).sum();
+          return result == int.class
+              ? (Object) sum
+              : result == long.class ? (Object) (long) sum : (Object) (double) sum;
+        });
+  }
+
+  private static String text(Species species, Object result) {
+    if (result instanceof Map<?, ?> map) {
+      return text(species, map.entrySet());
+    } else if (result instanceof Collection<?> collection) {
+      return text(species, collection.iterator());
+    } else if (result instanceof Object[] array) {
+      return text(species, Arrays.stream(array));
+    } else if (result instanceof Enumeration<?> enumeration && !(result instanceof Iterator)) {
+      return text(species, Collections.list(enumeration));
+    } else if (result instanceof Iterator<?> iterator) {
+      return text(species, Spliterators.spliteratorUnknownSize(iterator, 0));
+    } else if (result instanceof Spliterator<?> spliterator) {
+      return text(species, StreamSupport.stream(spliterator, false));
+    } else if (result instanceof Stream<?> stream) {
+      Stream<String> texts = stream.sequential().map(String::valueOf);
+      return (species.isOrdered() ? texts : texts.sorted()).toList().toString();
+    }
+    return String.valueOf(result);
+  }
+}
