@@ -70,6 +70,7 @@ public final class ArrayCalls {
                   + " Pass array.clone(), and copy any result back with System.arraycopy.")
               .formatted(array.getClass().getTypeName(), callee));
     }
+    Showing.show(array); // It may hold shared arrays, as a logger's varargs do.
   }
 
   public static void arraycopy(Object source, int from, Object target, int to, int count) {
