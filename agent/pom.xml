@@ -90,10 +90,6 @@
                   <shadedPattern>io.oneheap.shaded.asm</shadedPattern>
                 </relocation>
                 <relocation>
-                  <pattern>org.objenesis</pattern>
-                  <shadedPattern>io.oneheap.shaded.objenesis</shadedPattern>
-                </relocation>
-                <relocation>
                   <pattern>org.jctools</pattern>
                   <shadedPattern>io.oneheap.shaded.jctools</shadedPattern>
                 </relocation>

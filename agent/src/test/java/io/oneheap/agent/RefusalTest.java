@@ -7,6 +7,7 @@ import com.example.Samples;
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.Installation;
 import io.oneheap.runtime.Packages;
+import java.lang.invoke.MethodHandles;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -67,7 +68,8 @@ class RefusalTest {
 
   @Test
   void aClassFileThatCannotBeReadDoesNotLoad() throws Exception {
-    Installation installation = Installation.install(Packages.fromAgentOptions("packages=org.odd"));
+    Installation installation =
+        Installation.install(Packages.fromAgentOptions("packages=org.odd"), MethodHandles.lookup());
     byte[] truncated = {(byte) 0xCA, (byte) 0xFE, (byte) 0xBA, (byte) 0xBE, 0, 0, 0, 61};
     ClassLoader loader = getClass().getClassLoader();
     byte[] result =

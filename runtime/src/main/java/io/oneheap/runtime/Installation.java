@@ -4,6 +4,7 @@ import io.oneheap.HeapSetupException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.Node;
 import io.oneheap.node.NodeSettings;
+import java.lang.invoke.MethodHandles.Lookup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -16,21 +17,24 @@ public final class Installation {
   private static volatile @Nullable Installation installed;
 
   private final Packages packages;
+  private final Lookup insider;
   private final Set<ClassLoader> loaders =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
   private volatile @Nullable ConnectedHeap heap;
 
-  private Installation(Packages packages) {
+  private Installation(Packages packages, Lookup insider) {
     this.packages = packages;
+    this.insider = insider;
     loaders.add(Installation.class.getClassLoader());
   }
 
-  public static Installation install(Packages packages) {
+  /** Takes a lookup that can reach {@link JdkInternals the JDK's internals}. */
+  public static Installation install(Packages packages, Lookup insider) {
     if (installed != null) {
       throw new HeapSetupException(
           "The OneHeap agent is loaded twice. Give -javaagent once, with all the packages.");
     }
-    Installation installation = new Installation(packages);
+    Installation installation = new Installation(packages, insider);
     installed = installation;
     return installation;
   }
@@ -52,12 +56,19 @@ public final class Installation {
     loaders.add(loader);
   }
 
-  /** Leaves the heap, if this JVM has joined it. */
-  public void leave() {
-    ConnectedHeap joined = heap;
-    if (joined != null) {
-      joined.node().close();
-    }
+  /** Has the node leave the heap at exit, once the application's hooks have finished with it. */
+  public void leaveAtExit() {
+    JdkInternals.runAfterShutdownHooks(
+        () -> {
+          ConnectedHeap joined = heap;
+          if (joined != null) {
+            joined.node().close();
+          }
+        });
+  }
+
+  Lookup insider() {
+    return insider;
   }
 
   synchronized ConnectedHeap connect() {

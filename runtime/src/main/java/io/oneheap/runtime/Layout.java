@@ -13,8 +13,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
-import org.objenesis.ObjenesisStd;
-import org.objenesis.instantiator.ObjectInstantiator;
 
 /**
  * A woven class's shared fields, inherited ones first. A field's index here is the <i>number</i>
@@ -24,7 +22,7 @@ final class Layout implements Kind {
   private final Class<?> javaClass;
   private final Field[] fields;
   private final String[] labels;
-  private final ObjectInstantiator<?> instantiator;
+  private final long[] referenceOffsets;
 
   /** By field number. Filled before {@link #type} is set. */
   private final int[] slots;
@@ -42,7 +40,11 @@ final class Layout implements Kind {
     Field.setAccessible(fields, true);
     labels = all.stream().map(field -> name() + "." + field.getName()).toArray(String[]::new);
     slots = new int[fields.length];
-    instantiator = new ObjenesisStd(false).getInstantiatorOf(javaClass);
+    referenceOffsets =
+        all.stream()
+            .filter(field -> !field.getType().isPrimitive())
+            .mapToLong(JdkInternals::offsetOf)
+            .toArray();
   }
 
   /** Returns the layout of a shared instance of a woven class. */
@@ -161,13 +163,11 @@ final class Layout implements Kind {
     return Slots.of(image);
   }
 
-  /** Dead fields would keep the first graph alive. A record's cannot be set, but never change. */
+  /** Clears the real references, which would keep the first graph alive past its eviction. */
   @Override
   public void shared(Object instance, Handle handle, @Nullable Object[] values) {
-    for (int number = 0; number < fields.length && !javaClass.isRecord(); number++) {
-      if (values[number] != null && !fields[number].getType().isPrimitive()) {
-        set(fields[number], instance, null);
-      }
+    for (long offset : referenceOffsets) {
+      JdkInternals.clear(javaClass.cast(instance), offset);
     }
   }
 
@@ -180,7 +180,7 @@ final class Layout implements Kind {
 
   /** Makes an unshared instance with no constructor. */
   Object newInstance() {
-    return instantiator.newInstance();
+    return JdkInternals.allocate(javaClass);
   }
 
   /** Makes an instance unshared, with the values of one version in its real fields. */

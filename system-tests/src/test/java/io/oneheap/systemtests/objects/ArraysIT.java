@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -210,8 +211,35 @@ class ArraysIT extends TwoNodes {
         });
   }
 
+  record Blob(byte[] bytes) {}
+
+  private static void assertMostAreCollected(List<WeakReference<Object>> references) {
+    BooleanSupplier collected =
+        () -> {
+          System.gc();
+          return references.stream().filter(each -> each.refersTo(null)).count() >= 240;
+        };
+    assertThat(Await.within(Duration.ofSeconds(60), collected)).isTrue();
+  }
+
   @Test
-  void evictedArraysAndShellsAreCollectedAndThoseInUseKeepTheirIdentity() {
+  void theNodeThatMadeAGraphLetsGoOfWhatItEvicts() {
+    share(Box::new)
+        .on(
+            CLUSTER.node("-Doneheap.cache.size=1m"),
+            box -> {
+              Blob[] blobs =
+                  Stream.generate(() -> new Blob(new byte[20_000])).limit(300).toArray(Blob[]::new);
+              List<WeakReference<Object>> arrays =
+                  Stream.of(blobs).map(blob -> new WeakReference<Object>(blob.bytes())).toList();
+              box.set(blobs);
+              assertMostAreCollected(arrays);
+              assertThat(blobs[0].bytes().length).isEqualTo(20_000);
+            });
+  }
+
+  @Test
+  void evictedArraysAreCollectedAndThoseInUseKeepTheirIdentity() {
     TestNode small = CLUSTER.node("-Doneheap.cache.size=1m");
     Root<Box[]> root =
         share(
@@ -222,14 +250,7 @@ class ArraysIT extends TwoNodes {
           byte[] kept = boxes[0].get();
           List<WeakReference<Object>> arrays =
               Stream.of(boxes).map(box -> new WeakReference<>(box.value)).toList();
-          boolean collected =
-              Await.within(
-                  Duration.ofSeconds(60),
-                  () -> {
-                    System.gc();
-                    return arrays.stream().filter(each -> each.refersTo(null)).count() >= 240;
-                  });
-          assertThat(collected).isTrue();
+          assertMostAreCollected(arrays);
           assertThat(boxes[0].value == kept).isTrue();
           synchronized (boxes) {
             kept[7] = 7;

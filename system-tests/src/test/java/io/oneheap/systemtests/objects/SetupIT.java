@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -51,10 +52,15 @@ class SetupIT {
   private Outcome run(String classPathPrefix, String... options) throws Exception {
     Path classes =
         Path.of(Program.class.getProtectionDomain().getCodeSource().getLocation().toURI());
+    List<String> arguments = new ArrayList<>(List.of(options));
+    arguments.addAll(List.of("-cp", classPathPrefix + classes, Program.class.getName()));
+    arguments.add(CLUSTER.servers().addresses());
+    return java(arguments);
+  }
+
+  private Outcome java(List<String> arguments) throws Exception {
     List<String> command = new ArrayList<>(List.of(TestCluster.jvm().java().toString()));
-    command.addAll(List.of(options));
-    command.addAll(List.of("-cp", classPathPrefix + classes, Program.class.getName()));
-    command.add(CLUSTER.servers().addresses());
+    command.addAll(arguments);
     Path log = directory.resolve("output");
     Process process =
         new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
@@ -84,6 +90,40 @@ class SetupIT {
     Outcome outcome = run(NodeSpec.agentJar() + File.pathSeparator);
     assertThat(outcome.output()).contains(HeapSetupException.missingAgent().getMessage());
     assertThat(outcome.status()).isNotZero();
+  }
+
+  @Test
+  void aProgramInANamedModuleNeedsNoOpens() throws Exception {
+    String program =
+        """
+        package tally;
+        public class Tally {
+          private int runs;
+          public static void main(String[] args) {
+            Tally tally = io.oneheap.Heap.connect().root("tally", Tally::new);
+            synchronized (tally) {
+              System.out.println("run " + ++tally.runs);
+            }
+          }
+        }
+        """;
+    String module = directory.resolve("tally").toString();
+    String[] javac = {
+      "-proc:none",
+      "--release=17",
+      "--add-reads=tally=ALL-UNNAMED",
+      "--class-path=" + NodeSpec.agentJar(),
+      "-d",
+      module,
+      Files.writeString(directory.resolve("module-info.java"), "module tally {}").toString(),
+      Files.writeString(directory.resolve("Tally.java"), program).toString()
+    };
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, javac)).isZero();
+    String servers = "-Doneheap.servers=" + CLUSTER.servers().addresses();
+    List<String> arguments =
+        List.of(agent("=packages=tally"), servers, "-p", module, "-m", "tally/tally.Tally");
+    assertThat(java(arguments).output()).contains("run 1");
+    assertThat(java(arguments).output()).contains("run 2");
   }
 
   @Test
