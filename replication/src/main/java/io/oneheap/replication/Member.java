@@ -127,7 +127,7 @@ final class Member implements Link.Handler {
       active.seal();
     }
     State state = state(links);
-    if (storage.isUsable() && succession.shouldStand(state, links)) {
+    if (storage.isLoaded() && succession.shouldStand(state, links)) {
       stand(links);
     } else {
       peers.tell(state);
@@ -195,9 +195,7 @@ final class Member implements Link.Handler {
       goodPeers += link.stance().good() ? 1 : 0;
     }
     boolean fit =
-        storage.isUsable()
-            && !storage.applier.needsSnapshot()
-            && storage.log.stalledNanos() < context.timing().patienceNanos();
+        storage.isLoaded() && storage.log.stalledNanos() < context.timing().patienceNanos();
     Stance stance =
         new Stance(
             identity.heap(),

@@ -88,10 +88,15 @@ final class Storage {
   /**
    * Returns whether the log may be appended to: it is a heap's, and no snapshot is replacing it.
    */
-  boolean isUsable() {
+  private boolean isUsable() {
     return identity.heap() != 0
         && leftovers == null
         && (fetched == null || !fetched.isCommitting());
+  }
+
+  /** Returns whether it is usable and its snapshot has been read, so is known to be intact. */
+  boolean isLoaded() {
+    return isUsable() && !applier.needsSnapshot();
   }
 
   /** Works towards following an active of {@code heap}, and returns whether all is ready. */

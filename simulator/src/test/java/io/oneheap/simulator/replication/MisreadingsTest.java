@@ -157,11 +157,13 @@ class MisreadingsTest extends Story {
   }
 
   private void assertTheServerWithTheSavedRecordsWins() {
+    long view = a.replica().view();
     a.stop(Death.POWER_LOSS);
     network.healAll();
     assertThat(c.status().end()).isLessThan(b.status().saved());
     awaitSuccessorOf(a);
     assertThat(active()).isSameAs(b);
+    assertThat(b.replica().view()).as("the first view to start").isLessThan(view + 3);
   }
 
   private long awaitHalfOfASnapshot() {

@@ -98,6 +98,21 @@ class RecoveryTest extends Story {
   }
 
   @Test
+  void aServerIsNotElectedBeforeItHasReadItsSnapshot() throws IOException {
+    outrunTheLog();
+    stripe.maxAppendsPerTick = 0;
+    world.runFor(SECOND);
+    stripe.servers.forEach(server -> server.stop(Death.KILL));
+    damageSnapshotOf(a);
+    stripe.servers.forEach(server -> server.disk.setLatency(50 * MILLISECOND, 50 * MILLISECOND));
+    stripe.servers.forEach(ToyServer::start);
+
+    await(a::isGood);
+
+    assertThat(a.machine().count()).isEqualTo(saved());
+  }
+
+  @Test
   void anActiveWhoseSnapshotIsDamagedWritesANewOneForItsMirror() throws IOException {
     outrunTheLog();
     stripe.maxAppendsPerTick = 0;
