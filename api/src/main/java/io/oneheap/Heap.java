@@ -1,7 +1,9 @@
 package io.oneheap;
 
+import java.util.Collection;
 import java.util.ServiceLoader;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The shared heap. Whatever is reachable from a {@linkplain #root root} is shared by every node,
@@ -26,6 +28,33 @@ public interface Heap {
    * several nodes that race, one wins and all get its object.
    */
   <T> T root(String name, Supplier<? extends T> initial);
+
+  /**
+   * Runs {@code body} with all its reads at one moment: the heap as it is saved when the call
+   * starts. It takes no lock and delays no writer; {@code synchronized} inside it does nothing, and
+   * a write throws. After a failover the body may run again, so it should only compute its result.
+   *
+   * @throws UnshareableException if this thread holds a shared lock
+   */
+  <T extends @Nullable Object> T snapshot(Supplier<T> body);
+
+  /**
+   * Runs {@code body} holding the locks of all these shared objects, and saves what it writes as
+   * one batch. If it throws, its writes are dropped. Any other shared lock that it takes is held
+   * until the end. The given locks are taken in one order on every node, so they cannot deadlock
+   * with one another.
+   */
+  <T extends @Nullable Object> T atomically(Collection<?> locks, Supplier<T> body);
+
+  /** Does {@link #atomically(Collection, Supplier)} for a body with no result. */
+  default void atomically(Collection<?> locks, Runnable body) {
+    atomically(
+        locks,
+        () -> {
+          body.run();
+          return true;
+        });
+  }
 
   /**
    * Returns a number that rises whenever the lock of {@code shared} moves to another node. An

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
@@ -104,6 +105,16 @@ class BookingServiceTest {
     @Override
     public <T> T root(String name, Supplier<? extends T> initial) {
       return initial.get();
+    }
+
+    @Override
+    public <T> T snapshot(Supplier<T> body) {
+      return body.get();
+    }
+
+    @Override
+    public <T> T atomically(Collection<?> locks, Supplier<T> body) {
+      throw new UnsupportedOperationException();
     }
 
     @Override

@@ -2,6 +2,7 @@ package io.oneheap.bench;
 
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
+import java.util.Collection;
 import java.util.function.Supplier;
 
 /** Lets the driver's parts run in one JVM, with no agent and no servers. */
@@ -9,6 +10,16 @@ public final class UnsharedHeap implements Heap {
   @Override
   public <T> T root(String name, Supplier<? extends T> initial) {
     return initial.get();
+  }
+
+  @Override
+  public <T> T snapshot(Supplier<T> body) {
+    return body.get();
+  }
+
+  @Override
+  public <T> T atomically(Collection<?> locks, Supplier<T> body) {
+    throw new UnsupportedOperationException();
   }
 
   @Override

@@ -74,12 +74,25 @@ final class Batches {
 
   void dropDrafts(Strand strand) {
     if (!strand.drafts.isEmpty()) {
-      for (Handle handle : strand.drafts.keySet()) {
-        handle.drafts--;
-        handle.pins--;
-        copies.refresh(handle);
-      }
+      strand.drafts.keySet().forEach(this::undraft);
       strand.drafts.clear();
+    }
+  }
+
+  /** Remembers the strand's drafts as they are. */
+  void mark(Strand strand) {
+    Map<Handle, Edit> mark = new HashMap<>();
+    strand.drafts.forEach((handle, edit) -> mark.put(handle, edit.copy()));
+    strand.marks.add(mark);
+  }
+
+  /** Forgets the last mark and, unless {@code keep}, every write since. */
+  void unmark(Strand strand, boolean keep) {
+    Map<Handle, Edit> mark = strand.marks.remove(strand.marks.size() - 1);
+    for (Handle handle : keep ? List.<Handle>of() : List.copyOf(strand.drafts.keySet())) {
+      if (strand.drafts.compute(handle, (same, edit) -> mark.get(handle)) == null) {
+        undraft(handle);
+      }
     }
   }
 
@@ -233,6 +246,11 @@ final class Batches {
         }
       }
     }
+  }
+
+  private void undraft(Handle handle) {
+    handle.drafts--;
+    unpin(handle);
   }
 
   private void unpin(Handle handle) {

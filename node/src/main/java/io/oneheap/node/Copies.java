@@ -2,6 +2,7 @@ package io.oneheap.node;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.ToStripe;
 import io.oneheap.protocol.Want;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
@@ -26,6 +27,11 @@ final class Copies {
   private final Map<Handle, List<Strand>> fetches = new LinkedHashMap<>();
 
   private final LongArrayList dropped = new LongArrayList();
+
+  /** The strands that wait for each object to change. */
+  private final Map<Handle, List<Strand>> watchers = new LinkedHashMap<>();
+
+  private long ceilingStamp = Long.MAX_VALUE;
   private long faults;
 
   Copies(StripeLink link, Cache cache, Lease lease) {
@@ -61,7 +67,35 @@ final class Copies {
     return fetched;
   }
 
+  /** Returns whether {@code seen} may be outdated. If not, the strand is woken when it may be. */
+  boolean hasChanged(Strand strand, Handle handle, Slots seen) {
+    stopWaiting(strand, handle);
+    boolean changed = handle.goodCopy() != seen;
+    if (!changed) {
+      cache.use(handle);
+      handle.pins++;
+      watchers.computeIfAbsent(handle, unused -> new ArrayList<>()).add(strand);
+    }
+    return changed;
+  }
+
+  void wakeAllWatchers() {
+    watchers.values().forEach(strands -> strands.forEach(Strand::wake));
+  }
+
+  /** Keeps newer copies off the lock-free path. None is newer when the stamp is first given. */
+  void hideNewerThan(long stamp) {
+    ceilingStamp = stamp;
+  }
+
   void stopWaiting(Strand strand, Handle handle) {
+    List<Strand> watching = watchers.get(handle);
+    if (watching != null && watching.remove(strand)) {
+      handle.pins--;
+      if (watching.isEmpty()) {
+        watchers.remove(handle);
+      }
+    }
     strand.fetched = null;
     List<Strand> readers = fetches.get(handle);
     if (readers != null) {
@@ -110,6 +144,7 @@ final class Copies {
       handle.followed = false;
       handle.changes = true;
       refresh(handle);
+      wakeWatchers(handle);
     }
   }
 
@@ -120,6 +155,7 @@ final class Copies {
           handle.followed = false;
           handle.clean = null;
         });
+    wakeAllWatchers();
   }
 
   /** Sends every read to the slow path, where it waits for the lease. */
@@ -148,7 +184,10 @@ final class Copies {
 
   /** Opens or closes the lock-free path. Call it after any change to what a thread would read. */
   void refresh(Handle handle) {
-    boolean same = handle.drafts == 0 && handle.overlays == null;
+    boolean same =
+        handle.drafts == 0
+            && handle.overlays == null
+            && (ceilingStamp == Long.MAX_VALUE || handle.isAsOldAs(ceilingStamp));
     Slots clean = same && !handle.watched && !lease.isSuspended() ? handle.goodCopy() : null;
     if (handle.clean != clean) {
       handle.clean = clean;
@@ -167,12 +206,10 @@ final class Copies {
   }
 
   void sendDrops() {
-    for (int from = 0; from < dropped.size(); from += Limits.IDS_PER_MESSAGE) {
-      int to = Math.min(dropped.size(), from + Limits.IDS_PER_MESSAGE);
-      long[] ids = dropped.subList(from, to).toLongArray();
-      link.send(stripe -> stripe.drop(ids));
+    if (!dropped.isEmpty()) {
+      link.sendIds(dropped.toLongArray(), ToStripe::drop);
+      dropped.clear();
     }
-    dropped.clear();
   }
 
   private void send(List<Want> wants) {
@@ -186,6 +223,13 @@ final class Copies {
     handle.copy = copy;
     handle.stamp = stamp;
     cache.reweigh(handle);
+    wakeWatchers(handle);
+  }
+
+  private void wakeWatchers(Handle handle) {
+    if (!watchers.isEmpty()) {
+      watchers.getOrDefault(handle, List.of()).forEach(Strand::wake);
+    }
   }
 
   /** Hands waiters their version now, or an object that keeps changing could starve them. */

@@ -99,6 +99,25 @@ final class CoreRunner {
     block(() -> attempt.getAsBoolean() ? attempt : null);
   }
 
+  /** Like {@link #blockUntil}, but an interrupt or the time limit runs {@code cancel} instead. */
+  boolean blockUntil(BooleanSupplier attempt, long limitNanos, Runnable cancel)
+      throws InterruptedException {
+    long start = System.nanoTime();
+    while (!call(attempt::getAsBoolean)) {
+      long leftNanos = limitNanos - (System.nanoTime() - start);
+      if (leftNanos <= 0) {
+        run(cancel);
+        return false;
+      }
+      LockSupport.parkNanos(this, leftNanos);
+      if (Thread.interrupted()) {
+        run(cancel);
+        throw new InterruptedException();
+      }
+    }
+    return true;
+  }
+
   /** Polls for a state of the whole node, such as having joined. */
   boolean await(Predicate<NodeCore> condition, Duration limit) {
     long start = System.nanoTime();

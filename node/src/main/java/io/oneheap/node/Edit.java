@@ -30,6 +30,18 @@ final class Edit {
     this.result = base;
   }
 
+  Edit copy() {
+    Edit copy = new Edit(base);
+    for (Step step : steps) {
+      if (step instanceof Write write) {
+        copy.set(write.slot, write.value);
+      } else if (step instanceof Splice splice) {
+        copy.splice(splice.index, splice.removed, splice.inserted);
+      }
+    }
+    return copy;
+  }
+
   Slots over(Slots version) {
     if (version != base) {
       base = version;

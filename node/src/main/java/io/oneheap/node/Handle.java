@@ -105,4 +105,10 @@ public final class Handle extends Ref {
   @Nullable Slots goodCopy() {
     return followed || creation != Creation.SAVED ? copy : null;
   }
+
+  /** Returns whether a good copy was also the object's version at an earlier stamp. */
+  boolean isAsOldAs(long moment) {
+    // Stamp 0 does not say since when a bucket has been empty.
+    return creation != Creation.SAVED || (stamp > 0 && stamp <= moment);
+  }
 }

@@ -25,6 +25,7 @@ final class Incarnation implements ToNode {
   final Locks locks;
   final Batches batches;
   final Scans scans;
+  final Moments moments;
 
   private long id;
   private boolean joined;
@@ -46,6 +47,7 @@ final class Incarnation implements ToNode {
     locks = new Locks(link, cache, environment.clock());
     batches = new Batches(link, cache, copies, locks);
     scans = new Scans(link, cache);
+    moments = new Moments(link, cache, copies);
     id = environment.random().nextLong();
     link.deliverTo(this);
   }
@@ -82,6 +84,7 @@ final class Incarnation implements ToNode {
     endLease();
     link.send(ToStripe::leave);
     stalls.wakeAll();
+    copies.wakeAllWatchers();
     if (!joined && !link.hasActive()) {
       stop();
     }
@@ -93,6 +96,7 @@ final class Incarnation implements ToNode {
     endLease();
     link.hangUpAll();
     stalls.wakeAll();
+    copies.wakeAllWatchers();
   }
 
   @Override
@@ -112,6 +116,7 @@ final class Incarnation implements ToNode {
     locks.requestAgain();
     copies.fetchAgain();
     scans.askAgain();
+    moments.onCheckIn();
     if (leaving) {
       link.send(ToStripe::leave);
     }
@@ -204,6 +209,36 @@ final class Incarnation implements ToNode {
   public void page(long request, long entries, long[] buckets, boolean more) {
     link.expectActive();
     scans.onPage(request, entries, buckets, more);
+  }
+
+  @Override
+  public void probe(long lock, long ticket) {
+    link.expectActive();
+    locks.onProbe(lock, ticket);
+  }
+
+  @Override
+  public void busy(long lock, int number) {
+    link.expectActive();
+    locks.onBusy(lock, number);
+  }
+
+  @Override
+  public void momentOpened(long moment, long stamp) {
+    shown(stamp);
+    moments.onOpened(moment, stamp);
+  }
+
+  @Override
+  public void pastCopy(long moment, long object, long stamp, int type, Input body) {
+    link.expectActive();
+    moments.onPastCopy(moment, object, stamp, type, body);
+  }
+
+  @Override
+  public void momentLost(long moment) {
+    link.expectActive();
+    moments.onLost(moment);
   }
 
   private void shown(long stamp) {

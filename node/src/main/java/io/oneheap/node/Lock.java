@@ -2,6 +2,7 @@ package io.oneheap.node;
 
 import io.oneheap.protocol.Mode;
 import java.util.ArrayDeque;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** One shared lock on this node: its grant, its local holders and the threads that wait for it. */
@@ -50,6 +51,27 @@ final class Lock {
 
   @Nullable Strand next() {
     return queue == null ? null : queue.peek();
+  }
+
+  Iterable<Strand> waiters() {
+    return queue == null ? List.of() : queue;
+  }
+
+  /**
+   * Returns whether a local thread that holds the lock, or is ahead in the queue, is in the way.
+   */
+  boolean isUsedAgainst(Strand strand, Mode mode) {
+    if (mayEnter(strand, mode)) {
+      return false;
+    }
+    for (Strand ahead : waiters()) {
+      if (ahead == strand) {
+        break;
+      } else if (mode == Mode.WRITE || ahead.queuedFor == Mode.WRITE) {
+        return true;
+      }
+    }
+    return isHeld() && (mode == Mode.WRITE || holders < 0 || isRecalled());
   }
 
   void enqueue(Strand strand, Mode mode) {

@@ -6,6 +6,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * This node's grants. A grant is kept after use until it is recalled or evicted, and threads hand
@@ -19,6 +20,7 @@ final class Locks {
   private final LongSupplier clock;
   private long writeAcquisitions;
   private long writeGrants;
+  private int lastProbe;
 
   Locks(StripeLink link, Cache cache, LongSupplier clock) {
     this.link = link;
@@ -45,6 +47,7 @@ final class Locks {
     boolean entered = lock.mayEnter(strand, mode);
     if (entered) {
       lock.enter(strand, mode);
+      strand.endProbe();
       strand.add(new Strand.Hold(lock, mode));
       if (lock.dependencies.newestUnsettled() != null) {
         strand.dependencies = strand.dependencies.plus(lock.dependencies);
@@ -55,11 +58,20 @@ final class Locks {
       lock.enqueue(strand, mode);
     }
     advance(lock);
+    if (strand.probes && strand.probeNumber == 0 && lock.requested != Mode.NONE) {
+      lastProbe = lastProbe % Integer.MAX_VALUE + 1;
+      strand.probeNumber = lastProbe;
+      link.send(stripe -> stripe.probe(handle.id(), lastProbe));
+    }
     return entered;
   }
 
   boolean isFreeFor(Strand strand, Handle handle, Mode mode) {
     return handle.lock != null && handle.lock.mayEnter(strand, mode);
+  }
+
+  boolean isUsedAgainst(Strand strand, Handle handle, Mode mode) {
+    return strand.heardBusy || (handle.lock != null && handle.lock.isUsedAgainst(strand, mode));
   }
 
   void exit(Strand strand, Strand.Hold hold) {
@@ -76,6 +88,7 @@ final class Locks {
   }
 
   void stopWaiting(Strand strand, Handle handle) {
+    strand.endProbe();
     Lock lock = handle.lock;
     if (lock != null) {
       lock.dequeue(strand);
@@ -96,11 +109,28 @@ final class Locks {
   }
 
   void onRecall(long id, Mode keep) {
-    Handle handle = cache.peek(id);
-    Lock lock = handle == null ? null : handle.lock;
+    Lock lock = find(id);
     if (lock != null) { // Otherwise the recall crossed a return.
       lock.recall(keep, clock.getAsLong());
       advance(lock);
+    }
+  }
+
+  /** The recall came first, so a grant that is still here is being used. */
+  void onProbe(long id, long ticket) {
+    Lock lock = find(id);
+    if (lock != null && lock.isRecalled()) {
+      link.send(stripe -> stripe.busy(id, ticket));
+    }
+  }
+
+  void onBusy(long id, int number) {
+    Lock lock = find(id);
+    for (Strand waiter : lock == null ? List.<Strand>of() : lock.waiters()) {
+      if (waiter.probeNumber != 0 && waiter.probeNumber <= number) {
+        waiter.heardBusy = true;
+        waiter.wake();
+      }
     }
   }
 
@@ -140,6 +170,11 @@ final class Locks {
     }
   }
 
+  private @Nullable Lock find(long id) {
+    Handle handle = cache.peek(id);
+    return handle == null ? null : handle.lock;
+  }
+
   private Lock lockOf(Handle handle) {
     Lock lock = handle.lock;
     if (lock == null) {
@@ -175,6 +210,12 @@ final class Locks {
   private void request(Lock lock, Mode mode) {
     if (!lock.granted.covers(mode) && !lock.requested.covers(mode)) {
       lock.requested = mode;
+      for (Strand waiter : lock.waiters()) {
+        if (waiter.probes) { // A probe belongs to a request, so each of these must send a new one.
+          waiter.probeNumber = 0;
+          waiter.wake();
+        }
+      }
       link.send(
           stripe -> stripe.acquire(lock.handle.id(), mode, Wants.withGrant(lock.handle, cache)));
     }

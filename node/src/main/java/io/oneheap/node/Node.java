@@ -1,12 +1,16 @@
 package io.oneheap.node;
 
 import io.oneheap.HeapSetupException;
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.NodeStatistics;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,6 +19,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node implements AutoCloseable {
   private static final Duration LEAVE_LIMIT = Duration.ofSeconds(2);
+  private static final int SNAPSHOT_ATTEMPTS = 5;
 
   private final CoreRunner runner;
   private final NodeCore core;
@@ -94,7 +99,8 @@ public final class Node implements AutoCloseable {
 
   /** Asks for copies without waiting for them. */
   public void prefetch(List<Handle> handles) {
-    runner.run(() -> core.prefetch(handles));
+    Strand strand = strand();
+    runner.run(() -> core.prefetch(strand, handles));
   }
 
   /** Drafts a write. The value is a slot's value, with a handle for a reference. */
@@ -110,6 +116,99 @@ public final class Node implements AutoCloseable {
   /** Takes a lock, or re-enters it. */
   public void acquire(Strand strand, Handle handle, Mode mode) {
     runner.blockUntil(() -> core.acquire(strand, handle, mode));
+  }
+
+  /** Takes a lock unless the time passes or the thread is interrupted; then it holds nothing. */
+  public boolean acquire(Strand strand, Handle handle, Mode mode, long limitNanos)
+      throws InterruptedException {
+    return runner.blockUntil(
+        () -> core.acquire(strand, handle, mode), limitNanos, () -> core.cancel(strand, handle));
+  }
+
+  /** See {@link NodeCore#acquireUnlessUsed}. */
+  public boolean acquireUnlessUsed(Strand strand, Handle handle, Mode mode) {
+    return runner.block(() -> core.acquireUnlessUsed(strand, handle, mode));
+  }
+
+  /**
+   * Sleeps until {@code seen} may no longer be the object's saved version, or returns false when
+   * the time has passed. It sends nothing, and may return early: read again to find out.
+   */
+  public boolean awaitChange(Strand strand, Handle handle, Slots seen, long limitNanos)
+      throws InterruptedException {
+    return runner.blockUntil(
+        () -> core.awaitChange(strand, handle, seen),
+        limitNanos,
+        () -> core.cancel(strand, handle));
+  }
+
+  /**
+   * Runs {@code body} under all the locks, and publishes its writes as one batch or, if it throws,
+   * drops them. The locks are taken in one order on every node.
+   */
+  public <T extends @Nullable Object> T atomically(
+      Strand strand, List<Handle> locks, Supplier<T> body) {
+    List<Handle> held = new ArrayList<>();
+    try {
+      for (Handle lock : locks.stream().sorted(Comparator.comparingLong(Handle::id)).toList()) {
+        acquire(strand, lock, Mode.WRITE);
+        held.add(lock);
+      }
+      runner.run(() -> core.beginAtomic(strand));
+      boolean[] completed = {false};
+      try {
+        T result = body.get();
+        completed[0] = true;
+        return result;
+      } finally {
+        held.addAll(runner.call(() -> core.endAtomic(strand, completed[0])));
+      }
+    } finally {
+      releaseAll(strand, held);
+    }
+  }
+
+  /** Runs {@code body} on one saved state of the heap. After a failover it may run again. */
+  public <T extends @Nullable Object> T snapshot(Strand strand, Supplier<T> body) {
+    if (strand.isInSnapshot()) {
+      return body.get();
+    }
+    for (int attempt = 0; attempt < SNAPSHOT_ATTEMPTS; attempt++) {
+      runner.blockUntil(() -> core.openMoment(strand));
+      T result;
+      try {
+        result = body.get();
+      } catch (RuntimeException | Error e) {
+        // The body may have wrapped the signal to start again, or failed because of it.
+        if (runner.call(() -> core.closeMoment(strand))) {
+          throw e;
+        }
+        continue;
+      }
+      if (runner.call(() -> core.closeMoment(strand))) {
+        return result;
+      }
+    }
+    throw new HeapUnavailableException(
+        "A snapshot had to start again "
+            + SNAPSHOT_ATTEMPTS
+            + " times, because more changed meanwhile than the stripe keeps, or the active kept"
+            + " changing. Read less in one snapshot.");
+  }
+
+  /** Releases every lock, whatever is thrown, and then throws the first failure. */
+  public void releaseAll(Strand strand, List<Handle> locks) {
+    RuntimeException failure = null;
+    for (Handle lock : locks) {
+      try {
+        release(strand, lock);
+      } catch (RuntimeException e) {
+        failure = failure == null ? e : failure;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
   }
 
   /** Takes a lock only if its grant is here and no thread is in the way. */

@@ -8,7 +8,6 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
 import java.util.List;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,12 +22,12 @@ import org.jspecify.annotations.Nullable;
 public final class NodeCore {
   public static final long TICK_NANOS = 25_000_000;
 
-  private final NodeSettings settings;
   private final Incarnation node;
+  private final Sections sections;
 
   public NodeCore(NodeSettings settings, Environment environment) {
-    this.settings = settings;
-    this.node = new Incarnation(settings, environment);
+    node = new Incarnation(settings, environment);
+    sections = new Sections(node, settings.timeLimit());
   }
 
   public Strand newStrand(Runnable wake) {
@@ -71,7 +70,9 @@ public final class NodeCore {
 
   public boolean acquire(Strand strand, Handle handle, Mode mode) {
     Strand.Hold hold = strand.holdOn(handle);
-    if (hold != null) {
+    if (strand.isInSnapshot()) {
+      return true;
+    } else if (hold != null) {
       if (!hold.mode.covers(mode)) {
         throw new UnshareableException(
             "The thread holds this shared lock for reading, and would wait for itself to write."
@@ -81,21 +82,37 @@ public final class NodeCore {
       return true;
     }
     try {
-      return finish(strand, mayGoOn(strand) && enter(strand, handle, mode));
+      return sections.finish(
+          strand, sections.mayGoOn(strand) && sections.enter(strand, handle, mode));
     } catch (HeapException e) {
-      node.locks.stopWaiting(strand, handle);
+      cancel(strand, handle);
       throw e;
     }
   }
 
   /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */
   public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
-    if (strand.holds(handle)) {
+    if (strand.holds(handle) || strand.isInSnapshot()) {
       return acquire(strand, handle, mode);
     }
-    return mayGoOn(strand)
+    return sections.mayGoOn(strand)
         && node.locks.isFreeFor(strand, handle, mode)
-        && enter(strand, handle, mode);
+        && sections.enter(strand, handle, mode);
+  }
+
+  /**
+   * Takes a lock unless a thread, on any node, is using it. It waits only for messages: an idle
+   * grant elsewhere is recalled. The result is whether the lock was taken.
+   */
+  public @Nullable Boolean acquireUnlessUsed(Strand strand, Handle handle, Mode mode) {
+    if (!strand.holds(handle) && !strand.isInSnapshot()) {
+      if (node.locks.isUsedAgainst(strand, handle, mode)) {
+        cancel(strand, handle);
+        return false;
+      }
+      strand.probes = true;
+    }
+    return acquire(strand, handle, mode) ? Boolean.TRUE : null;
   }
 
   /**
@@ -104,45 +121,96 @@ public final class NodeCore {
    * this throws.
    */
   public boolean release(Strand strand, Handle handle) {
-    if (!strand.awaitingResult) {
-      Strand.Hold hold = held(strand, handle);
-      if (hold.depth > 1) {
-        hold.depth--;
-        return true;
-      }
-      // An enclosing lock's release vouches for what was read under a read lock.
-      boolean vouches = hold.mode == Mode.WRITE || strand.holdCount() == 1;
-      try {
-        if (vouches && !finish(strand, mayGoOn(strand) && publish(strand, hold.mode))) {
-          return false;
-        }
-      } catch (HeapException e) {
-        node.locks.exit(strand, hold);
-        endSectionIfLast(strand);
-        throw e;
-      }
-      node.locks.exit(strand, hold);
-      if (!vouches) {
-        return true;
-      }
+    return strand.isInSnapshot() || sections.release(strand, handle);
+  }
+
+  /**
+   * Completes once {@code seen} may no longer be the object's saved version. It has no time limit,
+   * since it relies on nothing.
+   */
+  public boolean awaitChange(Strand strand, Handle handle, Slots seen) {
+    return node.isLeaving() || node.copies.hasChanged(strand, handle, seen);
+  }
+
+  /** Withdraws a waiting call to take a lock or await a change, instead of repeating it. */
+  public void cancel(Strand strand, Handle handle) {
+    node.locks.stopWaiting(strand, handle);
+    node.copies.stopWaiting(strand, handle);
+    node.stalls.done(strand);
+  }
+
+  /**
+   * Starts a stretch in which the strand publishes nothing: the write locks that it leaves stay
+   * held. Stretches nest.
+   */
+  public void beginAtomic(Strand strand) {
+    node.batches.mark(strand);
+  }
+
+  /**
+   * Ends the stretch, and unless {@code keep} undoes its writes. Returns the locks that the strand
+   * must now release.
+   */
+  public List<Handle> endAtomic(Strand strand, boolean keep) {
+    node.batches.unmark(strand, keep);
+    if (strand.isAtomic()) {
+      return List.of();
     }
-    return awaitResult(strand);
+    List<Handle> kept = List.copyOf(strand.keptLocks);
+    strand.keptLocks.clear();
+    return kept;
+  }
+
+  /**
+   * Fixes the strand's reads to the heap as it is saved now. Until {@link #closeMoment} its locks
+   * do nothing, it cannot write, and a read may throw {@link MomentLostException}.
+   */
+  public boolean openMoment(Strand strand) {
+    if (strand.holdCount() > 0) {
+      throw new UnshareableException(
+          "A snapshot cannot start while the thread holds a shared lock, because it would not show"
+              + " the thread's own writes. Take the snapshot outside the lock.");
+    }
+    try {
+      return sections.finish(strand, sections.mayGoOn(strand) && node.moments.open(strand));
+    } catch (HeapException e) {
+      node.moments.close(strand);
+      throw e;
+    }
+  }
+
+  /** Returns whether every read in the moment succeeded. */
+  public boolean closeMoment(Strand strand) {
+    boolean whole = strand.moment != null && !strand.moment.spoiled;
+    node.moments.close(strand);
+    return whole;
   }
 
   /** Returns up to {@code limit} of a concurrent map's buckets, as saved. */
   public @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit) {
     try {
-      Page page = mayGoOn(strand) ? node.scans.scan(strand, map, afterBucket, limit) : null;
-      finish(strand, page != null);
+      Page page =
+          sections.mayGoOn(strand) ? node.scans.scan(strand, map, afterBucket, limit) : null;
+      sections.finish(strand, page != null);
       return page;
-    } catch (HeapException e) {
+    } catch (HeapException | MomentLostException e) {
       node.scans.stopWaiting(strand);
+      node.stalls.done(strand);
       throw e;
     }
   }
 
   public void prefetch(List<Handle> handles) {
     node.copies.fetch(handles);
+  }
+
+  /** Prefetches the versions that this strand would read. */
+  public void prefetch(Strand strand, List<Handle> handles) {
+    if (strand.moment == null) {
+      prefetch(handles);
+    } else {
+      node.moments.fetch(strand.moment, handles);
+    }
   }
 
   /** Asks for a grant without waiting for it. */
@@ -152,8 +220,9 @@ public final class NodeCore {
   }
 
   public long fencingToken(Strand strand, Handle handle) {
-    long token = held(strand, handle).lock.token;
-    throwIfFailed(strand); // The lock may have been lost and granted again, with a newer token.
+    long token = strand.requireHoldOn(handle).lock.token;
+    sections.throwIfFailed(
+        strand); // The lock may have been lost and granted again, with a newer token.
     return token;
   }
 
@@ -210,23 +279,20 @@ public final class NodeCore {
     node.stop();
   }
 
-  private boolean enter(Strand strand, Handle handle, Mode mode) {
-    node.cache.use(handle);
-    if (strand.holdCount() == 0) {
-      strand.incarnation = node.id();
-    }
-    return node.locks.enter(strand, handle, mode);
-  }
-
   private @Nullable Slots readBeneathDraft(Strand strand, Handle handle) {
     try {
-      Slots version = mayGoOn(strand) ? node.copies.read(strand, handle) : null;
-      if (!finish(strand, version != null)) {
+      Slots version = null;
+      if (sections.mayGoOn(strand)) {
+        Moment moment = strand.moment;
+        version =
+            moment == null ? node.copies.read(strand, handle) : node.moments.read(moment, handle);
+      }
+      if (!sections.finish(strand, version != null)) {
         strand.fetched = null; // After a lapse it could be any age.
       }
       return version;
-    } catch (HeapException e) {
-      node.copies.stopWaiting(strand, handle);
+    } catch (HeapException | MomentLostException e) {
+      cancel(strand, handle);
       throw e;
     }
   }
@@ -234,125 +300,16 @@ public final class NodeCore {
   private @Nullable Edit draft(Strand strand, Handle handle, long slotsNeeded) {
     if (!strand.holdsWriteLock()) {
       throw new UnlockedWriteException(
-          "A shared object was written with no shared write lock held. Put the write inside"
-              + " `synchronized` on a shared object.");
+          strand.isInSnapshot()
+              ? "A shared object was written inside a snapshot, which only reads. Write after it ends."
+              : "A shared object was written with no shared write lock held. Put the write inside"
+                  + " `synchronized` on a shared object.");
     }
     if (slotsNeeded > Limits.OBJECT_SLOTS) {
-      throw fail(strand, Failures.refused(Refusal.OBJECT_TOO_LARGE));
+      throw sections.fail(strand, Failures.refused(Refusal.OBJECT_TOO_LARGE));
     }
     Slots base = readBeneathDraft(strand, handle);
     return base == null ? null : node.batches.draft(strand, handle, base);
-  }
-
-  private boolean publish(Strand strand, Mode mode) {
-    boolean writes = mode == Mode.WRITE && !strand.drafts.isEmpty();
-    if (writes && !node.batches.hasRoom(strand)) {
-      return false;
-    }
-    if (writes && !node.batches.publish(strand)) {
-      throw fail(strand, Failures.TOO_LARGE);
-    }
-    strand.published = writes;
-    return true;
-  }
-
-  private boolean awaitResult(Strand strand) {
-    Batch newest = strand.dependencies.newestUnsettled();
-    if (newest != null && !node.isStopped() && node.stalls.mayWait(strand)) {
-      newest.wakeWhenSettled(strand);
-      strand.awaitingResult = true;
-      return false;
-    }
-    strand.awaitingResult = false;
-    node.stalls.done(strand);
-    Supplier<HeapException> failure = strand.dependencies.failure();
-    if (newest != null) {
-      failure = strand.published ? Failures.outcomeUnknown(why()) : Failures.unavailable(why());
-    } else if (failure != null && !strand.published) {
-      failure = dependencyFailed(failure);
-    }
-    HeapException thrown = failure == null ? null : fail(strand, failure);
-    endSectionIfLast(strand);
-    if (thrown != null) {
-      throw thrown;
-    }
-    return true;
-  }
-
-  /** Another thread's batch failed. This thread's own outcome is known: nothing is saved. */
-  private static Supplier<HeapException> dependencyFailed(Supplier<HeapException> cause) {
-    boolean leaseLost = cause == Failures.EXPIRED || cause == Failures.FORGOTTEN;
-    return leaseLost ? Failures.EXPIRED : Failures.refused(Refusal.DEPENDS_ON_REFUSED);
-  }
-
-  /** Returns whether the strand may rely on this node's grants and copies now. */
-  private boolean mayGoOn(Strand strand) {
-    throwIfFailed(strand);
-    Batch owed = strand.owed;
-    if (owed != null && !owed.isSettled()) {
-      owed.wakeWhenSettled(strand);
-      return false;
-    }
-    strand.owed = null;
-    return node.lease.isValid();
-  }
-
-  private void throwIfFailed(Strand strand) {
-    if (strand.failure != null) {
-      throw fail(strand, strand.failure);
-    } else if (node.isLeaving()) {
-      throw fail(strand, Failures.unavailable(why()));
-    } else if (strand.holdCount() > 0 && strand.incarnation != node.id()) {
-      throw fail(strand, Failures.EXPIRED);
-    }
-    Supplier<HeapException> inherited = strand.dependencies.failure();
-    if (inherited != null) {
-      throw fail(strand, dependencyFailed(inherited));
-    }
-  }
-
-  /** Ends a call that is done, or lets it wait within the time limit. */
-  private boolean finish(Strand strand, boolean done) {
-    if (done) {
-      node.stalls.done(strand);
-    } else if (!node.stalls.mayWait(strand)) {
-      throw fail(strand, Failures.unavailable(why()));
-    }
-    return done;
-  }
-
-  /**
-   * Fails the call and the rest of its section. Otherwise the releases that the exception unwinds
-   * would publish half of the thread's work, or hide this failure behind one of their own.
-   */
-  private HeapException fail(Strand strand, Supplier<HeapException> failure) {
-    node.stalls.done(strand);
-    if (strand.holdCount() > 0) {
-      strand.failure = failure;
-    }
-    return failure.get();
-  }
-
-  private void endSectionIfLast(Strand strand) {
-    if (strand.holdCount() == 0) {
-      node.batches.dropDrafts(strand);
-      Batch newest = strand.dependencies.newestUnsettled();
-      if (newest != null) {
-        strand.owed = newest;
-      }
-      strand.dependencies = Dependencies.NONE;
-      strand.failure = null;
-    }
-  }
-
-  private String why() {
-    return node.isLeaving()
-        ? "This node has left the heap."
-        : "No server has served this node for "
-            + settings.timeLimit().toMillis()
-            + " ms ("
-            + describeServers()
-            + "). Service returns by itself when enough servers do.";
   }
 
   private boolean letGo(Handle handle) {
@@ -361,13 +318,5 @@ public final class NodeCore {
       node.copies.letGo(handle);
     }
     return idle;
-  }
-
-  private static Strand.Hold held(Strand strand, Handle handle) {
-    Strand.Hold hold = strand.holdOn(handle);
-    if (hold == null) {
-      throw new IllegalMonitorStateException("The thread does not hold this shared lock.");
-    }
-    return hold;
   }
 }

@@ -39,6 +39,9 @@ final class Scans {
   /** Returns the page, or null after asking for it. */
   @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit) {
     Scan scan = strand.scan;
+    if (strand.moment != null && (scan == null || scan.page == null)) {
+      Moments.spoilIfLost(strand.moment);
+    }
     if (scan == null) {
       scan = new Scan(++requests, strand, map.id(), afterBucket, limit);
       strand.scan = scan;
@@ -70,6 +73,14 @@ final class Scans {
   }
 
   private void send(Scan scan) {
-    link.send(stripe -> stripe.scan(scan.request, scan.map, scan.afterBucket, scan.limit));
+    Moment moment = scan.strand.moment;
+    link.send(
+        stripe -> {
+          if (moment == null) {
+            stripe.scan(scan.request, scan.map, scan.afterBucket, scan.limit);
+          } else {
+            stripe.scanAt(moment.number, scan.request, scan.map, scan.afterBucket, scan.limit);
+          }
+        });
   }
 }

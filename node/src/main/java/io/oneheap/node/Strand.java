@@ -4,8 +4,10 @@ import io.oneheap.HeapException;
 import io.oneheap.protocol.Mode;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -43,10 +45,24 @@ public final class Strand {
   /** A batch that the strand gave up waiting for. It goes no further until that is settled. */
   @Nullable Batch owed;
 
+  /** The drafts as they were when each open atomic stretch began, innermost last. */
+  final List<Map<Handle, Edit>> marks = new ArrayList<>(0);
+
+  /** The write locks that were left within those stretches, and are released after them. */
+  final Set<Handle> keptLocks = new LinkedHashSet<>();
+
+  @Nullable Moment moment;
+
   // The state of a call that has to be repeated.
   boolean stalled;
   long stalledSinceNanos;
   Mode queuedFor = Mode.NONE;
+
+  /** Whether it waits for a lock only until it hears that another thread is using it. */
+  boolean probes;
+
+  int probeNumber;
+  boolean heardBusy;
   boolean awaitingResult;
   boolean published;
   @Nullable Slots fetched;
@@ -62,6 +78,34 @@ public final class Strand {
 
   public boolean holds(Handle handle) {
     return holdOn(handle) != null;
+  }
+
+  /** Returns how many times over the strand holds a lock, and so must release it. */
+  public int depth(Handle handle) {
+    Hold hold = holdOn(handle);
+    return hold == null ? 0 : hold.depth - (keptLocks.contains(handle) ? 1 : 0);
+  }
+
+  public boolean isAtomic() {
+    return !marks.isEmpty();
+  }
+
+  public boolean isInSnapshot() {
+    return moment != null;
+  }
+
+  Hold requireHoldOn(Handle handle) {
+    Hold hold = holdOn(handle);
+    if (hold == null) {
+      throw new IllegalMonitorStateException("The thread does not hold this shared lock.");
+    }
+    return hold;
+  }
+
+  void endProbe() {
+    probes = false;
+    probeNumber = 0;
+    heardBusy = false;
   }
 
   int holdCount() {

@@ -3,6 +3,7 @@ package io.oneheap.node;
 import static java.util.stream.Collectors.joining;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Role;
 import io.oneheap.protocol.ToNodeCodec;
@@ -10,8 +11,10 @@ import io.oneheap.protocol.ToStripe;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,15 @@ final class StripeLink {
     if (active != null) {
       active.send(messages);
       unflushed = true;
+    }
+  }
+
+  /** Sends as many messages as the ids need. */
+  void sendIds(long[] ids, BiConsumer<ToStripe, long[]> message) {
+    for (int from = 0; from < ids.length; from += Limits.IDS_PER_MESSAGE) {
+      long[] part =
+          Arrays.copyOfRange(ids, from, Math.min(ids.length, from + Limits.IDS_PER_MESSAGE));
+      send(stripe -> message.accept(stripe, part));
     }
   }
 

@@ -51,6 +51,12 @@ public interface ToNode {
   /** Asks for a grant back, down to {@code keep}. */
   void recall(long lock, Mode keep);
 
+  /** Asks, after a recall, whether a thread is the reason that the grant has not come back. */
+  void probe(long lock, long ticket);
+
+  /** A thread on another node was using the lock after the probe of this number was sent. */
+  void busy(long lock, int number);
+
   /**
    * Gives an object, asked for or not, and follows it. One that does not exist, such as an empty
    * bucket, has stamp 0, type 0 and no slots.
@@ -70,4 +76,13 @@ public interface ToNode {
    * @param more whether buckets remain after these
    */
   void page(long request, long entries, long[] buckets, boolean more);
+
+  /** The moment is the saved state at this point in the stream. */
+  void momentOpened(long moment, long stamp);
+
+  /** Gives an object as it was at a moment. It is not followed. */
+  void pastCopy(long moment, long id, long stamp, int type, Input body);
+
+  /** Answers a request for a moment that the stripe had no more room to keep. */
+  void momentLost(long moment);
 }

@@ -20,6 +20,11 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   private static final int UNCHANGED = 11;
   private static final int INVALIDATE = 12;
   private static final int PAGE = 13;
+  private static final int PROBE = 14;
+  private static final int BUSY = 15;
+  private static final int MOMENT_OPENED = 16;
+  private static final int PAST_COPY = 17;
+  private static final int MOMENT_LOST = 18;
   private static final int MAX_SERVERS = 3;
 
   public ToNodeCodec(Connection connection) {
@@ -44,6 +49,17 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
       case UNCHANGED -> to.unchanged(Ids.read(in), in.readVar());
       case INVALIDATE -> to.invalidate(Ids.read(in));
       case PAGE -> to.page(in.readVar(), in.readVar(), readIds(in), in.readBoolean());
+      case PROBE -> to.probe(Ids.read(in), in.readVar());
+      case BUSY -> to.busy(Ids.read(in), in.readInt(Integer.MAX_VALUE));
+      case MOMENT_OPENED -> to.momentOpened(in.readVar(), in.readVar());
+      case PAST_COPY ->
+          to.pastCopy(
+              in.readVar(),
+              Ids.read(in),
+              in.readVar(),
+              in.readInt(Integer.MAX_VALUE),
+              in.readSized());
+      case MOMENT_LOST -> to.momentLost(in.readVar());
       default -> throw new MalformedException("unknown message " + tag);
     }
   }
@@ -129,5 +145,30 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   @Override
   public void page(long request, long entries, long[] buckets, boolean more) {
     writeIds(begin(PAGE).writeVar(request).writeVar(entries), buckets).writeBoolean(more);
+  }
+
+  @Override
+  public void probe(long lock, long ticket) {
+    begin(PROBE).writeVar(lock).writeVar(ticket);
+  }
+
+  @Override
+  public void busy(long lock, int number) {
+    begin(BUSY).writeVar(lock).writeVar(number);
+  }
+
+  @Override
+  public void momentOpened(long moment, long stamp) {
+    begin(MOMENT_OPENED).writeVar(moment).writeVar(stamp);
+  }
+
+  @Override
+  public void pastCopy(long moment, long id, long stamp, int type, Input body) {
+    begin(PAST_COPY).writeVar(moment).writeVar(id).writeVar(stamp).writeVar(type).writeSized(body);
+  }
+
+  @Override
+  public void momentLost(long moment) {
+    begin(MOMENT_LOST).writeVar(moment);
   }
 }

@@ -49,6 +49,15 @@ public interface ToStripe {
    */
   void giveBack(long lock, long token, Mode keep, long afterBatch);
 
+  /**
+   * Asks whether a thread is using a lock that this node is queued for. The answer is the grant or
+   * {@link ToNode#busy}, and the node stays queued either way.
+   */
+  void probe(long lock, int number);
+
+  /** Answers {@link ToNode#probe} if a thread keeps the node from returning the lock. */
+  void busy(long lock, long ticket);
+
   /** Asks for copies. The stripe answers and follows every one. */
   void fetch(List<Want> wants);
 
@@ -60,6 +69,19 @@ public interface ToStripe {
 
   /** Asks for up to {@code limit} of a map's buckets, in id order, above {@code afterBucket}. */
   void scan(long request, long map, long afterBucket, int limit);
+
+  /**
+   * Asks the stripe to keep the heap readable as it is now, for as long as this connection lasts.
+   */
+  void openMoment(long moment);
+
+  /** Asks for objects as they were at a moment. */
+  void fetchAt(long moment, long[] ids);
+
+  /** A {@link #scan} as of a moment. Entries are counted only if the limit is 0. */
+  void scanAt(long moment, long request, long map, long afterBucket, int limit);
+
+  void closeMoment(long moment);
 
   /** Asks to extend the lease. The stripe echoes {@code sentAt} and never reads it. */
   void renew(long sentAt);

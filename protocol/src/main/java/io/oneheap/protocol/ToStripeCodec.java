@@ -18,6 +18,12 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   private static final int SCAN = 10;
   private static final int RENEW = 11;
   private static final int LEAVE = 12;
+  private static final int PROBE = 13;
+  private static final int BUSY = 14;
+  private static final int OPEN_MOMENT = 15;
+  private static final int FETCH_AT = 16;
+  private static final int SCAN_AT = 17;
+  private static final int CLOSE_MOMENT = 18;
 
   public ToStripeCodec(Connection connection) {
     super(connection);
@@ -51,6 +57,18 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
           to.scan(in.readVar(), Ids.read(in), in.readVar(), in.readInt(Limits.IDS_PER_MESSAGE));
       case RENEW -> to.renew(in.readFixed());
       case LEAVE -> to.leave();
+      case PROBE -> to.probe(Ids.read(in), in.readInt(Integer.MAX_VALUE));
+      case BUSY -> to.busy(Ids.read(in), in.readVar());
+      case OPEN_MOMENT -> to.openMoment(in.readVar());
+      case FETCH_AT -> to.fetchAt(in.readVar(), readIds(in));
+      case SCAN_AT ->
+          to.scanAt(
+              in.readVar(),
+              in.readVar(),
+              Ids.read(in),
+              in.readVar(),
+              in.readInt(Limits.IDS_PER_MESSAGE));
+      case CLOSE_MOMENT -> to.closeMoment(in.readVar());
       default -> throw new MalformedException("unknown message " + tag);
     }
   }
@@ -123,6 +141,41 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   @Override
   public void leave() {
     begin(LEAVE);
+  }
+
+  @Override
+  public void probe(long lock, int number) {
+    begin(PROBE).writeVar(lock).writeVar(number);
+  }
+
+  @Override
+  public void busy(long lock, long ticket) {
+    begin(BUSY).writeVar(lock).writeVar(ticket);
+  }
+
+  @Override
+  public void openMoment(long moment) {
+    begin(OPEN_MOMENT).writeVar(moment);
+  }
+
+  @Override
+  public void fetchAt(long moment, long[] ids) {
+    writeIds(begin(FETCH_AT).writeVar(moment), ids);
+  }
+
+  @Override
+  public void scanAt(long moment, long request, long map, long afterBucket, int limit) {
+    begin(SCAN_AT)
+        .writeVar(moment)
+        .writeVar(request)
+        .writeVar(map)
+        .writeVar(afterBucket)
+        .writeVar(limit);
+  }
+
+  @Override
+  public void closeMoment(long moment) {
+    begin(CLOSE_MOMENT).writeVar(moment);
   }
 
   private static void writeWants(Output out, List<Want> wants) {

@@ -110,6 +110,12 @@ final class Samples {
     to.scan(14, ID, Ids.bucket(15), Limits.IDS_PER_MESSAGE);
     to.renew(Long.MIN_VALUE);
     to.leave();
+    to.probe(ID, Integer.MAX_VALUE);
+    to.busy(ID, 16);
+    to.openMoment(17);
+    to.fetchAt(18, new long[] {19, 20});
+    to.scanAt(21, 22, ID, Ids.bucket(23), 24);
+    to.closeMoment(25);
   }
 
   static void messages(ToNode to) {
@@ -128,6 +134,11 @@ final class Samples {
     to.unchanged(ID, 10);
     to.invalidate(ID);
     to.page(11, 12, new long[] {13, 14}, true);
+    to.probe(ID, 15);
+    to.busy(ID, 16);
+    to.momentOpened(17, 18);
+    to.pastCopy(19, ID, 20, 21, new Input(body()));
+    to.momentLost(22);
   }
 
   static byte[] toStripeFrame() {

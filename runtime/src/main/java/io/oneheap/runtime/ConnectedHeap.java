@@ -8,7 +8,9 @@ import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.collections.BucketTable;
+import java.util.Collection;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** The heap as a program sees it. */
 final class ConnectedHeap implements Heap {
@@ -48,6 +50,30 @@ final class ConnectedHeap implements Heap {
               return requireNonNull(Shared.encode(made, partition, where));
             });
     return (T) requireNonNull(Shared.decode(value));
+  }
+
+  @Override
+  public <T extends @Nullable Object> T snapshot(Supplier<T> body) {
+    return node.snapshot(node.strand(), body);
+  }
+
+  @Override
+  public <T extends @Nullable Object> T atomically(Collection<?> locks, Supplier<T> body) {
+    if (locks.isEmpty()) {
+      throw new IllegalArgumentException("atomically needs at least one shared object to lock.");
+    }
+    return node.atomically(node.strand(), locks.stream().map(ConnectedHeap::lockOf).toList(), body);
+  }
+
+  private static Handle lockOf(Object shared) {
+    Handle handle = Shared.handleOf(requireNonNull(shared));
+    if (handle == null) {
+      throw new IllegalArgumentException(
+          "atomically locks shared objects, but this "
+              + shared.getClass().getName()
+              + " is not reachable from a root.");
+    }
+    return handle;
   }
 
   @Override

@@ -112,6 +112,10 @@ public final class Shared {
    */
   public static Strand writer(String what) {
     Strand strand = node().strand();
+    if (strand.isInSnapshot()) {
+      throw new UnlockedWriteException(
+          "Cannot write to " + what + " inside a snapshot, which only reads. Write after it ends.");
+    }
     if (strand.holdsWriteLock() || HeldMonitors.current().startWriting()) {
       return strand;
     }

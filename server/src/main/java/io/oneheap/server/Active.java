@@ -21,6 +21,7 @@ final class Active implements SavedState.Observer {
   final Appender log;
   final Locks locks;
   final Copies copies;
+  final Moments moments;
 
   private final SavedState saved;
   private final ServerSettings settings;
@@ -47,6 +48,7 @@ final class Active implements SavedState.Observer {
         new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), view, saved.tokenEra());
     this.locks = new Locks(tokens::next, counters);
     this.copies = new Copies(saved.store());
+    this.moments = new Moments(saved, copies);
     this.lastLoggedStamp = saved.lastStamp();
     // Each gets a full lease from now, which outlasts any that an earlier view renewed.
     for (Incarnation inherited : saved.roster().live()) {
@@ -163,6 +165,7 @@ final class Active implements SavedState.Observer {
     member.feed = null;
     if (feed != null) {
       copies.close(feed);
+      moments.closeAll(feed);
     }
     locks.forgetRequests(member);
   }
@@ -179,6 +182,11 @@ final class Active implements SavedState.Observer {
         new Records.Batch(
             member.incarnation, number, confirmed, dependsFrom, ++lastLoggedStamp, full, changes);
     log.append(out -> Records.batch(out, batch));
+  }
+
+  @Override
+  public void beforeBatch(Records.Batch batch) {
+    moments.beforeBatch(batch);
   }
 
   /** The order matters: invalidations, then the result, then any grant that waited for it. */

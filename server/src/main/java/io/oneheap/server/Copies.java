@@ -1,6 +1,5 @@
 package io.oneheap.server;
 
-import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Want;
 import io.oneheap.server.Outboxes.Outbox;
 import io.oneheap.store.ObjectStore;
@@ -78,10 +77,15 @@ final class Copies {
       return;
     }
     if (want.stamp() == Want.NO_COPY) {
-      // These go first, so that the thread that waits for the object wakes with all in place.
-      neighbours.walk(want.id(), id -> follow(feed, id), (id, version) -> send(feed, id, version));
+      sendNeighbours(feed, want.id());
     }
     send(feed, want.id(), store.read(want.id()));
+  }
+
+  /** These go first, so that the thread that waits for the object wakes with all in place. */
+  void sendNeighbours(Feed feed, long start) {
+    neighbours.walk(
+        start, id -> id != start && follow(feed, id), (id, version) -> send(feed, id, version));
   }
 
   void page(Feed feed, long request, long map, long afterBucket, int limit) {
@@ -138,10 +142,7 @@ final class Copies {
   }
 
   private static void send(Feed feed, long id, ObjectStore.Version version) {
-    int bytes = version.body().remaining();
     feed.outbox.now().copy(id, version.stamp(), version.type(), version.body());
-    if (bytes >= Limits.FRAME_TARGET_BYTES) {
-      feed.outbox.send(); // Only what is sent counts against the connection's room.
-    }
+    feed.outbox.sendIfLarge(version.body());
   }
 }

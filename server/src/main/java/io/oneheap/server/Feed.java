@@ -61,6 +61,14 @@ final class Feed {
     submit(() -> outbox.now().recall(lock, keep));
   }
 
+  void probe(long lock, long ticket) {
+    submit(() -> outbox.now().probe(lock, ticket));
+  }
+
+  void busy(long lock, int number) {
+    submit(() -> outbox.now().busy(lock, number));
+  }
+
   /** Works on the backlog for a bounded time. Returns whether it is now empty. */
   boolean catchUp() {
     long enough = outbox.bytesSent() + Outboxes.ROOM_BYTES;
@@ -70,7 +78,8 @@ final class Feed {
     return backlog.isEmpty();
   }
 
-  private void submit(Runnable answer) {
+  /** Makes an answer now, or in its turn once the connection has room. */
+  void submit(Runnable answer) {
     if (backlog.isEmpty()) {
       if (outbox.hasRoom()) {
         answer.run();

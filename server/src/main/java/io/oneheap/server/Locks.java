@@ -39,6 +39,9 @@ final class Locks {
     private List<Want> wants;
     private boolean recallsSent;
 
+    /** The number of the node's unanswered probe, or 0. */
+    private int probe;
+
     private Request(Member member, Mode mode, List<Want> wants) {
       this.member = member;
       this.mode = mode;
@@ -134,6 +137,37 @@ final class Locks {
     }
     lower(member, lock, keep);
     serve(lock);
+  }
+
+  void probe(Member member, long lock, int number) {
+    Request request = member.requests.get(lock);
+    if (request != null) { // Otherwise the grant is on its way.
+      request.probe = number;
+      askHolders(lock, request);
+    }
+  }
+
+  /** Passes a holder's answer on. The ticket names the member that asked, and its probe. */
+  void busy(long lock, long ticket) {
+    Member asker = members.get((int) (ticket >>> Integer.SIZE));
+    Request request = asker == null ? null : asker.requests.get(lock);
+    if (request != null && request.probe == (int) ticket) {
+      request.probe = 0;
+      feed(request.member).busy(lock, (int) ticket);
+    }
+  }
+
+  /** A grant may be idle, and only its holder knows. Each new holder is asked in turn. */
+  private void askHolders(long lock, Request request) {
+    if (request.probe != 0) {
+      long ticket = (long) request.member.number << Integer.SIZE | request.probe;
+      for (int number : holders.numbers(lock)) {
+        Feed feed = holder(number).feed;
+        if (feed != null && number != request.member.number) {
+          feed.probe(lock, ticket);
+        }
+      }
+    }
   }
 
   /** Passes on the locks whose returns rode behind batches that now have saved results. */
@@ -251,6 +285,7 @@ final class Locks {
       if (!head.recallsSent && isHeldAgainst(head.member, lock, head.mode)) {
         head.recallsSent = true;
         recallFromOthers(head.member, lock, head.mode.leaves());
+        queue.forEach(request -> askHolders(lock, request));
       }
       if (!mayGrant(head.member, lock, head.mode)) {
         return;

@@ -231,6 +231,48 @@ final class NodeSession implements ToStripe {
     feed().scan(request, map, afterBucket, limit);
   }
 
+  @Override
+  public void probe(long lock, int number) {
+    Member asker = welcomedMember();
+    active().locks.probe(asker, lock, number);
+  }
+
+  @Override
+  public void busy(long lock, long ticket) {
+    welcomedMember();
+    active().locks.busy(lock, ticket);
+  }
+
+  @Override
+  public void openMoment(long moment) {
+    Feed feed = feed();
+    active().moments.open(feed, moment);
+  }
+
+  @Override
+  public void fetchAt(long moment, long[] ids) {
+    Feed feed = feed();
+    feed.checkBacklog();
+    Moments moments = active().moments;
+    for (long id : ids) {
+      feed.submit(() -> moments.answer(feed, moment, id));
+    }
+  }
+
+  @Override
+  public void scanAt(long moment, long request, long map, long afterBucket, int limit) {
+    Feed feed = feed();
+    feed.checkBacklog();
+    Moments moments = active().moments;
+    feed.submit(() -> moments.page(feed, moment, request, map, afterBucket, limit));
+  }
+
+  @Override
+  public void closeMoment(long moment) {
+    Feed feed = feed();
+    active().moments.close(feed, moment);
+  }
+
   /** One renewal waits for the log at a time. Of those that arrive meanwhile, the last is next. */
   @Override
   public void renew(long sentAt) {

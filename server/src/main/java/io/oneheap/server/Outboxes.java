@@ -1,5 +1,7 @@
 package io.oneheap.server;
 
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.ToNode;
 import io.oneheap.protocol.ToNodeCodec;
 import io.oneheap.protocol.net.Connection;
@@ -76,6 +78,13 @@ final class Outboxes {
       codec.flush();
       counters.nodeBytesSent += codec.bytesSent() - bytesSent;
       bytesSent = codec.bytesSent();
+    }
+
+    /** Follows a message with a body. Only what is sent counts against the connection's room. */
+    void sendIfLarge(Input body) {
+      if (body.remaining() >= Limits.FRAME_TARGET_BYTES) {
+        send();
+      }
     }
 
     long bytesSent() {

@@ -22,6 +22,9 @@ final class SavedState implements Records.Visitor {
 
   /** Hears what each record did, once it has done it. */
   interface Observer {
+    /** The exception: this comes while the store still has what the batch will replace. */
+    void beforeBatch(Records.Batch batch);
+
     void resultSaved(Records.Batch batch, ObjectStore.Outcome outcome);
 
     void expired(Incarnation incarnation);
@@ -74,6 +77,9 @@ final class SavedState implements Records.Visitor {
     Invariants.check(batch.number() == sender.lastBatch() + 1, "batches are logged once, in order");
     Invariants.check(batch.stamp() > lastStamp, "stamps rise");
     lastStamp = batch.stamp();
+    if (observer != null) {
+      observer.beforeBatch(batch);
+    }
     sender.advance(batch.confirmed());
     ObjectStore.Outcome outcome =
         batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom())

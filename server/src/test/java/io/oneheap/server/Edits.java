@@ -4,6 +4,7 @@ import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.Values;
@@ -59,6 +60,13 @@ final class Edits {
   Edits prepend(int serial, int slots) {
     Changes.begin(out, id(serial));
     Changes.splice(out, 0, 0, slots);
+    Changes.end(out);
+    return this;
+  }
+
+  Edits empty(long id) {
+    Changes.begin(out, id);
+    Changes.splice(out, 0, Limits.OBJECT_SLOTS, 0);
     Changes.end(out);
     return this;
   }

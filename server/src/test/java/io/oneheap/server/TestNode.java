@@ -35,6 +35,7 @@ final class TestNode implements Connection.Listener, ToNode {
   long connections;
   long highestStamp;
   long lastBatch;
+  long lastTicket;
   int frames;
   boolean joined;
   boolean frozen;
@@ -228,5 +229,32 @@ final class TestNode implements Connection.Listener, ToNode {
   public void page(long request, long entries, long[] buckets, boolean more) {
     List<String> names = Arrays.stream(buckets).mapToObj(Edits::name).toList();
     heard.add("page " + names + " of " + entries + (more ? ", more" : ""));
+  }
+
+  @Override
+  public void probe(long lock, long ticket) {
+    lastTicket = ticket;
+    heard.add("probe " + name(lock));
+  }
+
+  @Override
+  public void busy(long lock, int number) {
+    heard.add("busy " + name(lock));
+  }
+
+  @Override
+  public void momentOpened(long moment, long stamp) {
+    heard.add("opened " + moment);
+  }
+
+  @Override
+  public void pastCopy(long moment, long id, long stamp, int type, Input body) {
+    heard.add("at " + moment + ":");
+    copy(id, stamp, type, body);
+  }
+
+  @Override
+  public void momentLost(long moment) {
+    heard.add("lost " + moment);
   }
 }

@@ -13,7 +13,7 @@ final class BatchCheck implements Changes.Visitor {
 
   private BatchCheck() {}
 
-  static void check(Input changes) {
+  static LongArrayList check(Input changes) {
     if (changes.remaining() > Limits.BATCH_BYTES) {
       throw new MalformedException("a batch is longer than " + Limits.BATCH_BYTES + " bytes");
     }
@@ -26,6 +26,7 @@ final class BatchCheck implements Changes.Visitor {
         throw new MalformedException("a batch names object " + ids[i] + " twice");
       }
     }
+    return check.ids;
   }
 
   @Override

@@ -54,10 +54,11 @@ public final class ObjectStore {
   /**
    * Checks a batch's {@link Changes}, without consuming them. Any store can apply one that passes.
    *
+   * @return the objects that they name
    * @throws MalformedException if they break the format, are too long or name an object twice
    */
-  public static void check(Input changes) {
-    BatchCheck.check(changes);
+  public static LongList check(Input changes) {
+    return BatchCheck.check(changes);
   }
 
   /**
@@ -139,6 +140,11 @@ public final class ObjectStore {
     LongList found = new LongArrayList();
     Body.skip(read(id).body(), found::add);
     found.forEach(to);
+  }
+
+  /** Returns the map of each entry in a bucket's body, which it consumes. */
+  public static LongList mapsIn(Input bucketBody) {
+    return MapIndex.mapsOf(bucketBody);
   }
 
   /** Returns how many entries a map has in all its buckets. */

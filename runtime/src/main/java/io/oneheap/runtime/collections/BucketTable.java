@@ -139,23 +139,9 @@ public final class BucketTable {
           change.accept(i, node.read(strand, buckets.get(i)));
         }
       } finally {
-        releaseAll(strand, buckets.subList(first, end));
+        node.releaseAll(strand, buckets.subList(first, end));
       }
       first = end;
-    }
-  }
-
-  private void releaseAll(Strand strand, List<Handle> buckets) {
-    RuntimeException failure = null;
-    for (Handle bucket : buckets) {
-      try {
-        node.release(strand, bucket);
-      } catch (RuntimeException e) {
-        failure = failure == null ? e : failure;
-      }
-    }
-    if (failure != null) {
-      throw failure;
     }
   }
 

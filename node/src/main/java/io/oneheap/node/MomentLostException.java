@@ -1,0 +1,10 @@
+package io.oneheap.node;
+
+/** Unwinds a snapshot's body so that it can start again, as after a failover. */
+public final class MomentLostException extends RuntimeException {
+  private static final long serialVersionUID = 1;
+
+  MomentLostException() {
+    super("The snapshot has to start again. Let this exception pass.");
+  }
+}

@@ -1,0 +1,169 @@
+package io.oneheap.node;
+
+import io.oneheap.HeapException;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Refusal;
+import java.time.Duration;
+import java.util.function.Supplier;
+
+/** Decides when a strand may go on, when its release is complete, and how its section fails. */
+final class Sections {
+  private final Incarnation node;
+  private final Duration timeLimit;
+
+  Sections(Incarnation node, Duration timeLimit) {
+    this.node = node;
+    this.timeLimit = timeLimit;
+  }
+
+  /** Takes a lock or queues for it. The caller has checked {@link #mayGoOn}. */
+  boolean enter(Strand strand, Handle handle, Mode mode) {
+    node.cache.use(handle);
+    if (strand.holdCount() == 0) {
+      strand.incarnation = node.id();
+    }
+    return node.locks.enter(strand, handle, mode);
+  }
+
+  /** See {@link NodeCore#release}. */
+  boolean release(Strand strand, Handle handle) {
+    if (!strand.awaitingResult) {
+      Strand.Hold hold = strand.requireHoldOn(handle);
+      if (hold.depth > 1) {
+        hold.depth--;
+        return true;
+      }
+      if (hold.mode == Mode.WRITE && strand.isAtomic()) {
+        strand.keptLocks.add(handle);
+        return true;
+      }
+      // An enclosing lock's release vouches for what was read under a read lock.
+      boolean vouches = hold.mode == Mode.WRITE || strand.holdCount() == 1;
+      try {
+        if (vouches && !finish(strand, mayGoOn(strand) && publish(strand, hold.mode))) {
+          return false;
+        }
+      } catch (HeapException e) {
+        node.locks.exit(strand, hold);
+        endIfLast(strand);
+        throw e;
+      }
+      node.locks.exit(strand, hold);
+      if (!vouches) {
+        return true;
+      }
+    }
+    return awaitResult(strand);
+  }
+
+  private boolean publish(Strand strand, Mode mode) {
+    boolean writes = mode == Mode.WRITE && !strand.drafts.isEmpty();
+    if (writes && !node.batches.hasRoom(strand)) {
+      return false;
+    }
+    if (writes && !node.batches.publish(strand)) {
+      throw fail(strand, Failures.TOO_LARGE);
+    }
+    strand.published = writes;
+    return true;
+  }
+
+  private boolean awaitResult(Strand strand) {
+    Batch newest = strand.dependencies.newestUnsettled();
+    if (newest != null && !node.isStopped() && node.stalls.mayWait(strand)) {
+      newest.wakeWhenSettled(strand);
+      strand.awaitingResult = true;
+      return false;
+    }
+    strand.awaitingResult = false;
+    node.stalls.done(strand);
+    Supplier<HeapException> failure = strand.dependencies.failure();
+    if (newest != null) {
+      failure = strand.published ? Failures.outcomeUnknown(why()) : Failures.unavailable(why());
+    } else if (failure != null && !strand.published) {
+      failure = dependencyFailed(failure);
+    }
+    HeapException thrown = failure == null ? null : fail(strand, failure);
+    endIfLast(strand);
+    if (thrown != null) {
+      throw thrown;
+    }
+    return true;
+  }
+
+  /** Another thread's batch failed. This thread's own outcome is known: nothing is saved. */
+  private static Supplier<HeapException> dependencyFailed(Supplier<HeapException> cause) {
+    boolean leaseLost = cause == Failures.EXPIRED || cause == Failures.FORGOTTEN;
+    return leaseLost ? Failures.EXPIRED : Failures.refused(Refusal.DEPENDS_ON_REFUSED);
+  }
+
+  /** Returns whether the strand may rely on this node's grants and copies now. */
+  boolean mayGoOn(Strand strand) {
+    throwIfFailed(strand);
+    Batch owed = strand.owed;
+    if (owed != null && !owed.isSettled()) {
+      owed.wakeWhenSettled(strand);
+      return false;
+    }
+    strand.owed = null;
+    return node.lease.isValid();
+  }
+
+  void throwIfFailed(Strand strand) {
+    if (strand.failure != null) {
+      throw fail(strand, strand.failure);
+    } else if (node.isLeaving()) {
+      throw fail(strand, Failures.unavailable(why()));
+    } else if (strand.holdCount() > 0 && strand.incarnation != node.id()) {
+      throw fail(strand, Failures.EXPIRED);
+    }
+    Supplier<HeapException> inherited = strand.dependencies.failure();
+    if (inherited != null) {
+      throw fail(strand, dependencyFailed(inherited));
+    }
+  }
+
+  /** Ends a call that is done, or lets it wait within the time limit. */
+  boolean finish(Strand strand, boolean done) {
+    if (done) {
+      node.stalls.done(strand);
+    } else if (!node.stalls.mayWait(strand)) {
+      throw fail(strand, Failures.unavailable(why()));
+    }
+    return done;
+  }
+
+  /**
+   * Fails the call and the rest of its section. Otherwise the releases that the exception unwinds
+   * would publish half of the thread's work, or hide this failure behind one of their own.
+   */
+  HeapException fail(Strand strand, Supplier<HeapException> failure) {
+    node.stalls.done(strand);
+    if (strand.holdCount() > 0) {
+      strand.failure = failure;
+    }
+    return failure.get();
+  }
+
+  private void endIfLast(Strand strand) {
+    if (strand.holdCount() == 0) {
+      node.batches.dropDrafts(strand);
+      Batch newest = strand.dependencies.newestUnsettled();
+      if (newest != null) {
+        strand.owed = newest;
+      }
+      strand.dependencies = Dependencies.NONE;
+      strand.failure = null;
+    }
+  }
+
+  private String why() {
+    return node.isLeaving()
+        ? "This node has left the heap."
+        : "No server has served this node for "
+            + timeLimit.toMillis()
+            + " ms ("
+            + node.link.describe()
+            + "). Service returns by itself when enough servers do.";
+  }
+}

@@ -1,0 +1,40 @@
+package io.oneheap.server;
+
+import static io.oneheap.protocol.Mode.NONE;
+import static io.oneheap.protocol.Mode.WRITE;
+import static io.oneheap.server.Edits.id;
+
+import org.junit.jupiter.api.Test;
+
+class ProbesTest {
+  private final TestStripe stripe = new TestStripe(1);
+  private final TestNode holder = stripe.node();
+  private final TestNode asker = stripe.node();
+
+  @Test
+  void aBusyHolderTurnsTheAskerAwayButLeavesItQueued() {
+    holder.take(1, WRITE);
+    asker.acquire(1, WRITE);
+    asker.say(s -> s.probe(id(1), 7));
+    holder.hears("recall #1 NONE", "probe #1");
+
+    holder.say(s -> s.busy(id(1), holder.lastTicket));
+    asker.hears("busy #1");
+    holder.giveBack(1, NONE);
+    asker.hears("grant #1 WRITE");
+  }
+
+  @Test
+  void aRequestAheadInTheQueueIsNoProofOfUse() {
+    TestNode ahead = stripe.node();
+    holder.take(1, WRITE);
+    ahead.acquire(1, WRITE);
+    asker.acquire(1, WRITE);
+    asker.say(s -> s.probe(id(1), 7));
+
+    holder.giveBack(1, NONE);
+    ahead.hears("grant #1 WRITE", "recall #1 NONE", "probe #1");
+    ahead.giveBack(1, NONE);
+    asker.hears("grant #1 WRITE");
+  }
+}

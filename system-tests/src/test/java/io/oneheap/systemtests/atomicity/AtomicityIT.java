@@ -1,0 +1,151 @@
+package io.oneheap.systemtests.atomicity;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.Heap;
+import io.oneheap.UnlockedWriteException;
+import io.oneheap.UnshareableException;
+import io.oneheap.systemtests.harness.Pending;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.harness.TestNode;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class AtomicityIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster();
+  private static TestNode one;
+  private static TestNode other;
+
+  @BeforeAll
+  static void startNodes() {
+    one = cluster.node();
+    other = cluster.node();
+  }
+
+  @Test
+  void snapshotsOnEitherNodeSeeWholeTransfersUnderAConstantWriterAndThroughAFailover() {
+    Pending<Void> writer =
+        one.start(
+            heap -> {
+              Bank bank = heap.root("busy", Bank::new);
+              while (!bank.closed) {
+                bank.move(heap);
+              }
+            });
+    for (int round = 0; round < 2; round++) {
+      Pending<Void> beside = one.start(heap -> auditWhileItMoves(heap, 200));
+      Pending<Void> afar = other.start(heap -> auditWhileItMoves(heap, 200));
+      if (round == 1) {
+        cluster.servers().active().kill();
+      }
+      beside.get();
+      afar.get();
+    }
+    other.run(
+        heap -> {
+          Bank bank = heap.root("busy", Bank::new);
+          synchronized (bank) {
+            bank.closed = true;
+          }
+        });
+    writer.get();
+    cluster.servers().startAll();
+  }
+
+  private static void auditWhileItMoves(Heap heap, int moves) {
+    Bank bank = heap.root("busy", Bank::new);
+    for (long end = bank.moves + moves; bank.moves < end; ) {
+      assertThat(heap.snapshot(() -> List.of(bank.total(), (long) bank.accounts.size())))
+          .containsExactly(Bank.TOTAL, (long) Bank.ACCOUNTS);
+    }
+  }
+
+  @Test
+  void aSnapshotKeepsItsMomentWhileThisNodeSavesMore() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("kept", Bank::new);
+          long seen =
+              heap.snapshot(
+                  () -> {
+                    CompletableFuture.runAsync(() -> bank.move(heap)).join();
+                    return bank.moves;
+                  });
+          assertThat(seen).isZero();
+          assertThat(bank.moves).isOne();
+        });
+  }
+
+  @Test
+  void aSnapshotRefusesWritesAndHeldLocks() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("refusals", Bank::new);
+          assertThatThrownBy(() -> heap.snapshot(() -> bank.moves++))
+              .isInstanceOf(UnlockedWriteException.class)
+              .hasMessageContainingAll("moves", "snapshot");
+          assertThatThrownBy(() -> heap.snapshot(() -> bank.accounts.remove(1L)))
+              .isInstanceOf(UnlockedWriteException.class);
+          synchronized (bank) {
+            assertThatThrownBy(() -> heap.snapshot(bank::total))
+                .isInstanceOf(UnshareableException.class);
+          }
+          assertThat(bank.total()).isEqualTo(Bank.TOTAL);
+        });
+  }
+
+  @Test
+  void aBodyThatThrowsLeavesOnlyWhatWasWrittenBeforeIt() {
+    one.run(
+        heap -> {
+          Bank bank = heap.root("undone", Bank::new);
+          Runnable failing =
+              () -> {
+                bank.move(heap);
+                bank.accounts.clear();
+                throw new ArithmeticException();
+              };
+          long batches = heap.statistics().batches();
+          synchronized (bank) {
+            bank.moves = 40;
+            assertThatThrownBy(() -> heap.atomically(List.of(bank), failing))
+                .isInstanceOf(ArithmeticException.class);
+            assertThat(bank.moves).isEqualTo(40);
+          }
+          assertThat(heap.statistics().batches()).isEqualTo(batches + 1);
+        });
+    other.run(
+        heap -> {
+          Bank bank = heap.root("undone", Bank::new);
+          assertThat(heap.snapshot(() -> List.of(bank.moves, bank.total())))
+              .containsExactly(40L, Bank.TOTAL);
+        });
+  }
+
+  @Test
+  void locksNamedInOppositeOrdersDoNotDeadlock() {
+    Pending<Void> forth = one.start(heap -> pay(heap, 1, 2));
+    other.run(heap -> pay(heap, 2, 1));
+    forth.get();
+    long balance = one.call(heap -> heap.root("order", Bank::new).accounts.get(1L).balance());
+    assertThat(balance).isEqualTo(100);
+  }
+
+  private static void pay(Heap heap, long from, long to) {
+    Bank bank = heap.root("order", Bank::new);
+    Bank.Account payer = bank.accounts.get(from);
+    Bank.Account payee = bank.accounts.get(to);
+    for (int i = 0; i < 300; i++) {
+      heap.atomically(
+          List.of(payer, payee),
+          () -> {
+            payer.balance--;
+            payee.balance++;
+          });
+    }
+  }
+}

@@ -1,0 +1,2 @@
+/** Many reads as one moment, and many writes as one batch. */
+package io.oneheap.systemtests.atomicity;
