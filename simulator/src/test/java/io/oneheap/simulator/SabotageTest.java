@@ -24,14 +24,14 @@ class SabotageTest {
   void withoutFencingAnExpiredSectionOverwritesTheNextHolder() throws Exception {
     assertBreaks(
         Promise.ONE_WRITER,
-        new Sabotage.Cut("node.NodeCore", "enter", "id", 0L),
+        new Sabotage.Cut("node.Sections", "enter", "id", 0L),
         new Sabotage.Cut("node.NodeCore", "throwIfFailed", "id", 0L));
   }
 
   @Test
   void withoutTheLeaseCheckACutOffNodeServesStaleData() throws Exception {
     assertBreaks(
-        Promise.NO_STALE_SERVICE, new Sabotage.Cut("node.NodeCore", "mayGoOn", "isValid", true));
+        Promise.NO_STALE_SERVICE, new Sabotage.Cut("node.Sections", "mayGoOn", "isValid", true));
   }
 
   @Test
