@@ -25,7 +25,7 @@ class SabotageTest {
     assertBreaks(
         Promise.ONE_WRITER,
         new Sabotage.Cut("node.Sections", "enter", "id", 0L),
-        new Sabotage.Cut("node.NodeCore", "throwIfFailed", "id", 0L));
+        new Sabotage.Cut("node.Sections", "throwIfFailed", "id", 0L));
   }
 
   @Test
