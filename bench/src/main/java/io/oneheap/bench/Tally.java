@@ -22,6 +22,8 @@ final class Tally {
   private long unserved;
   private long longestMicros;
   private long handOffs;
+  private long fetches;
+  private long evictions;
   private long bytesSent;
 
   void add(Second second) {
@@ -31,6 +33,8 @@ final class Tally {
     longestMicros = Math.max(longestMicros, second.failedMicros().getMaxValue());
     unserved += second.unserved();
     handOffs += second.handOffs();
+    fetches += second.fetches();
+    evictions += second.evictions();
     bytesSent += second.bytesSent();
   }
 
@@ -87,6 +91,14 @@ final class Tally {
 
   long handOffs() {
     return handOffs;
+  }
+
+  long fetches() {
+    return fetches;
+  }
+
+  long evictions() {
+    return evictions;
   }
 
   long bytesSent() {

@@ -39,6 +39,6 @@ class TimelineTest {
     Histogram served = new Histogram(2);
     served.recordValueWithCount(micros, requests);
     return new Second(
-        index, Map.of(RequestClass.SEAT, served), new Histogram(2), Map.of(), unserved, 0, 0);
+        index, Map.of(RequestClass.SEAT, served), new Histogram(2), Map.of(), unserved, 0, 0, 0, 0);
   }
 }

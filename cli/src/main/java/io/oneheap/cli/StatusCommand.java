@@ -29,7 +29,7 @@ final class StatusCommand extends Subcommand {
 
   @Override
   boolean run() {
-    List<Answer> answers = StripeSurvey.from(seeds());
+    List<Answer> answers = StripeSurvey.from(parse("--servers", servers, Address::parseAll));
     if (json) {
       List<JsonObject> all = answers.stream().map(StatusCommand::toJson).toList();
       printJson(Map.of("stripes", List.of(Map.of("servers", all))));
@@ -41,14 +41,6 @@ final class StatusCommand extends Subcommand {
       remark("oneheap: No server is active, so the heap is not serving.");
     }
     return serving;
-  }
-
-  private List<Address> seeds() {
-    try {
-      return Address.parseAll(servers);
-    } catch (IllegalArgumentException e) {
-      throw mistake("--servers: " + e.getMessage());
-    }
   }
 
   private void describe(Answer answer) {

@@ -3,6 +3,7 @@ package io.oneheap.cli;
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
 import java.util.concurrent.Callable;
+import java.util.function.Function;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
@@ -38,12 +39,16 @@ abstract class Subcommand implements Callable<Integer> {
 
   final void require(boolean condition, String message) {
     if (!condition) {
-      throw mistake(message);
+      throw new ParameterException(spec.commandLine(), message);
     }
   }
 
-  final ParameterException mistake(String message) {
-    return new ParameterException(spec.commandLine(), message);
+  final <T> T parse(String option, String text, Function<String, T> parser) {
+    try {
+      return parser.apply(text);
+    } catch (IllegalArgumentException e) {
+      throw new ParameterException(spec.commandLine(), option + ": " + e.getMessage(), e);
+    }
   }
 
   final void requireOneStripe(int stripes) {

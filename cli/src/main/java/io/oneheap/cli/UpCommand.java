@@ -3,6 +3,7 @@ package io.oneheap.cli;
 import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
+import io.oneheap.protocol.Units;
 import java.nio.file.Path;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -19,6 +20,7 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli sets the required option
 final class UpCommand extends Subcommand {
   static final int DEFAULT_PORT = 7800;
+  private static final long MIN_DIRECT_BYTES = 1L << 30;
 
   @Option(
       names = "--dir",
@@ -55,14 +57,12 @@ final class UpCommand extends Subcommand {
   boolean run() {
     requireOneStripe(stripes);
     boolean isNew = !LocalCluster.existsIn(directory);
-    List<String> arguments = capacity == null ? List.of() : List.of("--capacity=" + capacity);
     ClusterSpec spec =
         ClusterSpec.defaults()
             .detach()
             .withSize(servers)
-            .withPort(isNew && port == null ? Integer.valueOf(DEFAULT_PORT) : port)
-            .withArguments(index -> arguments);
-    LocalCluster cluster = LocalCluster.start(directory, spec);
+            .withPort(isNew && port == null ? Integer.valueOf(DEFAULT_PORT) : port);
+    LocalCluster cluster = LocalCluster.start(directory, withCapacity(spec));
 
     print((isNew ? "A new heap" : "The heap") + " is serving from " + cluster.directory());
     for (LocalServer server : cluster.servers()) {
@@ -75,5 +75,16 @@ final class UpCommand extends Subcommand {
     }
     print("Start nodes with -Doneheap.servers=" + cluster.addresses());
     return true;
+  }
+
+  private ClusterSpec withCapacity(ClusterSpec spec) {
+    if (capacity == null) {
+      return spec;
+    }
+    long bytes = parse("--capacity", capacity, Units::parseBytes);
+    // A server gives objects at most half of its direct memory, and keeps the rest for buffers.
+    long directBytes = Math.max(2 * bytes, MIN_DIRECT_BYTES);
+    return spec.withJvm(spec.jvm().plusOptions("-XX:MaxDirectMemorySize=" + directBytes))
+        .withArguments(index -> List.of("--capacity=" + bytes));
   }
 }

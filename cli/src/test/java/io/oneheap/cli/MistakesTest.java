@@ -30,6 +30,7 @@ class MistakesTest {
           up --dir DIR --stripes 2                 | 2 | one stripe
           up --dir DIR --servers 2                 | 1 | 3 servers, or 1
           up --dir DIR --port 65535                | 1 | from 1 to 65533
+          up --dir DIR --capacity lots             | 2 | a size
           down --dir DIR                           | 1 | holds no cluster
           status --servers nonsense                | 2 | host:port
           recover --dir DIR                        | 1 | --accept-data-loss

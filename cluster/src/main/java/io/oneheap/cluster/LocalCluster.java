@@ -215,6 +215,8 @@ public final class LocalCluster implements AutoCloseable {
             .collect(Collectors.joining(", "));
     return new ClusterException(
         "The cluster is not ready after %d s: %s. The logs are in %s."
-            .formatted(SERVING_LIMIT.toSeconds(), roles, directory));
+                .formatted(SERVING_LIMIT.toSeconds(), roles, directory)
+            + " `oneheap status` shows what each waits for. If two disks are lost for good, see"
+            + " `oneheap recover --help`.");
   }
 }

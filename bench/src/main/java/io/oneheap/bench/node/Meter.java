@@ -68,6 +68,8 @@ final class Meter {
             exceptions,
             unserved,
             now.grants() - before.grants(),
+            now.faults() - before.faults(),
+            now.evictions() - before.evictions(),
             allBytesSent(now) - allBytesSent(before));
     before = now;
     exceptions = new TreeMap<>();

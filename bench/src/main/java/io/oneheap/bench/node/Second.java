@@ -20,4 +20,6 @@ public record Second(
     Map<String, Long> exceptions,
     long unserved,
     long handOffs,
+    long fetches,
+    long evictions,
     long bytesSent) {}
