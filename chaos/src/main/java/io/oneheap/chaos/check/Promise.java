@@ -7,7 +7,7 @@ public enum Promise {
   WHOLE("a batch takes effect whole, and no thread sees part of one"),
   FRESH("a lock's holder sees every change saved before"),
   CLEAN("a read shows saved changes only"),
-  RECENT("an unlocked read is at most one lease behind"),
+  RECENT("an unlocked read is at most one lease behind, pauses aside"),
   EXCLUSIVE("one holder at a time changes what a lock guards"),
   FENCED("a fencing token rises when its lock moves"),
   ENTRIES("what is put in a concurrent map comes out exactly once"),

@@ -1,8 +1,10 @@
 package io.oneheap.chaos.check;
 
 import io.oneheap.chaos.history.Call;
+import io.oneheap.chaos.history.Fault;
 import io.oneheap.chaos.history.Kind;
 import io.oneheap.chaos.history.Sighting;
+import io.oneheap.chaos.history.Span;
 
 /**
  * Checks each read against the versions that were saved, and against its thread's earlier reads.
@@ -54,12 +56,25 @@ record ReadCheck(Evidence evidence, Verdicts verdicts) {
     int version = ledger.versionOf(read.writer());
     if (version != Ledger.ABSENT) {
       boolean locked = call.kind() != Kind.WATCH;
-      long sinceMicros = call.span().fromMicros() - (locked ? 0 : Checker.LEASE_MICROS);
+      long sinceMicros = locked ? call.span().fromMicros() : leaseBefore(call);
       verdicts.expect(
           locked ? Promise.FRESH : Promise.RECENT,
           !ledger.wasReplacedBefore(version, sinceMicros),
           () -> call + ", but " + ledger.replacement(version));
     }
+  }
+
+  /** An unlocked read consults no clock, so its node cannot count the time that it was frozen. */
+  private long leaseBefore(Call call) {
+    long beganMicros = call.span().fromMicros();
+    long sinceMicros = beganMicros - Checker.LEASE_MICROS;
+    for (Fault.Freeze freeze : evidence.freezesLatestFirst) {
+      Span frozen = freeze.span();
+      if (freeze.node() == call.node() && frozen.overlaps(new Span(sinceMicros, beganMicros))) {
+        sinceMicros -= frozen.untilMicros() - frozen.fromMicros();
+      }
+    }
+    return sinceMicros;
   }
 
   /** What one thread has seen of each ledger, and so what it must see from now on. */

@@ -29,7 +29,8 @@ public enum Scenario {
   NODE_CUT_OFF,
   NODES_CUT_FROM_ACTIVE,
   NODE_DIES_WITH_ACTIVE,
-  NODE_CUT_OFF_AS_ACTIVE_DIES;
+  NODE_CUT_OFF_AS_ACTIVE_DIES,
+  STORM;
 
   private static final int PAST_LEASE_MILLIS = 4500;
 
@@ -78,16 +79,15 @@ public enum Scenario {
       case NODE_KILLED -> strike.kill(strike.victim);
       case NODE_FROZEN -> {
         strike.freeze(strike.victim);
-        strike.pause(2000, 6000);
+        strike.pause(2000, 2 * PAST_LEASE_MILLIS);
       }
       case NODE_CUT_OFF -> {
-        cutOff(strike, strike.anyOf(List.of(Direction.values())));
+        cutOff(strike, anyDirection(strike));
         blackOutPastLeaseOrTimeout(strike, List.of(strike.victim));
       }
       case NODES_CUT_FROM_ACTIVE -> {
         strike.endanger(strike.seats());
-        strike.cut(
-            strike.seats(), List.of(strike.active), strike.anyOf(List.of(Direction.values())));
+        strike.cut(strike.seats(), List.of(strike.active), anyDirection(strike));
         strike.pause(1000, PAST_LEASE_MILLIS);
       }
       case NODE_DIES_WITH_ACTIVE -> {
@@ -100,6 +100,7 @@ public enum Scenario {
         strike.kill(strike.active);
         strike.blackOut(List.of(strike.victim), 2000, 5000);
       }
+      case STORM -> storm(strike);
     }
   }
 
@@ -159,6 +160,40 @@ public enum Scenario {
       strike.reset(strike.anyOf(strike.servers()));
       strike.pause(0, 200);
     }
+  }
+
+  /** Faults on top of each other, and on servers that are still recovering. */
+  private static void storm(Strike strike) {
+    strike.endanger(strike.seats());
+    LocalServer badDisk = strike.anyOf(strike.servers());
+    for (int i = 0; i < 12; i++) {
+      int first = strike.random.nextInt(Stage.SERVERS);
+      LocalServer server = strike.servers().get(first);
+      LocalServer next = strike.servers().get((first + 1) % Stage.SERVERS);
+      Stage.Seat seat = strike.anyOf(strike.seats());
+      switch (strike.random.nextInt(10)) {
+        case 0 -> {
+          strike.kill(server);
+          strike.restart(server);
+        }
+        case 1 -> {
+          strike.wipe(badDisk);
+          strike.restart(badDisk);
+        }
+        case 2 -> strike.freeze(server);
+        case 3 -> strike.freeze(seat);
+        case 4 -> strike.cut(server, next);
+        case 5 -> strike.cut(next, server);
+        case 6 -> strike.cut(List.of(seat), strike.servers(), anyDirection(strike));
+        case 7 -> strike.reset(server);
+        default -> strike.healAndThaw();
+      }
+      strike.pause(0, 1200);
+    }
+  }
+
+  private static Direction anyDirection(Strike strike) {
+    return strike.anyOf(List.of(Direction.values()));
   }
 
   private static void cutOff(Strike strike, Direction direction) {

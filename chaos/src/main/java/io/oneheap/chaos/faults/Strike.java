@@ -40,6 +40,7 @@ final class Strike {
   private final List<Seat> emptySeats = new ArrayList<>();
   private final List<Runnable> thaws = new ArrayList<>();
   private final Set<Integer> endangered = new TreeSet<>();
+  private final List<Fault.Freeze> freezes = new ArrayList<>();
   private Span blackout = Span.NONE;
 
   Strike(Stage stage, Random random) {
@@ -126,7 +127,7 @@ final class Strike {
     mend();
     pause(200, 1000);
     kill(server);
-    steps.add("roll its disk back");
+    steps.add("roll its disk back to the first kill");
     stage.whileOpen(() -> Disks.copy(backup, server.directory()));
     Directories.delete(backup);
   }
@@ -141,8 +142,13 @@ final class Strike {
   void freeze(Seat seat) {
     steps.add("freeze node " + seat.node());
     endanger(List.of(seat));
+    long fromMicros = stage.clock.micros();
     seat.process().freeze();
-    thaws.add(seat.process()::thaw);
+    thaws.add(
+        () -> {
+          seat.process().thaw();
+          freezes.add(new Fault.Freeze(seat.node(), new Span(fromMicros, stage.clock.micros())));
+        });
   }
 
   void cut(LocalServer from, LocalServer to) {
@@ -191,8 +197,15 @@ final class Strike {
     stage.links.reset(seat.end());
   }
 
-  void heal() {
+  void healAndThaw() {
+    steps.add("heal");
+    undoCutsAndFreezes();
+  }
+
+  private void undoCutsAndFreezes() {
     stage.links.heal();
+    thaws.forEach(Runnable::run);
+    thaws.clear();
   }
 
   /** Declares that these nodes are kept from the stripe, so that their calls may fail. */
@@ -210,9 +223,7 @@ final class Strike {
 
   /** Undoes every step, and waits until all servers are in step and every thread is served. */
   void mend() {
-    heal();
-    thaws.forEach(Runnable::run);
-    thaws.clear();
+    undoCutsAndFreezes();
     List<LocalServer> returning = new ArrayList<>(deadServers);
     Collections.shuffle(returning, random);
     returning.forEach(this::restart);
@@ -225,7 +236,8 @@ final class Strike {
   /** The fault so far. */
   Fault toFault() {
     Span span = new Span(beganMicros, stage.clock.micros());
-    return new Fault(String.join(", ", steps), span, Set.copyOf(endangered), blackout);
+    return new Fault(
+        String.join(", ", steps), span, Set.copyOf(endangered), blackout, List.copyOf(freezes));
   }
 
   /** Killing a process that has already crashed would hide the crash. */

@@ -161,6 +161,25 @@ class CheckerTest {
   }
 
   @Test
+  void theTimeThatAReaderWasFrozenDoesNotCountAndNoOther() {
+    story.write(1, A);
+    story.freeze(2, Duration.ofSeconds(8));
+    story.watch(2, empty(A));
+    assertBroken();
+    story.pass(Duration.ofMillis(3100));
+    story.watch(2, empty(A));
+    assertBroken(Promise.RECENT);
+  }
+
+  @Test
+  void aFreezeExcusesNoStaleReadUnderALock() {
+    story.write(1, A);
+    story.freeze(2, Duration.ofSeconds(8));
+    story.read(2, empty(A));
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
   void twoWritersBuildOnTheSameVersion() {
     Step first = story.write(1, A);
     Step second = story.write(2, A);

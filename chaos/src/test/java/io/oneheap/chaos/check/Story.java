@@ -108,12 +108,21 @@ final class Story {
 
   /** Starts a fault that lasts a minute. */
   void endanger(Integer... nodes) {
-    faults.add(new Fault("a fault", nextMinute(), Set.of(nodes), Span.NONE));
+    faults.add(new Fault("a fault", nextMinute(), Set.of(nodes), Span.NONE, List.of()));
   }
 
   /** Starts a blackout that lasts a minute. */
   void blackOut(Integer... nodes) {
-    faults.add(new Fault("a blackout", nextMinute(), Set.of(nodes), nextMinute()));
+    faults.add(new Fault("a blackout", nextMinute(), Set.of(nodes), nextMinute(), List.of()));
+  }
+
+  void freeze(int node, Duration time) {
+    long fromMicros = nowMicros;
+    pass(time);
+    Span span = new Span(fromMicros, nowMicros);
+    faults.add(
+        new Fault(
+            "a freeze", span, Set.of(node), Span.NONE, List.of(new Fault.Freeze(node, span))));
   }
 
   Verdicts verdicts() {
