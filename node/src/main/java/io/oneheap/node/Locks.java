@@ -161,12 +161,17 @@ final class Locks {
     }
   }
 
-  /** Forgets every grant. Threads that were inside still keep other local threads out. */
+  /**
+   * Forgets every grant, apart from those of objects that no other node knows of. Threads that were
+   * inside still keep other local threads out.
+   */
   void onExpired() {
     for (Lock lock : List.copyOf(all)) {
-      lock.reduce(Mode.NONE);
-      lock.requested = Mode.NONE;
-      advance(lock);
+      if (lock.handle.creation != Handle.Creation.PRIVATE) {
+        lock.reduce(Mode.NONE);
+        lock.requested = Mode.NONE;
+        advance(lock);
+      }
     }
   }
 
