@@ -38,6 +38,13 @@
   <build>
     <plugins>
       <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <!-- The tests load the product many times over, and are too short to repay optimizing. -->
+          <argLine>-XX:TieredStopAtLevel=1</argLine>
+        </configuration>
+      </plugin>
+      <plugin>
         <!-- A second jar that runs by itself, for long runs and replays. -->
         <artifactId>maven-shade-plugin</artifactId>
         <executions>

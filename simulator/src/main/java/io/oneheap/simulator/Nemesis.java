@@ -59,6 +59,7 @@ final class Nemesis {
             (node, server) -> cut(server, drawSome(simulation.servers)),
             (node, server) -> cut(server, drawSome(everyone())),
             (node, server) -> faults.reset(server, world.pick(simulation.servers)),
+            (node, server) -> damage(server), // Listed twice, since it stands for three faults.
             (node, server) -> damage(server),
             (node, server) -> healLater(faults.fillDisk(server)),
             (node, server) -> healLater(faults.jamDisk(server)),

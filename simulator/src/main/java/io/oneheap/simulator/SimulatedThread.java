@@ -137,6 +137,12 @@ final class SimulatedThread {
         });
   }
 
+  /** Makes the batch large, by filling the slot after a cell that is alone in its object. */
+  SimulatedThread pad(Cell cell, int bytes) {
+    String filler = "x".repeat(bytes);
+    return step(() -> node.core.set(caller.strand, node.handle(cell.object), 1, filler));
+  }
+
   /** Adds one to each cell in one section, under the lock of the first. */
   SimulatedThread increment(Cell... cells) {
     lock(cells[0].lock);

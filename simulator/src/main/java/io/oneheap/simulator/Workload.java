@@ -51,7 +51,9 @@ final class Workload {
 
   void startNode(String host) {
     long cacheBytes =
-        chance(tinyCachePercent) ? world.between(0, 2500) : SimulatedNode.ROOMY_CACHE_BYTES;
+        chance(tinyCachePercent)
+            ? world.between(0, world.oneIn(2) ? 1500 : 6000)
+            : SimulatedNode.ROOMY_CACHE_BYTES;
     SimulatedNode node = simulation.node(host, cacheBytes);
     for (long count = world.between(1, 4); count > 0; count--) {
       SimulatedThread thread = node.thread();

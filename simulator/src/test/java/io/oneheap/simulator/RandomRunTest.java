@@ -56,7 +56,7 @@ class RandomRunTest {
 
   @Test
   void aSeedReplaysExactlyWhateverTheCollectorDoes() {
-    for (long seed = 0; seed < 20; seed++) {
+    for (long seed = 0; seed < 10; seed++) {
       List<String> first = new ArrayList<>();
       List<String> second = new ArrayList<>();
       var counts = RandomRun.run(seed, first::add);

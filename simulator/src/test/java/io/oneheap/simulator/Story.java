@@ -1,0 +1,159 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.world.World.MILLISECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.HeapException;
+import io.oneheap.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.extension.ExtensionContext;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.extension.TestWatcher;
+
+/**
+ * The stage for a scripted scenario: three servers, nodes {@code a} and {@code b}, and the locks
+ * {@code one} and {@code two}. The checker watches throughout, and the audit ends every story. A
+ * tag such as L-cascade names the misreading of the protocol that a story would expose;
+ * journal/simulator.md lists them.
+ */
+abstract class Story {
+  /** Long enough for anything to happen that nothing holds up, and too short for any timeout. */
+  private static final long A_WHILE_NANOS = 30 * MILLISECOND;
+
+  private static final int TRACE_LINES = 150;
+
+  final List<String> lines = new ArrayList<>();
+
+  @RegisterExtension
+  final TestWatcher printsTheTrace =
+      new TestWatcher() {
+        @Override
+        public void testFailed(ExtensionContext context, Throwable cause) {
+          lines.stream().skip(Math.max(0, lines.size() - TRACE_LINES)).forEach(System.out::println);
+        }
+      };
+
+  Simulation sim;
+  SimulatedNode a;
+  SimulatedNode b;
+  Layout.Group one;
+  Layout.Group two;
+
+  @BeforeEach
+  void beginPlainly() {
+    begin(Setup.PLAIN);
+  }
+
+  @AfterEach
+  void audit() {
+    new Audit(sim).run(true);
+  }
+
+  void begin(Setup setup) {
+    lines.clear();
+    sim = new Simulation(new World(1), setup, lines::add);
+    one = sim.layout.groups.get(0);
+    two = sim.layout.groups.get(1);
+    a = join("a");
+    b = join("b");
+  }
+
+  void beginWithAFullStore() {
+    begin(Setup.PLAIN.withSpareBytes(0));
+  }
+
+  SimulatedNode join(String name) {
+    SimulatedNode node = sim.node(name);
+    sim.await(name + " to join", node::hasLease);
+    return node;
+  }
+
+  /** Writes a link to a new object, which a full store refuses. */
+  static SimulatedThread grow(SimulatedThread thread, Layout.Group group) {
+    return thread.link(group.link(), thread.node.newObject(null));
+  }
+
+  void succeeds(SimulatedThread... threads) {
+    sim.finish(threads);
+    for (SimulatedThread thread : threads) {
+      assertThat(thread.failures).as("failures of %s", thread).isEmpty();
+    }
+  }
+
+  void sees(SimulatedThread thread, Cell cell, int count) {
+    succeeds(thread);
+    assertThat(thread.saw(cell)).as("%s as %s saw it", cell, thread).isEqualTo(count);
+  }
+
+  /** Reads a cell under its lock, on a node that has cached nothing. */
+  void heapHas(Cell cell, int count) {
+    sees(sim.node("reader" + sim.world.eventCount()).thread().readLocked(cell), cell, count);
+  }
+
+  HeapException fails(SimulatedThread thread, Class<? extends HeapException> kind) {
+    sim.finish(thread);
+    assertThat(thread.failures).singleElement().isInstanceOf(kind);
+    return thread.failures.remove(0);
+  }
+
+  SimulatedThread waits(SimulatedThread thread) {
+    aWhile();
+    assertThat(thread.isIdle()).as("%s is done", thread).isFalse();
+    return thread;
+  }
+
+  SimulatedThread waitsFor(Layout.Group group, SimulatedThread thread) {
+    assertThat(waits(thread).holds(group.lock())).as("%s has the lock", thread).isFalse();
+    return thread;
+  }
+
+  /** Runs the steps that a thread has, and returns it for more. */
+  SimulatedThread ran(SimulatedThread thread) {
+    succeeds(thread);
+    return thread;
+  }
+
+  void aWhile() {
+    sim.world.runFor(A_WHILE_NANOS);
+  }
+
+  void until(String moment, Object host) {
+    boolean[] reached = {false};
+    sim.moments.atNext(moment, host, () -> reached[0] = true);
+    sim.await(moment + " at " + host, () -> reached[0]);
+  }
+
+  /** From now the active logs, but nothing is saved until the result is run. */
+  Runnable holdSaves() {
+    List<Faults.Fault> jams = sim.mirrors().stream().map(sim.faults::jamDisk).toList();
+    return () -> jams.forEach(Faults.Fault::heal);
+  }
+
+  /** From now, whatever the active logs will die with it. */
+  void cutActiveFromMirrors() {
+    sim.faults.cut(sim.active(), sim.mirrors(), true, false);
+  }
+
+  void failOver() {
+    SimulatedServer old = sim.active();
+    sim.faults.kill(old);
+    sim.poll("a new active", () -> sim.active().isInStep() && sim.active().status().isActive());
+  }
+
+  Faults.Fault holdMessagesTo(SimulatedNode node) {
+    return sim.faults.stall(node, false, true);
+  }
+
+  Faults.Fault holdMessagesFrom(SimulatedNode node) {
+    return sim.faults.stall(node, true, false);
+  }
+
+  /** Breaks the node's connection, losing whatever is held, and waits for its next welcome. */
+  void reconnect(SimulatedNode node) {
+    node.lastWire().lose();
+    until("welcome", node);
+  }
+}
