@@ -30,6 +30,12 @@ public interface Heap {
   <T> T root(String name, Supplier<? extends T> initial);
 
   /**
+   * Removes the root of this name, and returns whether there was one. Its objects stay shared for
+   * as long as another root reaches them or a node holds them.
+   */
+  boolean removeRoot(String name);
+
+  /**
    * Runs {@code body} with all its reads at one moment: the heap as it is saved when the call
    * starts. It takes no lock and delays no writer; {@code synchronized} inside it does nothing, and
    * a write throws. After a failover the body may run again, so it should only compute its result.

@@ -108,6 +108,11 @@ class BookingServiceTest {
     }
 
     @Override
+    public boolean removeRoot(String name) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
     public <T> T snapshot(Supplier<T> body) {
       return body.get();
     }

@@ -13,6 +13,11 @@ public final class UnsharedHeap implements Heap {
   }
 
   @Override
+  public boolean removeRoot(String name) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
   public <T> T snapshot(Supplier<T> body) {
     return body.get();
   }

@@ -53,6 +53,11 @@ final class ConnectedHeap implements Heap {
   }
 
   @Override
+  public boolean removeRoot(String name) {
+    return roots.remove(node.newStrand(), requireNonNull(name));
+  }
+
+  @Override
   public <T extends @Nullable Object> T snapshot(Supplier<T> body) {
     return node.snapshot(node.strand(), body);
   }

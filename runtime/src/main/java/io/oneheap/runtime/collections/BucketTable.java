@@ -63,6 +63,21 @@ public final class BucketTable {
         });
   }
 
+  /** Removes the entry under a name, and returns whether there was one. */
+  public boolean remove(Strand strand, String name) {
+    Handle bucket = bucket(StableHash.ofText(name));
+    return write(
+        strand,
+        bucket,
+        version -> {
+          int entry = find(version, at -> name.equals(version.get(at + KEY)));
+          if (entry != ABSENT) {
+            remove(strand, bucket, entry);
+          }
+          return entry != ABSENT;
+        });
+  }
+
   private @Nullable Object valueOf(Slots version, String name) {
     int entry = find(version, at -> name.equals(version.get(at + KEY)));
     if (entry == ABSENT) {
