@@ -49,3 +49,11 @@ only from runs side by side.
   each request costs a system call. A mapped file costs two atomic adds and survives SIGKILL.
 - **Auditing from new nodes.** A node that wrote a change still caches it, and would hide its loss
   on the servers.
+
+## What went wrong
+- The first `booking` run made 4,922 hand-offs for 5,880 requests a second. Creating a session does
+  not take its lock, and a 5 s warm-up on a busy machine reached few of the 100,000. Each home node
+  now reads its sessions once while loading, after which a run made 3,777 for 15,057.
+- A run died decoding a node's histogram. HdrHistogram's self-resizing `Recorder` can be left
+  undecodable when threads grow it at once: 1 of 16,356 tries with six threads, against 0 of 46,697
+  with a fixed range, which it now has.

@@ -8,6 +8,7 @@ import java.util.EnumMap;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
@@ -16,16 +17,19 @@ final class Meter {
   /** Seconds that may wait to be collected; more than any freeze lasts. */
   private static final int RING_SECONDS = 16;
 
+  /** Beyond any run. A recorder that grows by itself can be corrupted by threads that race. */
+  private static final long LONGEST_MICROS = TimeUnit.DAYS.toMicros(2);
+
   private static final int SIGNIFICANT_DIGITS = 2;
   private static final int STACK_TRACES_LOGGED = 5;
 
   private static final class Slot {
     final Map<RequestClass, Recorder> served = new EnumMap<>(RequestClass.class);
-    final Recorder failed = new Recorder(SIGNIFICANT_DIGITS);
+    final Recorder failed = new Recorder(LONGEST_MICROS, SIGNIFICANT_DIGITS);
 
     Slot() {
       for (RequestClass kind : RequestClass.values()) {
-        served.put(kind, new Recorder(SIGNIFICANT_DIGITS));
+        served.put(kind, new Recorder(LONGEST_MICROS, SIGNIFICANT_DIGITS));
       }
     }
   }
