@@ -18,13 +18,6 @@ import org.jspecify.annotations.Nullable;
  * thread, so there a separate strand holds the lock as a proxy.
  */
 final class Carryover {
-  /** What is known of other threads and the monitors of a graph. */
-  enum Result {
-    NEVER_LOCKED,
-    MAY_HAVE_BEEN_LOCKED,
-    LOCKED_ELSEWHERE
-  }
-
   final Object monitor;
   private final Handle handle;
   private final Strand holder;
@@ -52,8 +45,11 @@ final class Carryover {
     }
   }
 
-  /** Runs {@code attach} so that no monitor loses its exclusion. Needs the sharing lock. */
-  static Result around(List<Member> members, Runnable attach, Runnable checkUnchanged) {
+  /**
+   * Runs {@code attach} so that no monitor loses its exclusion, and returns whether another thread
+   * is inside one. Needs the sharing lock.
+   */
+  static boolean around(List<Member> members, Runnable attach, Runnable checkUnchanged) {
     Map<Handle, Carryover> proxies = new HashMap<>();
     try {
       for (Member member : members) {
@@ -70,15 +66,15 @@ final class Carryover {
         }
       }
       attach.run();
-      return proxies.isEmpty() ? Result.NEVER_LOCKED : handOut(proxies);
+      // A thread notes its monitor and then reads the handle. So it is seen, or sees the handle.
+      VarHandle.fullFence();
+      return !proxies.isEmpty() && handOut(proxies);
     } finally {
       proxies.values().stream().filter(each -> each.threadsInside == 0).forEach(Carryover::release);
     }
   }
 
-  private static Result handOut(Map<Handle, Carryover> proxies) {
-    // A thread notes its monitor and then reads the handle. So it is seen here, or sees the handle.
-    VarHandle.fullFence();
+  private static boolean handOut(Map<Handle, Carryover> proxies) {
     HeldMonitors.forEachHeld(
         (thread, monitor) -> {
           Carryover proxy = proxies.get(Shared.handleOf(monitor));
@@ -86,9 +82,7 @@ final class Carryover {
             proxy.giveTo(thread);
           }
         });
-    return proxies.values().stream().anyMatch(each -> each.threadsInside > 0)
-        ? Result.LOCKED_ELSEWHERE
-        : Result.MAY_HAVE_BEEN_LOCKED;
+    return proxies.values().stream().anyMatch(each -> each.threadsInside > 0);
   }
 
   private void giveTo(HeldMonitors thread) {

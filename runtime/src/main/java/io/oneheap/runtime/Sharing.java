@@ -5,7 +5,6 @@ import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Slots;
 import io.oneheap.runtime.Graph.Member;
-import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -44,7 +43,7 @@ final class Sharing {
   /** Returns false, having changed nothing, if another thread has just shared a member. */
   private boolean commit(Node node) {
     members.forEach(member -> values.add(Graph.encode(member.plans)));
-    Carryover.Result monitors;
+    boolean lockedElsewhere;
     synchronized (LOCK) {
       if (members.stream().anyMatch(member -> Shared.handleOf(member.instance) != null)) {
         return false;
@@ -54,18 +53,17 @@ final class Sharing {
         images.add(member.kind.image(member.instance, values.get(i)));
         node.define(member.handle(), images.get(i));
       }
-      monitors = Carryover.around(members, this::attach, this::checkUnchanged);
+      lockedElsewhere = Carryover.around(members, this::attach, this::checkUnchanged);
     }
-    VarHandle.storeStoreFence();
     try {
-      if (monitors == Carryover.Result.MAY_HAVE_BEEN_LOCKED) {
+      if (!lockedElsewhere) {
         checkUnchanged();
       }
     } finally {
       for (int i = 0; i < members.size(); i++) {
         Member member = members.get(i);
         // A thread that is still inside a monitor checks the real fields as it leaves.
-        if (!(monitors == Carryover.Result.LOCKED_ELSEWHERE && member.kind instanceof Layout)) {
+        if (!(lockedElsewhere && member.kind instanceof Layout)) {
           member.kind.shared(member.instance, member.handle(), values.get(i));
         }
       }
@@ -94,19 +92,36 @@ final class Sharing {
     }
   }
 
+  private static boolean hasChanged(Member member, Slots image) {
+    if (member.kind instanceof Layout) {
+      return contentsDiffer(member);
+    }
+    Identities.Entry entry = Identities.find(member.instance);
+    if (entry == null || !(member.kind instanceof ArrayKind)) {
+      return false;
+    }
+    synchronized (entry) {
+      // Once a later version has been shown, the real elements are meant to differ.
+      return entry.shown == image
+          && (Elements.differ(member.instance, image) || contentsDiffer(member));
+    }
+  }
+
+  private static boolean contentsDiffer(Member member) {
+    @Nullable Object[] now = member.kind.contents(member.instance);
+    for (int i = 0; i < now.length; i++) {
+      if (!Shared.isSame(now[i], member.contents[i])) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** Catches a write that another thread made to a real field after its image was taken. */
   private void checkUnchanged() {
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get(i);
-      boolean changed =
-          member.kind instanceof ArrayKind && Elements.differ(member.instance, images.get(i));
-      if (member.kind instanceof Layout || member.kind instanceof ArrayKind) {
-        @Nullable Object[] now = member.kind.contents(member.instance);
-        for (int index = 0; index < now.length; index++) {
-          changed |= !Shared.isSame(now[index], member.contents[index]);
-        }
-      }
-      if (changed) {
+      if (hasChanged(member, images.get(i))) {
         throw new UnshareableException(
             "One thread changed a "
                 + member.instance.getClass().getTypeName()

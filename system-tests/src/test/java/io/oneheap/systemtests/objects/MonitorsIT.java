@@ -24,6 +24,8 @@ class MonitorsIT extends TwoNodes {
   /** On each node, what a thread that stays inside a monitor waits for. */
   private static volatile CountDownLatch leave;
 
+  private static volatile FutureTask<Integer> holder;
+
   static <T> FutureTask<T> inThread(Callable<T> work) {
     FutureTask<T> task = new FutureTask<>(work);
     new Thread(task).start();
@@ -158,21 +160,24 @@ class MonitorsIT extends TwoNodes {
         box -> {
           leave = new CountDownLatch(1);
           CountDownLatch inside = new CountDownLatch(1);
-          Box child = new Box();
-          inThread(
-              () -> {
-                synchronized (child) {
-                  child.count++;
-                  inside.countDown();
-                  leave.await();
-                  child.set("re-entered");
-                  return child.count++;
-                }
-              });
+          Box child = new Box(new int[1]);
+          holder =
+              inThread(
+                  () -> {
+                    synchronized (child) {
+                      child.count++;
+                      inside.countDown();
+                      leave.await();
+                      child.<int[]>get()[0]++;
+                      assertThat(child.<int[]>get()[0]).isEqualTo(1);
+                      return child.count++;
+                    }
+                  });
           inside.await();
           box.set(child);
         });
     assertBobWaitsForTheHolder(root, 2);
+    alice.run(heap -> assertThat(holder.get()).isEqualTo(1));
   }
 
   @Test
