@@ -37,7 +37,7 @@ record FaultCheck(History history, Verdicts verdicts) {
       case LEASE_EXPIRED, REFUSED -> true;
       case UNAVAILABLE, OUTCOME_UNKNOWN ->
           waitedMicros >= TimeUnit.MICROSECONDS.convert(history.timeout());
-      case RETURNED, UNFINISHED, UNEXPECTED -> false;
+      case RETURNED, UNFINISHED, ABANDONED, UNEXPECTED -> false;
     };
   }
 

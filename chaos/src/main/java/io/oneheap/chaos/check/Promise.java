@@ -5,7 +5,7 @@ public enum Promise {
   SAVED("an acknowledged change is never lost"),
   ONCE("a change takes effect at most once"),
   WHOLE("a batch takes effect whole, and no thread sees part of one"),
-  FRESH("a lock's holder sees every change saved before"),
+  FRESH("a lock's holder, or a snapshot, sees every change saved before"),
   CLEAN("a read shows saved changes only"),
   RECENT("an unlocked read is at most one lease behind, pauses aside"),
   EXCLUSIVE("one holder at a time changes what a lock guards"),

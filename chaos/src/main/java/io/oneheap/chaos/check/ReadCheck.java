@@ -23,6 +23,9 @@ record ReadCheck(Evidence evidence, Verdicts verdicts) {
 
   private void check(Call call, Horizon horizon) {
     call.seen().forEach(read -> checkAge(call, read));
+    if (call.kind() == Kind.SNAPSHOT) { // One moment: each read must agree with the later ones too.
+      Evidence.reliableReads(call).forEach(read -> horizon.see(read.target(), read.writer()));
+    }
     for (Sighting read : Evidence.reliableReads(call)) {
       Ledger ledger = evidence.ledger(read.target());
       int version = ledger.versionOf(read.writer());
@@ -34,20 +37,17 @@ record ReadCheck(Evidence evidence, Verdicts verdicts) {
             Promise.WHOLE,
             version >= due,
             () -> call + ": " + read + " came after part of batch " + ledger.writer(due));
-        horizon.see(ledger, version);
+        horizon.see(read.target(), read.writer());
       }
     }
-    if (call.kind() != Kind.WATCH && call.returned()) {
+    if ((call.kind() == Kind.READ || call.kind() == Kind.WRITE) && call.returned()) {
       verdicts.expect(
           Promise.EXCLUSIVE,
           call.seen().stream().map(Sighting::target).distinct().count() == call.seen().size(),
           () -> call + " saw a ledger change while it held the lock");
     }
     if (call.isAcknowledged()) {
-      for (int target : call.targets()) {
-        Ledger ledger = evidence.ledger(target);
-        horizon.see(ledger, ledger.versionOf(call.id()));
-      }
+      call.targets().forEach(target -> horizon.see(target, call.id()));
     }
   }
 
@@ -55,10 +55,10 @@ record ReadCheck(Evidence evidence, Verdicts verdicts) {
     Ledger ledger = evidence.ledger(read.target());
     int version = ledger.versionOf(read.writer());
     if (version != Ledger.ABSENT) {
-      boolean locked = call.kind() != Kind.WATCH;
-      long sinceMicros = locked ? call.span().fromMicros() : leaseBefore(call);
+      boolean current = call.kind() != Kind.WATCH;
+      long sinceMicros = current ? call.span().fromMicros() : leaseBefore(call);
       verdicts.expect(
-          locked ? Promise.FRESH : Promise.RECENT,
+          current ? Promise.FRESH : Promise.RECENT,
           !ledger.wasReplacedBefore(version, sinceMicros),
           () -> call + ", but " + ledger.replacement(version));
     }
@@ -90,7 +90,9 @@ record ReadCheck(Evidence evidence, Verdicts verdicts) {
     }
 
     /** A version shows part of every batch up to it, so the rest of each is due. */
-    void see(Ledger ledger, int version) {
+    void see(int number, long lastWriter) {
+      Ledger ledger = evidence.ledger(number);
+      int version = ledger.versionOf(lastWriter);
       while (seen[ledger.number] < version) {
         long writer = ledger.writer(++seen[ledger.number]);
         Call batch = evidence.sent(Kind.WRITE, writer, ledger.number);

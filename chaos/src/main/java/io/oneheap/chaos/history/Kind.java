@@ -8,6 +8,8 @@ public enum Kind {
   READ,
   /** Reads ledgers with no lock. */
   WATCH,
+  /** Reads ledgers as of one moment, with {@code Heap.snapshot}. */
+  SNAPSHOT,
   /** Puts its id in a concurrent map, and sees what that displaced. */
   PUT,
   /** Removes a concurrent map's key, and sees what it held. */

@@ -5,6 +5,8 @@ public enum Outcome {
   RETURNED,
   /** Its node died first. */
   UNFINISHED,
+  /** The caller threw from the body of {@code Heap.atomically}, to drop its own writes. */
+  ABANDONED,
   LEASE_EXPIRED,
   UNAVAILABLE,
   REFUSED,
@@ -12,12 +14,13 @@ public enum Outcome {
   /** An exception that no fault explains. The node's log has it. */
   UNEXPECTED;
 
+  /** Returns whether OneHeap threw. */
   public boolean isException() {
-    return this != RETURNED && this != UNFINISHED;
+    return this != RETURNED && this != UNFINISHED && this != ABANDONED;
   }
 
   /** Returns whether the exception tells the caller that its unsaved changes are dropped. */
   public boolean promisesNoEffect() {
-    return this == LEASE_EXPIRED || this == UNAVAILABLE || this == REFUSED;
+    return this == ABANDONED || this == LEASE_EXPIRED || this == UNAVAILABLE || this == REFUSED;
   }
 }

@@ -22,12 +22,12 @@ public final class LoadMain {
   /** How many nodes work at once. A killed node's replacement takes its seat. */
   public static final int SEATS = 4;
 
-  private static final Duration READER_PAUSE = Duration.ofMillis(2);
+  private static final Duration READER_PAUSE = Duration.ofMillis(4);
   private static final Duration POLL = Duration.ofMillis(10);
   private static final List<Job> JOBS =
       List.of(
           new Job("mixer", 10, Duration.ZERO, Teller::mix),
-          new Job("home", 3, Duration.ZERO, Teller::workAtHome),
+          new Job("home", 10, Duration.ZERO, Teller::workAtHome),
           new Job("dawdler", 1, Duration.ZERO, Teller::dawdle),
           new Job("own-reader", 1, READER_PAUSE, Teller::readOwnAccount),
           new Job("own-watcher", 1, READER_PAUSE, Teller::watchOwnAccount),

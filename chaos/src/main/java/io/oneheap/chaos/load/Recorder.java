@@ -13,6 +13,7 @@ import io.oneheap.chaos.history.Sighting;
 import io.oneheap.chaos.history.Span;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 
 /** Runs one thread's calls and writes down what each did. */
@@ -38,6 +39,8 @@ final class Recorder {
     Outcome outcome = Outcome.RETURNED;
     try {
       body.accept(attempt);
+    } catch (CancellationException e) {
+      outcome = Outcome.ABANDONED;
     } catch (RuntimeException e) {
       outcome = outcomeOf(e);
       System.err.println("Call " + attempt.id + " threw " + e);

@@ -9,7 +9,9 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Random;
+import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The calls that one thread makes on the bank. */
 final class Teller {
@@ -35,7 +37,7 @@ final class Teller {
   /** Any call, on hot, home or cold accounts. */
   void mix() {
     int key = random.nextInt(Bank.MAP_KEYS);
-    switch (random.nextInt(12)) {
+    switch (random.nextInt(14)) {
       case 0, 1, 2 -> deposit(accountIn(anyGroup()), unused -> {});
       case 3, 4, 5 -> transfer(anyGroup());
       case 6 -> read(accountIn(anyGroup()));
@@ -43,6 +45,8 @@ final class Teller {
       case 8 -> compute(Bank.ACCOUNTS + key);
       case 9 -> get(Bank.ACCOUNTS + key);
       case 10 -> swap(Kind.PUT, key);
+      case 11 -> transferAtomically(anyGroup());
+      case 12 -> snapshot(anyGroup());
       default -> swap(random.nextBoolean() ? Kind.PUT : Kind.REMOVE, key);
     }
   }
@@ -111,26 +115,68 @@ final class Teller {
   }
 
   private void transfer(int group) {
-    int offset = random.nextInt(Bank.GROUP_SIZE - 1);
-    int low = group * Bank.GROUP_SIZE + offset;
-    int high = low + random.nextInt(1, Bank.GROUP_SIZE - offset);
+    List<Integer> pair = pairIn(group);
     recorder.call(
         Kind.WRITE,
-        List.of(low, high),
+        pair,
         call -> {
-          Account payee = bank.accounts[low];
-          Account payer = bank.accounts[high];
-          synchronized (payee) {
-            synchronized (payer) {
-              call.locked();
-              call.fenced(heap.fencingToken(payee));
-              inspect(call, low);
-              inspect(call, high);
-              payee.pay(call.id, Call.payment(call.id, true));
-              payer.pay(call.id, Call.payment(call.id, false));
-              call.publishing();
+          synchronized (bank.accounts[pair.get(0)]) {
+            synchronized (bank.accounts[pair.get(1)]) {
+              move(call, pair.get(0), pair.get(1));
             }
             call.acknowledged(); // The inner release publishes both changes.
+          }
+        });
+  }
+
+  /** Takes its locks in the body, in this load's order, which need not be OneHeap's. */
+  private void transferAtomically(int group) {
+    List<Integer> pair = pairIn(group);
+    boolean abandon = random.nextInt(3) == 0;
+    recorder.call(
+        Kind.WRITE,
+        pair,
+        call -> {
+          heap.atomically(
+              List.of(bank.accounts[pair.get(0)]),
+              () -> {
+                synchronized (bank.accounts[pair.get(1)]) {
+                  move(call, pair.get(0), pair.get(1));
+                }
+                if (abandon) {
+                  throw new CancellationException();
+                }
+              });
+          call.acknowledged();
+        });
+  }
+
+  private void move(Attempt call, int payee, int payer) {
+    call.locked();
+    call.fenced(heap.fencingToken(bank.accounts[payee]));
+    inspect(call, payee);
+    inspect(call, payer);
+    bank.accounts[payee].pay(call.id, Call.payment(call.id, true));
+    bank.accounts[payer].pay(call.id, Call.payment(call.id, false));
+    call.publishing();
+  }
+
+  private void snapshot(int group) {
+    int view = random.nextInt(Account.VIEWS);
+    recorder.call(
+        Kind.SNAPSHOT,
+        List.of(),
+        call -> {
+          int first = group * Bank.GROUP_SIZE;
+          long[] writers =
+              heap.snapshot(
+                  () ->
+                      IntStream.range(0, Bank.GROUP_SIZE)
+                          .mapToLong(
+                              i -> bank.accounts[first + i].lastWriter((view + i) % Account.VIEWS))
+                          .toArray());
+          for (int i = 0; i < writers.length; i++) {
+            call.saw(first + i, writers[i]);
           }
         });
   }
@@ -204,6 +250,13 @@ final class Teller {
       case 1 -> Bank.FIRST_HOME_GROUP + random.nextInt(LoadMain.SEATS);
       default -> random.nextInt(Bank.QUIET_GROUP + 1, Bank.GROUPS);
     };
+  }
+
+  /** Two accounts, the lower first, which is the order of locking. */
+  private List<Integer> pairIn(int group) {
+    int offset = random.nextInt(Bank.GROUP_SIZE - 1);
+    int low = group * Bank.GROUP_SIZE + offset;
+    return List.of(low, low + random.nextInt(1, Bank.GROUP_SIZE - offset));
   }
 
   private int accountIn(int group) {

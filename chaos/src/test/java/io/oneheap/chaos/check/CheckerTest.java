@@ -180,6 +180,28 @@ class CheckerTest {
   }
 
   @Test
+  void aSnapshotShowsTwoMomentsAsUnlockedReadsMay() {
+    Step transfer = story.write(1, A, B);
+    story.watch(2, empty(A), transfer.in(B)).span = transfer.span;
+    assertBroken();
+    story.snapshot(3, empty(A), transfer.in(B)).span = transfer.span;
+    assertBroken(Promise.WHOLE);
+  }
+
+  @Test
+  void aSnapshotMissesWhatWasSavedBeforeIt() {
+    story.write(1, A);
+    story.snapshot(2, empty(A));
+    assertBroken(Promise.FRESH);
+  }
+
+  @Test
+  void anAbandonedWriteTakesEffect() {
+    story.write(1, A).ending(Outcome.ABANDONED);
+    assertBroken(Promise.TRUTHFUL);
+  }
+
+  @Test
   void twoWritersBuildOnTheSameVersion() {
     Step first = story.write(1, A);
     Step second = story.write(2, A);

@@ -96,6 +96,10 @@ final class Story {
     return new Step(node, Kind.WATCH, List.of(), List.of(seen));
   }
 
+  Step snapshot(int node, Sighting... seen) {
+    return new Step(node, Kind.SNAPSHOT, List.of(), List.of(seen));
+  }
+
   Step swap(int node, Kind kind) {
     Step step = new Step(node, kind, List.of(KEY), List.of(new Sighting(KEY, entry)));
     entry = kind == Kind.PUT ? step.id : Call.NOBODY;
