@@ -31,6 +31,11 @@ public record Settings(
   public record Machine(Jvm servers, Jvm nodes, Path parent, boolean keep) {
     /** Many nodes share one machine, so each sizes its pools as a small machine's JVM would. */
     public static final List<String> NODE_OPTIONS =
-        List.of("-Xmx2g", "-XX:+UseG1GC", "-XX:ActiveProcessorCount=2");
+        List.of(
+            "-Xms2g",
+            "-Xmx2g",
+            "-XX:+UseG1GC",
+            "-XX:+UseTransparentHugePages",
+            "-XX:ActiveProcessorCount=2");
   }
 }

@@ -39,7 +39,7 @@ final class BenchCommand extends Subcommand {
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Threads on each node. Default: 16 for booking, 25 for hot.")
+      description = "Threads on each node. Default: 32 for booking, 25 for hot.")
   @Nullable Integer threads;
 
   @Option(

@@ -6,7 +6,7 @@ import java.util.Locale;
 
 /** The workloads, by name. */
 public enum WorkloadKind {
-  BOOKING(16),
+  BOOKING(32),
   HOT(25);
 
   private final int defaultThreads;
