@@ -89,7 +89,10 @@ final class Batches {
   /** Forgets the last mark and, unless {@code keep}, every write since. */
   void unmark(Strand strand, boolean keep) {
     Map<Handle, Edit> mark = strand.marks.remove(strand.marks.size() - 1);
-    for (Handle handle : keep ? List.<Handle>of() : List.copyOf(strand.drafts.keySet())) {
+    if (keep || strand.dependencies.failure() != null) {
+      return; // A doomed strand publishes nothing, and its drafts hide what it must not read.
+    }
+    for (Handle handle : List.copyOf(strand.drafts.keySet())) {
       if (strand.drafts.compute(handle, (same, edit) -> mark.get(handle)) == null) {
         undraft(handle);
       }

@@ -37,6 +37,9 @@ final class Lock {
   private int bypasses;
   private @Nullable ArrayDeque<Strand> queue;
 
+  /** Whether the queue may hold a strand that waits only for messages. */
+  private boolean probed;
+
   Lock(Handle handle) {
     this.handle = handle;
   }
@@ -81,6 +84,7 @@ final class Lock {
       }
       strand.queuedFor = mode;
       queue.add(strand);
+      probed |= strand.probes;
     }
   }
 
@@ -90,6 +94,18 @@ final class Lock {
       queue.remove(strand);
       if (queue.isEmpty()) {
         queue = null;
+        probed = false;
+      }
+    }
+  }
+
+  /** Wakes those that wait only for messages, if a local thread has since got in their way. */
+  void wakeBlockedProbers() {
+    if (probed) {
+      for (Strand waiter : waiters()) {
+        if (waiter.probes && isUsedAgainst(waiter, waiter.queuedFor)) {
+          waiter.wake();
+        }
       }
     }
   }

@@ -201,6 +201,7 @@ final class Locks {
     if (keep != null) {
       giveBack(lock, keep);
     }
+    lock.wakeBlockedProbers();
     Strand next = lock.next();
     if (next != null && lock.mayEnter(next, next.queuedFor)) {
       next.wake();
