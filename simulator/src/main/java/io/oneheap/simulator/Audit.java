@@ -16,7 +16,7 @@ final class Audit {
   }
 
   void run(boolean afterPowerLoss) {
-    simulation.moments.clear();
+    simulation.cues.clear();
     simulation.faults.healAll();
     simulation.awaitAllInStep();
     simulation.poll(

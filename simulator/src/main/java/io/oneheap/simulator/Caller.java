@@ -3,6 +3,7 @@ package io.oneheap.simulator;
 import io.oneheap.HeapException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.node.Handle;
+import io.oneheap.node.MomentLostException;
 import io.oneheap.node.Page;
 import io.oneheap.node.Slots;
 import io.oneheap.node.Strand;
@@ -13,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +32,15 @@ final class Caller {
     }
   }
 
+  /** What a thread will wait for to get a lock. */
+  enum Patience {
+    ENDLESS,
+    FOR_MESSAGES,
+    NONE
+  }
+
+  private record Asking(long lock, BooleanSupplier wasUsed) {}
+
   final Viewpoint viewpoint;
   final Strand strand;
 
@@ -41,6 +52,10 @@ final class Caller {
   private int incarnation;
   private boolean sectionFailed;
   private boolean repeatingRead;
+  private boolean woken;
+  private @Nullable Asking asking;
+  private @Nullable SnapshotReads snapshot;
+  private Slots lastRead = Slots.of();
 
   /** The lock that the release under way has already let go of. */
   private Claims.@Nullable Hold leaving;
@@ -50,7 +65,12 @@ final class Caller {
     this.node = node;
     this.name = name;
     this.viewpoint = new Viewpoint(simulation.history, name);
-    this.strand = node.core.newStrand(wake);
+    this.strand =
+        node.core.newStrand(
+            () -> {
+              woken = true;
+              wake.run();
+            });
   }
 
   boolean holds(long lock) {
@@ -66,19 +86,53 @@ final class Caller {
     return Objects.requireNonNull(lastSeen.get(cell), "the thread has not read this cell");
   }
 
-  boolean acquire(long lock, Mode mode, boolean mayWait) {
+  /**
+   * Returns whether the call is over. With any patience but the first, it may not have the lock.
+   */
+  boolean acquire(long lock, Mode mode, Patience patience) {
     Handle handle = node.handle(lock);
-    if (!(mayWait
-        ? node.core.acquire(strand, handle, mode)
-        : node.core.tryAcquire(strand, handle, mode))) {
+    if (asking == null) {
+      asking = new Asking(lock, simulation.claims.beginUse(lock));
+    }
+    Boolean taken =
+        switch (patience) {
+          case ENDLESS -> node.core.acquire(strand, handle, mode) ? Boolean.TRUE : null;
+          case FOR_MESSAGES -> node.core.acquireUnlessUsed(strand, handle, mode);
+          case NONE -> Boolean.valueOf(node.core.tryAcquire(strand, handle, mode));
+        };
+    if (taken == null) {
       return false;
     }
-    Held again = find(lock);
-    if (again != null) {
-      again.depth++;
-      return true;
+    if (taken && !holds(lock)) {
+      asking = null;
+      entered(lock, mode);
+    } else if (taken) {
+      Objects.requireNonNull(find(lock)).depth++;
+    } else if (patience == Patience.FOR_MESSAGES) {
+      simulation.trace.note(name, "thread finds a lock in use", lock);
+      Promise.NO_FAILURE_WITHOUT_CAUSE.check(
+          asking.wasUsed.getAsBoolean(), "%s found lock %d in use", name, lock);
     }
-    simulation.trace.note(name, mayWait ? "thread takes" : "thread takes at once", lock, mode);
+    stopAsking();
+    return true;
+  }
+
+  /** Withdraws a call that is waiting to take a lock. */
+  void cancel(long lock) {
+    simulation.trace.note(name, "thread gives up on a lock", lock);
+    node.core.cancel(strand, node.handle(lock));
+    stopAsking();
+  }
+
+  private void stopAsking() {
+    if (asking != null) {
+      simulation.claims.endUse(asking.lock);
+      asking = null;
+    }
+  }
+
+  private void entered(long lock, Mode mode) {
+    simulation.trace.note(name, "thread takes", lock, mode);
     simulation.checkServersWereThere(name);
     if (held.isEmpty()) {
       incarnation = node.incarnation();
@@ -88,9 +142,8 @@ final class Caller {
     simulation.claims.enter(hold);
     viewpoint.acquired(lock, node.behindLocks.getOrDefault(lock, List.of()));
     if (mode == Mode.WRITE) {
-      simulation.claims.token(hold, node.core.fencingToken(strand, handle));
+      simulation.claims.token(hold, node.core.fencingToken(strand, node.handle(lock)));
     }
-    return true;
   }
 
   boolean release(long lock) {
@@ -109,6 +162,9 @@ final class Caller {
         letGo(mine);
       }
     }
+    if (strand.holds(handle)) {
+      return true; // It is kept until the atomic stretch ends.
+    }
     if (Objects.requireNonNull(leaving).mode() == Mode.WRITE || held.isEmpty()) {
       Promise.HONEST_FAILURES.check(!sectionFailed, "%s failed, yet its release returned", name);
       simulation.trace.note(name, "thread's release returns");
@@ -120,6 +176,55 @@ final class Caller {
 
   /** Reads a cell, by the lock-free path if that is wanted and open. */
   boolean read(Cell cell, boolean lockFree) {
+    return unlessSnapshotIsLost(simulation.layout.isNew(cell), () -> tryRead(cell, lockFree));
+  }
+
+  boolean scan(long afterBucket, int limit) {
+    return unlessSnapshotIsLost(false, () -> tryScan(afterBucket, limit));
+  }
+
+  boolean openSnapshot() {
+    if (snapshot == null) {
+      snapshot = new SnapshotReads(simulation, node);
+    }
+    return node.core.openMoment(strand);
+  }
+
+  void closeSnapshot() {
+    SnapshotReads reads = Objects.requireNonNull(snapshot);
+    snapshot = null;
+    boolean whole = node.core.closeMoment(strand);
+    simulation.trace.note(name, whole ? "thread ends a snapshot" : "thread loses a snapshot");
+    Promise.SNAPSHOT_IS_ONE_STATE.check(whole != reads.isLost(), "%s was misinformed", name);
+    reads.check();
+  }
+
+  /** Waits for a change to the cell that was just read, or gives up if the time is up. */
+  boolean awaitChange(Cell cell, boolean first, boolean timeIsUp) {
+    Handle handle = node.handle(cell.object);
+    boolean mayKnow = first || woken;
+    woken = false;
+    if (node.core.awaitChange(strand, handle, lastRead)) {
+      simulation.trace.note(name, "thread hears of a change", cell);
+      Promise.PROGRESS.check(mayKnow, "%s was not woken by a change to %s", name, cell);
+      return true;
+    }
+    if (timeIsUp) {
+      node.core.cancel(strand, handle);
+    }
+    return timeIsUp;
+  }
+
+  private boolean unlessSnapshotIsLost(boolean atNewObject, BooleanSupplier call) {
+    try {
+      return (snapshot != null && snapshot.isLost()) || call.getAsBoolean();
+    } catch (MomentLostException e) {
+      Objects.requireNonNull(snapshot).lose(atNewObject);
+      return true;
+    }
+  }
+
+  private boolean tryRead(Cell cell, boolean lockFree) {
     Handle handle = node.handle(cell.object);
     Slots clean = lockFree && !repeatingRead ? handle.clean() : null;
     repeatingRead = false;
@@ -128,12 +233,13 @@ final class Caller {
       repeatingRead = true;
       return false;
     }
+    lastRead = slots;
     List<@Nullable Object> content = cell.contentIn(slots);
     boolean locked = holds(cell.lock) && node.incarnation() == incarnation;
     Cell.Version version;
     if (cell.tally == null || !content.isEmpty()) {
       version = viewpoint.identify(cell, content);
-    } else if (locked) {
+    } else if (locked || snapshot != null) {
       version = Objects.requireNonNull(viewpoint.versionBy(lastSeen(cell.tally).batch, cell));
     } else {
       viewpoint.sawEmpty(cell);
@@ -143,8 +249,12 @@ final class Caller {
     simulation.trace.note(name, clean == null ? "thread reads" : "thread reads lock-free", version);
     viewpoint.saw(version, content, locked);
     lastSeen.put(cell, version);
+    if (snapshot != null) {
+      snapshot.read(version);
+    }
     if (clean == null || !node.hasJustResumed()) {
-      simulation.checkFresh(version, name);
+      simulation.checkFresh(
+          version, name, snapshot == null ? simulation.world.nowNanos() : snapshot.openedNanos);
     }
     if (cell.kind == Cell.Kind.LINK || simulation.layout.isNew(cell)) {
       discover(slots.get(cell.slot + 1));
@@ -157,12 +267,16 @@ final class Caller {
     simulation.trace.note(name, "thread writes", viewpoint.draft().versionOf(base.cell));
   }
 
-  boolean scan(long afterBucket, int limit) {
+  private boolean tryScan(long afterBucket, int limit) {
     Page page = node.core.scan(strand, node.handle(Layout.ROOT), afterBucket, limit);
     if (page == null) {
       return false;
     }
     simulation.trace.note(name, "thread scans", page);
+    if (snapshot != null) {
+      snapshot.scanned(afterBucket, limit, page);
+      return true;
+    }
     int listed = 0;
     for (Cell bucket : simulation.layout.buckets) {
       if (bucket.object > afterBucket && (listed < page.buckets().size() || !page.more())) {
@@ -188,6 +302,12 @@ final class Caller {
       simulation.trace.note(name, "thread gets " + failure.getClass().getSimpleName());
       simulation.excuses.checkFailure(failure, node, incarnation, sinceNanos);
     }
+    stopAsking();
+    while (strand.isAtomic()) {
+      node.core.endAtomic(strand, false);
+    }
+    node.core.closeMoment(strand);
+    snapshot = null;
     viewpoint.failed(failure instanceof OutcomeUnknownException);
     sectionFailed = true;
     endSectionIfLast();

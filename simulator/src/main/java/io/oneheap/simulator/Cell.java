@@ -38,7 +38,7 @@ final class Cell {
     /** The saved version that replaced this one. */
     @Nullable Version next;
 
-    /** The last moment at which a holder of the cell's lock was shown this version. */
+    /** The last instant at which a holder of the cell's lock was shown this version. */
     long currentAt;
 
     private Version(

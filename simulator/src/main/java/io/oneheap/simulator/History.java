@@ -17,7 +17,7 @@ final class History {
   private final World world;
   private final Map<String, Batch> batches = new HashMap<>(Map.of(origin.marker, origin));
   private final Map<Long, Floor> floorsOfLocks = new HashMap<>();
-  private long moments;
+  private long instants;
 
   History(World world) {
     this.world = world;
@@ -25,8 +25,8 @@ final class History {
   }
 
   /** Returns a number above all earlier ones. Unlike the time, it never ties. */
-  long moment() {
-    return ++moments;
+  long instant() {
+    return ++instants;
   }
 
   Batch newBatch() {
@@ -81,8 +81,8 @@ final class History {
   }
 
   /** Notes that a thread was shown a version while it held the cell's lock. */
-  void wasCurrent(Cell.Version version, long moment) {
-    version.currentAt = Math.max(version.currentAt, moment);
+  void wasCurrent(Cell.Version version, long instant) {
+    version.currentAt = Math.max(version.currentAt, instant);
     checkNotMissed(version);
   }
 

@@ -15,12 +15,12 @@ import org.jspecify.annotations.Nullable;
  * and aims some of its faults at a delicate moment.
  */
 final class Nemesis {
-  private static final List<String> NODE_MOMENTS =
+  private static final List<String> NODE_CUES =
       List.of(
           ("batch saved refused grant recall giveBack claim acquire copy invalidate checkIn welcome"
                   + " expired leave")
               .split(" ", -1));
-  private static final List<String> DISK_MOMENTS =
+  private static final List<String> DISK_CUES =
       Arrays.stream(Disk.Lane.values()).map(Disk.Lane::name).toList();
 
   /** A fault, given the node and the server that it should strike if it needs one. */
@@ -72,7 +72,7 @@ final class Nemesis {
             (node, server) -> healLater(faults.pause(node)),
             (node, server) -> cut(node, world.oneIn(2) ? simulation.servers : List.of(server)),
             (node, server) -> outlastLease(node),
-            (node, server) -> aim(Moments.INSIDE_A_LOCK, (holder, any) -> outlastLease(holder)),
+            (node, server) -> aim(Cues.INSIDE_A_LOCK, (holder, any) -> outlastLease(holder)),
             (node, server) -> faults.reset(node, server),
             (node, server) -> stall(node),
             (node, server) -> slowNetwork());
@@ -85,12 +85,12 @@ final class Nemesis {
   /** Strikes no more, and lets the faults that there are run their course. */
   void relent() {
     relented = true;
-    simulation.moments.clear();
+    simulation.cues.clear();
   }
 
   void stop() {
     stopped = true;
-    simulation.moments.clear();
+    simulation.cues.clear();
     faults.healAll();
   }
 
@@ -111,17 +111,17 @@ final class Nemesis {
     if (world.between(1, 4) > aimedOfFour) {
       strike(blow, "");
     } else if (world.oneIn(8)) {
-      aim(Moments.INSIDE_A_LOCK, blow);
+      aim(Cues.INSIDE_A_LOCK, blow);
     } else {
-      aim(world.pick(world.oneIn(5) ? DISK_MOMENTS : NODE_MOMENTS), blow);
+      aim(world.pick(world.oneIn(5) ? DISK_CUES : NODE_CUES), blow);
     }
   }
 
-  private void aim(String moment, Blow blow) {
-    simulation.moments.atNext(
-        moment,
+  private void aim(String cue, Blow blow) {
+    simulation.cues.atNext(
+        cue,
         host -> {
-          simulation.trace.note(host, "fault aimed", moment);
+          simulation.trace.note(host, "fault aimed", cue);
           // A core is in mid-call now. The blow comes next, before any frame gets anywhere.
           later(0, () -> strike(blow, host));
           SimulatedNode node = find(simulation.nodes, host);
@@ -192,7 +192,7 @@ final class Nemesis {
     Faults.Fault fault = faults.stop(simulation.active(), drawDeath());
     later(world.between(0, 50 * World.MILLISECOND), fault::heal);
     if (times > 1) {
-      simulation.moments.atNext(
+      simulation.cues.atNext(
           world.oneIn(2) ? "checkIn" : "welcome",
           host -> later(world.between(0, World.MILLISECOND), () -> failOverRepeatedly(times - 1)));
     }

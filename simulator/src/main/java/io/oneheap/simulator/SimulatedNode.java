@@ -47,6 +47,7 @@ final class SimulatedNode {
   private @Nullable Wire checkedInOn;
   private int incarnation;
   private int dials;
+  private int checkIns;
   private boolean leaving;
   private long blindUntilNanos;
 
@@ -148,6 +149,10 @@ final class SimulatedNode {
     return incarnation;
   }
 
+  int checkIns() {
+    return checkIns;
+  }
+
   int dials() {
     return dials;
   }
@@ -169,6 +174,7 @@ final class SimulatedNode {
     switch (message.kind()) {
       case "checkIn" -> {
         checkedInOn = wire;
+        checkIns++;
         grants.clear();
       }
       case "claim" -> grants.put(message.id(), (Mode) message.arguments().get(1));
@@ -180,6 +186,7 @@ final class SimulatedNode {
   void hears(Wire.Message message) {
     switch (message.kind()) {
       case "copy" -> handle(message.id());
+      case "pastCopy" -> handle((Long) message.arguments().get(1));
       case "grant" -> granted(message.id(), (Mode) message.arguments().get(1));
       case "expired" -> {
         incarnation++;

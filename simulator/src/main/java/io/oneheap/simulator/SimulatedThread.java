@@ -12,6 +12,7 @@ import java.util.Objects;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,18 +64,59 @@ final class SimulatedThread {
   }
 
   SimulatedThread lock(long lock, Mode mode) {
-    return step(() -> caller.acquire(lock, mode, true));
+    return step(() -> caller.acquire(lock, mode, Caller.Patience.ENDLESS));
   }
 
-  /** Takes a lock if that needs no waiting, and only then runs the steps that {@code body} adds. */
-  SimulatedThread tryLock(long lock, Mode mode, Runnable body) {
+  /** Tries for a lock. Only with it does the thread run the steps that {@code body} adds. */
+  SimulatedThread tryLock(long lock, Mode mode, Caller.Patience patience, Runnable body) {
+    return step(() -> caller.acquire(lock, mode, patience)).ifHeld(lock, body);
+  }
+
+  SimulatedThread lockWithin(long nanos, long lock, Mode mode, Runnable body) {
+    return within(
+            nanos,
+            timeIsUp -> {
+              if (timeIsUp) {
+                caller.cancel(lock);
+              }
+              return timeIsUp || caller.acquire(lock, mode, Caller.Patience.ENDLESS);
+            })
+        .ifHeld(lock, body);
+  }
+
+  /**
+   * Runs the steps that {@code body} adds as part of one batch, and keeps or undoes their writes.
+   */
+  SimulatedThread atomically(boolean keep, Runnable body) {
     return expand(
         () -> {
-          if (caller.acquire(lock, mode, false)) {
-            body.run();
-            unlock(lock);
-          }
+          node.core.beginAtomic(caller.strand);
+          Runnable undo = caller.viewpoint.markDraft();
+          body.run();
+          expand(
+              () -> {
+                simulation.trace.note(
+                    name, keep ? "thread keeps a stretch" : "thread undoes a stretch");
+                node.core.endAtomic(caller.strand, keep).forEach(kept -> unlock(kept.id()));
+                if (!keep) {
+                  undo.run();
+                }
+              });
         });
+  }
+
+  /** Runs the reads and scans that {@code body} adds on one state of the heap. */
+  SimulatedThread snapshot(Runnable body) {
+    step(caller::openSnapshot);
+    body.run();
+    return then(caller::closeSnapshot);
+  }
+
+  /** Reads a cell with no lock, and sleeps until it changes or the time is up. */
+  SimulatedThread awaitChange(long nanos, Cell cell) {
+    int[] calls = {0};
+    return read(cell)
+        .within(nanos, timeIsUp -> caller.awaitChange(cell, calls[0]++ == 0, timeIsUp));
   }
 
   SimulatedThread unlock(long lock) {
@@ -155,12 +197,7 @@ final class SimulatedThread {
   }
 
   SimulatedThread sleep(long nanos) {
-    return expand(
-        () -> {
-          long untilNanos = simulation.world.nowNanos() + nanos;
-          simulation.world.after(nanos, steps::wake);
-          step(() -> simulation.world.nowNanos() >= untilNanos);
-        });
+    return within(nanos, timeIsUp -> timeIsUp);
   }
 
   SimulatedThread then(Runnable action) {
@@ -236,6 +273,26 @@ final class SimulatedThread {
   /** When the thread gets here, it runs the steps that {@code more} adds, ahead of the rest. */
   SimulatedThread expand(Runnable more) {
     return then(() -> steps.insert(more));
+  }
+
+  /** Adds a step that is told whether its time is up, and is woken when it is. */
+  private SimulatedThread within(long nanos, Predicate<Boolean> step) {
+    return expand(
+        () -> {
+          long untilNanos = simulation.world.nowNanos() + nanos;
+          simulation.world.after(nanos, steps::wake);
+          step(() -> step.test(simulation.world.nowNanos() >= untilNanos));
+        });
+  }
+
+  private SimulatedThread ifHeld(long lock, Runnable body) {
+    return expand(
+        () -> {
+          if (holds(lock)) {
+            body.run();
+            unlock(lock);
+          }
+        });
   }
 
   private SimulatedThread step(BooleanSupplier step) {

@@ -31,7 +31,7 @@ final class Simulation {
   final Excuses excuses;
   final Faults faults;
   final Claims claims = new Claims();
-  final Moments moments = new Moments();
+  final Cues cues = new Cues();
   final Wire.Decoder decoder = new Wire.Decoder();
   final List<SimulatedServer> servers = new ArrayList<>();
   final List<SimulatedNode> nodes = new ArrayList<>();
@@ -129,11 +129,11 @@ final class Simulation {
     node.die(FakeProcess.Death.KILL);
   }
 
-  /** Checks that a read is no more than a lease out of date. */
-  void checkFresh(Cell.Version version, String thread) {
+  /** Checks that a version was no more than a lease out of date at some time. */
+  void checkFresh(Cell.Version version, String thread, long atNanos) {
     Promise.NO_STALE_SERVICE.check(
         version.next == null
-            || world.nowNanos() - version.next.batch.savedByNanos <= ServerSettings.LEASE_NANOS,
+            || atNanos - version.next.batch.savedByNanos <= ServerSettings.LEASE_NANOS,
         "%s read %s more than a lease after it was replaced",
         thread,
         version);

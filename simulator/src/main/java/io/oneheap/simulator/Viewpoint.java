@@ -1,8 +1,10 @@
 package io.oneheap.simulator;
 
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
@@ -12,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * unsaved batches lasts only as long as its section, unless the section succeeds.
  */
 final class Viewpoint {
-  private record LockedRead(Cell.Version version, long moment) {}
+  private record LockedRead(Cell.Version version, long instant) {}
 
   private final History history;
   private final String thread;
@@ -102,7 +104,7 @@ final class Viewpoint {
         floor.of(cell));
     learnFrom(batch);
     if (holdsItsLock) {
-      lockedReads.add(new LockedRead(version, history.moment()));
+      lockedReads.add(new LockedRead(version, history.instant()));
     }
     for (Batch unknown : owed) {
       Cell.Version written = unknown.versionOf(cell);
@@ -142,11 +144,21 @@ final class Viewpoint {
     }
   }
 
+  /** Returns what undoes the writes from now on. */
+  Runnable markDraft() {
+    Map<Cell.Version, List<@Nullable Object>> contents = new LinkedHashMap<>();
+    draft().versions.forEach(version -> contents.put(version, version.content));
+    return () -> {
+      draft().versions.retainAll(contents.keySet());
+      contents.forEach((version, content) -> version.content = content);
+    };
+  }
+
   /** The thread leaves a write lock. Returns the batches that the next local holder is behind. */
   List<Batch> published(List<Long> writeLocks) {
-    if (draft != null) {
+    if (draft != null && !draft.versions.isEmpty()) {
       draft.fate = Batch.Fate.PUBLISHED;
-      draft.publishedAt = history.moment();
+      draft.publishedAt = history.instant();
       draft.locks = writeLocks;
       draft.builtOn = List.copyOf(seenUnsaved);
       draft.versions.forEach(floor::raise);
@@ -154,8 +166,8 @@ final class Viewpoint {
       seenUnsaved.add(draft);
       orderedAfter.add(draft);
       awaited = draft;
-      draft = null;
     }
+    draft = null;
     orderedAfter.removeIf(batch -> batch.fate != Batch.Fate.PUBLISHED);
     return List.copyOf(orderedAfter);
   }
@@ -164,7 +176,7 @@ final class Viewpoint {
   void vouched() {
     seenUnsaved.forEach(batch -> history.saved(batch, thread));
     seenUnsaved.clear();
-    lockedReads.forEach(read -> history.wasCurrent(read.version, read.moment));
+    lockedReads.forEach(read -> history.wasCurrent(read.version, read.instant));
     lockedReads.clear();
     firmFloor.raise(floor);
     awaited = null;

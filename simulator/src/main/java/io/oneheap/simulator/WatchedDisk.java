@@ -54,7 +54,7 @@ final class WatchedDisk implements Disk {
   @Override
   public <T> void submit(Lane lane, Task<T> task, Consumer<T> done, Consumer<IOException> failed) {
     disk.submit(lane, unused -> task.run(watched), done, failed);
-    simulation.moments.reach(lane.name(), server.host());
+    simulation.cues.reach(lane.name(), server.host());
   }
 
   private @Nullable Object call(Object proxy, Method method, Object[] arguments) throws Throwable {

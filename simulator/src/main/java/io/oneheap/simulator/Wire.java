@@ -189,6 +189,6 @@ final class Wire implements Connection, Connection.Listener {
   }
 
   private void reach(List<Message> messages) {
-    messages.forEach(message -> simulation.moments.reach(message.kind, node.host()));
+    messages.forEach(message -> simulation.cues.reach(message.kind, node.host()));
   }
 }

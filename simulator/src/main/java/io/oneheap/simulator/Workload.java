@@ -31,6 +31,9 @@ final class Workload {
   private final long maxPauseNanos;
   private final long tinyCachePercent;
 
+  /** Snapshots, atomic stretches, and waits that may give up. */
+  private final long extrasPercent;
+
   private long rushEndNanos;
   private int programs;
   private boolean stopped;
@@ -47,6 +50,7 @@ final class Workload {
     pausePercent = world.pick(List.of(5, 15, 40));
     maxPauseNanos = world.pick(List.of(20, 300, 1500)) * World.MICROSECOND;
     tinyCachePercent = world.pick(List.of(0, 50, 100));
+    extrasPercent = world.pick(List.of(0, 10, 30));
   }
 
   void startNode(String host) {
@@ -93,7 +97,13 @@ final class Workload {
   private void program(SimulatedThread thread) {
     programs++;
     if (chance(unlockedPercent)) {
-      browse(thread);
+      if (chance(extrasPercent)) {
+        watch(thread);
+      } else {
+        browse(thread);
+      }
+    } else if (chance(extrasPercent)) {
+      attempt(thread, drawLock(thread));
     } else if (world.oneIn(10)) {
       long lock = drawLock(thread);
       section(thread, lock, Mode.READ, new ArrayList<>());
@@ -122,6 +132,25 @@ final class Workload {
     }
   }
 
+  /** Waits for a change, or takes a snapshot that lasts long enough to see some go by. */
+  private void watch(SimulatedThread thread) {
+    if (world.oneIn(3)) {
+      thread.awaitChange(drawWaitNanos(), drawCell(drawLock(thread)));
+      return;
+    }
+    thread.snapshot(
+        () -> {
+          for (long rounds = world.between(1, 3); rounds > 0; rounds--) {
+            thread.sleep(world.between(1, 3 * World.MILLISECOND));
+            browse(thread);
+          }
+          if (world.oneIn(3)) {
+            thread.scan(0, (int) world.between(0, 3));
+            layout.buckets.forEach(thread::read);
+          }
+        });
+  }
+
   /** Nests locks in the order of their ids, so programs cannot deadlock by themselves. */
   private void section(SimulatedThread thread, long lock, Mode mode, List<Long> writable) {
     thread.lock(lock, mode);
@@ -140,11 +169,17 @@ final class Workload {
       }
       section(thread, inner, drawMode(), writable);
       work(thread, lock, writable);
+    } else if (mode == Mode.WRITE && chance(extrasPercent)) {
+      List<Long> heldNow = List.copyOf(writable);
+      thread.atomically(world.oneIn(2), () -> stretch(thread, lock, heldNow));
+      work(thread, lock, writable);
+    } else if (inner == lock && world.oneIn(8)) {
+      thread.lock(lock, mode).read(drawCell(lock)).unlock(lock);
     } else if (world.oneIn(8)) {
-      attempt(thread, inner, lock, mode);
+      attempt(thread, inner);
     }
     if (world.oneIn(4)) {
-      thread.then(() -> simulation.moments.reach(Moments.INSIDE_A_LOCK, thread.node.host()));
+      thread.then(() -> simulation.cues.reach(Cues.INSIDE_A_LOCK, thread.node.host()));
       thread.sleep(world.between(1, world.oneIn(100) ? 4 * World.SECOND : World.MICROSECOND));
       work(thread, lock, writable);
     }
@@ -152,18 +187,31 @@ final class Workload {
     writable.remove(Long.valueOf(lock));
   }
 
-  /** Re-enters the lock, or tries another without waiting. */
-  private void attempt(SimulatedThread thread, long inner, long lock, Mode mode) {
-    if (inner == lock) {
-      thread.lock(lock, mode).read(drawCell(lock)).unlock(lock);
-    } else {
-      thread.expand(
-          () -> {
-            if (!thread.holds(inner)) {
-              thread.tryLock(inner, Mode.WRITE, () -> work(thread, inner, List.of(inner)));
-            }
-          });
+  private void stretch(SimulatedThread thread, long lock, List<Long> writable) {
+    work(thread, lock, writable);
+    long inner = drawLock(thread);
+    if (inner > lock) {
+      section(thread, inner, drawMode(), new ArrayList<>(writable));
+    } else if (world.oneIn(3)) {
+      thread.atomically(world.oneIn(2), () -> work(thread, lock, writable));
     }
+  }
+
+  /** Tries for a lock in a way that gives up, so it need not keep to the order. */
+  private void attempt(SimulatedThread thread, long lock) {
+    Mode mode = drawMode();
+    Runnable body = () -> work(thread, lock, mode == Mode.WRITE ? List.of(lock) : List.of());
+    thread.expand(
+        () -> {
+          if (thread.holds(lock)) {
+            return;
+          }
+          switch ((int) world.between(0, 2)) {
+            case 0 -> thread.tryLock(lock, mode, Caller.Patience.NONE, body);
+            case 1 -> thread.tryLock(lock, mode, Caller.Patience.FOR_MESSAGES, body);
+            default -> thread.lockWithin(drawWaitNanos(), lock, mode, body);
+          }
+        });
   }
 
   private void work(SimulatedThread thread, long lock, List<Long> writable) {
@@ -218,6 +266,10 @@ final class Workload {
 
   private Mode drawMode() {
     return chance(readPercent) ? Mode.READ : Mode.WRITE;
+  }
+
+  private long drawWaitNanos() {
+    return world.between(1, world.oneIn(20) ? World.SECOND : 5 * World.MILLISECOND);
   }
 
   private long drawPauseNanos() {

@@ -61,7 +61,7 @@ class CheckInScenariosTest extends Story {
 
   @Test // L-oldcheckin
   void aLateCheckInOnAnOldConnectionTakesNothingBack() {
-    sim.moments.atNext("checkIn", a, () -> holdMessagesFrom(a));
+    sim.cues.atNext("checkIn", a, () -> holdMessagesFrom(a));
     a.lastWire().lose();
     until("checkedIn", a);
     a.lastWire().breakAtNode();

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.protocol.Mode;
 import io.oneheap.server.ServerSettings;
 import io.oneheap.simulator.world.FakeProcess;
 import org.junit.jupiter.api.Test;
@@ -176,6 +177,20 @@ class GrantScenariosTest extends Story {
     frozen.heal();
 
     fails(writer, BatchRefusedException.class);
+  }
+
+  @Test
+  void aThreadThatWaitsOnlyForMessagesGivesUpWhenALocalReaderSlipsIn() {
+    succeeds(a.thread().readLocked(one.field()));
+    Faults.Fault slow = holdMessagesTo(a);
+    var prober = a.thread();
+    waits(prober.tryLock(one.lock(), Mode.WRITE, Caller.Patience.FOR_MESSAGES, () -> {}));
+    var reader = ran(a.thread().lock(one.lock(), Mode.READ));
+    slow.heal();
+
+    succeeds(prober);
+    assertThat(sim.trace.count("thread finds a lock in use")).isEqualTo(1);
+    succeeds(reader.unlock(one.lock()));
   }
 
   private SimulatedThread giveUpOnASavedBatch() {

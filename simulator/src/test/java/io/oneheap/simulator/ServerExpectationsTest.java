@@ -62,7 +62,7 @@ class ServerExpectationsTest extends Story {
     int increments = 0;
     for (int round = 0; round < 5; round++) {
       long losses = sim.trace.count("fault: server loses power");
-      sim.moments.atNext(lane.name(), host -> sim.world.after(0, this::cutAllPower));
+      sim.cues.atNext(lane.name(), host -> sim.world.after(0, this::cutAllPower));
       for (; sim.trace.count("fault: server loses power") == losses; increments++) {
         succeeds(a.thread().increment(one.field(), one.list()));
       }

@@ -120,10 +120,10 @@ abstract class Story {
     sim.world.runFor(A_WHILE_NANOS);
   }
 
-  void until(String moment, Object host) {
+  void until(String cue, Object host) {
     boolean[] reached = {false};
-    sim.moments.atNext(moment, host, () -> reached[0] = true);
-    sim.await(moment + " at " + host, () -> reached[0]);
+    sim.cues.atNext(cue, host, () -> reached[0] = true);
+    sim.await(cue + " at " + host, () -> reached[0]);
   }
 
   /** From now the active logs, but nothing is saved until the result is run. */

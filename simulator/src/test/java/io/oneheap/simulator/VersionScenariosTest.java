@@ -1,5 +1,6 @@
 package io.oneheap.simulator;
 
+import static io.oneheap.simulator.world.World.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.BatchRefusedException;
@@ -183,6 +184,20 @@ class VersionScenariosTest extends Story {
     save.run();
     fails(writer, BatchRefusedException.class);
     sees(a.thread().read(one.detail()), one.detail(), 0);
+
+    fails(dependent.read(one.detail()), BatchRefusedException.class);
+  }
+
+  @Test
+  void undoingAnAtomicStretchDoesNotUncoverTheRestOfARefusedBatch() {
+    beginWithAFullStore();
+    Runnable save = holdSaves();
+    var writer = a.thread().lock(one.lock()).write(one.field()).write(one.detail());
+    waits(grow(writer, one).unlock(one.lock()));
+    var dependent = a.thread().lock(one.lock()).read(one.field());
+    waits(dependent.atomically(false, () -> dependent.sleep(100 * MILLISECOND)));
+    save.run();
+    fails(writer, BatchRefusedException.class);
 
     fails(dependent.read(one.detail()), BatchRefusedException.class);
   }
