@@ -123,8 +123,8 @@ final class Accessors {
     loadHandle(code);
     code.push(number);
     Type[] parameters = {HANDLE, Type.INT_TYPE};
-    code.invokeStatic(
-        RUNTIME, new Method("get" + Code.suffix(type), Code.erased(type), parameters));
+    String suffix = type.equals(Type.getType(String.class)) ? "String" : Code.suffix(type);
+    code.invokeStatic(RUNTIME, new Method("get" + suffix, Code.erased(type), parameters));
     if (Code.isReference(type)) {
       code.checkCast(type);
     }

@@ -21,6 +21,7 @@ import org.jspecify.annotations.Nullable;
  * the writing: whatever callers add while it is busy leaves in one frame.
  */
 final class CoreRunner {
+  private static final int SPINS = 400;
   private static final long POLL_NANOS = 1_000_000;
   private static final System.Logger LOG = System.getLogger(CoreRunner.class.getName());
 
@@ -61,7 +62,7 @@ final class CoreRunner {
   }
 
   <T extends @Nullable Object> T call(Supplier<T> action) {
-    mutex.lock();
+    lock();
     try {
       return action.get();
     } finally {
@@ -70,7 +71,7 @@ final class CoreRunner {
   }
 
   void run(Runnable action) {
-    mutex.lock();
+    lock();
     try {
       action.run();
     } finally {
@@ -148,7 +149,7 @@ final class CoreRunner {
   private void onLoop(Runnable event) {
     List<Runnable> due = List.of();
     List<Thread> threads;
-    mutex.lock();
+    lock();
     try {
       event.run();
       core.flush();
@@ -165,6 +166,17 @@ final class CoreRunner {
     }
     due.forEach(Runnable::run);
     threads.forEach(LockSupport::unpark);
+  }
+
+  /** The mutex is held for a microsecond or two, and sleeping for it costs tens. */
+  private void lock() {
+    for (int spins = 0; spins < SPINS; spins++) {
+      if (!mutex.isLocked() && mutex.tryLock()) {
+        return;
+      }
+      Thread.onSpinWait();
+    }
+    mutex.lock();
   }
 
   private List<Thread> takeWoken() {

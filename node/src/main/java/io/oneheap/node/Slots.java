@@ -6,6 +6,9 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.Values;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.IntConsumer;
@@ -24,8 +27,16 @@ public final class Slots {
   private static final int BITS = 6;
   private static final int FAN = 1 << BITS;
   private static final int MASK = FAN - 1;
+  private static final Object[] NO_VALUES = {};
+  private static final VarHandle SHORTS = view(short[].class);
+  private static final VarHandle INTS = view(int[].class);
+  private static final VarHandle LONGS = view(long[].class);
 
   private final Object root;
+
+  /** The first leaf of a body of values, which is all that a plain object has. */
+  private final @Nullable Object[] first;
+
   private final int length;
   private final byte shift;
   private final byte width;
@@ -37,6 +48,7 @@ public final class Slots {
     this.shift = (byte) shiftFor(length);
     this.width = (byte) width;
     this.weight = weight;
+    this.first = width == Body.VALUES ? (Object[]) node(0, 0) : NO_VALUES;
   }
 
   /** Returns a body of these values. */
@@ -117,6 +129,10 @@ public final class Slots {
 
   /** Returns a slot of a body of values, or null past its end. */
   public @Nullable Object get(int slot) {
+    return slot < first.length ? first[slot] : getPastFirst(slot);
+  }
+
+  private @Nullable Object getPastFirst(int slot) {
     return slot < length ? ((Object[]) node(0, slot))[slot & MASK] : null;
   }
 
@@ -124,11 +140,12 @@ public final class Slots {
   public long bits(int slot) {
     byte[] leaf = (byte[]) node(0, Objects.checkIndex(slot, length));
     int low = (slot & MASK) * width;
-    long bits = leaf[low + width - 1];
-    for (int i = width - 2; i >= 0; i--) {
-      bits = bits << Byte.SIZE | (leaf[low + i] & 0xFF);
-    }
-    return bits;
+    return switch (width) {
+      case Byte.BYTES -> leaf[low];
+      case Short.BYTES -> (short) SHORTS.get(leaf, low);
+      case Integer.BYTES -> (int) INTS.get(leaf, low);
+      default -> (long) LONGS.get(leaf, low);
+    };
   }
 
   /**
@@ -255,6 +272,10 @@ public final class Slots {
       children[i] = build(level - BITS, start + (i << level), length, leaves, old, same);
     }
     return children;
+  }
+
+  private static VarHandle view(Class<?> array) {
+    return MethodHandles.byteArrayViewVarHandle(array, ByteOrder.LITTLE_ENDIAN);
   }
 
   private static int shiftFor(int length) {

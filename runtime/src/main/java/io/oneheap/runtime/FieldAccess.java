@@ -59,6 +59,11 @@ public final class FieldAccess {
     return Shared.load(Shared.read(handle), layoutOf(handle).slot(number));
   }
 
+  /** A string is stored as it is, so its reads need none of the code for references. */
+  public static @Nullable Object getString(Handle handle, int number) {
+    return box(handle, number);
+  }
+
   private static @Nullable Object box(Handle handle, int number) {
     return Shared.read(handle).get(layoutOf(handle).slot(number));
   }
