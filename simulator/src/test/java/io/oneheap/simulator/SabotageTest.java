@@ -7,7 +7,8 @@ import org.junit.jupiter.api.Test;
 
 /** Switches off one safeguard at a time, and sees that the random runs catch it. */
 class SabotageTest {
-  private static final int SEEDS = 1000;
+  /** Far more than any cut needs, since every change to the cores deals the seeds afresh. */
+  private static final int SEEDS = 5000;
 
   @Test
   void withoutDeduplicationABatchIsAppliedTwice() throws Exception {
