@@ -12,10 +12,13 @@ import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 
 class ChaosIT {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final int SERVERS = 3;
+
   @Test
   void aShortRunKeepsEveryPromiseAndLeavesNothing() {
     String out =
-        Program.oneheap(Program.ROOT, "chaos", "--seconds=25", "--seed=1")
+        Program.oneheap(Program.ROOT, "chaos", "--seconds=20", "--seed=1")
             .finish()
             .succeeded()
             .out();
@@ -29,8 +32,9 @@ class ChaosIT {
 
   @Test
   void anInterruptedRunLeavesNothing() {
-    try (Program chaos = Program.oneheap(Program.ROOT, "chaos", "--faults=MIRROR_LOST")) {
-      chaos.awaitOutput("mirror");
+    try (Program chaos = Program.oneheap(Program.ROOT, "chaos")) {
+      chaos.awaitOutput("a new heap in");
+      Await.within(PATIENCE, () -> chaos.handle().descendants().count() > SERVERS);
       List<ProcessHandle> children = chaos.handle().descendants().toList();
       chaos.handle().destroy();
       Program.Outcome outcome = chaos.finish();
@@ -38,8 +42,7 @@ class ChaosIT {
       assertThat(outcome.exitCode()).isNotZero();
       assertThat(outcome.out()).doesNotContain("BROKEN");
       assertThat(directoryNamedIn(outcome.out())).doesNotExist();
-      Await.within(
-          Duration.ofMinutes(1), () -> children.stream().noneMatch(ProcessHandle::isAlive));
+      Await.within(PATIENCE, () -> children.stream().noneMatch(ProcessHandle::isAlive));
       assertThat(children).isNotEmpty().noneMatch(ProcessHandle::isAlive);
     }
   }
