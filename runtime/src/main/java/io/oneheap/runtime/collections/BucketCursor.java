@@ -16,7 +16,6 @@ import java.util.NoSuchElementException;
  */
 final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   private static final int FIRST_PAGE_BUCKETS = 32;
-  private static final int MAX_PAGE_BUCKETS = 1024;
 
   private record Place(Slots version, int entry) {}
 
@@ -60,7 +59,7 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
     page.addAll(places);
     scanned.buckets().forEach(bucket -> afterBucket = bucket.id());
     morePages = scanned.more();
-    pageBuckets = Math.min(2 * pageBuckets, MAX_PAGE_BUCKETS);
+    pageBuckets = Math.min(2 * pageBuckets, ReadAhead.maxWindow(node));
     next = 0;
     partsAsked = 0;
   }
@@ -99,5 +98,10 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   @Override
   public void remove() {
     map.remove(key());
+  }
+
+  @Override
+  public boolean removeIfUnchanged() {
+    return map.remove(key(), value());
   }
 }

@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class BucketLoader {
   private static final int INCOMPLETE = 0;
-  private static final int CHUNK_ENTRIES = 16 * BucketTable.BATCH_BUCKETS;
+  private static final int CHUNK_ENTRIES = 8192;
 
   private final Shell shell;
   private final BucketMap<?, ?> map;

@@ -163,7 +163,7 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
       @Nullable Object key, Predicate<@Nullable V> condition, UnaryOperator<@Nullable V> change) {
     loader.finish();
     Strand strand = node.strand();
-    Handle bucket = bucketToWrite(requireNonNull(key));
+    Handle bucket = node.handle(bucketToWrite(requireNonNull(key)));
     return table.write(
         strand,
         bucket,
@@ -202,14 +202,14 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
   }
 
   /** A key that is compared by identity hashes by its id, so it has to be shared first. */
-  private Handle bucketToWrite(Object key) {
+  private long bucketToWrite(Object key) {
     KeyHash.requireStable(key);
     long hash = KeyHash.of(key);
     if (hash == KeyHash.NONE) {
       Shared.encode(key, Ids.partition(contents.handle().id()), contents.name());
       hash = KeyHash.of(key);
     }
-    return table.bucket(hash);
+    return table.bucketId(hash);
   }
 
   @Override
@@ -220,25 +220,24 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
 
   /** Shares every key and value before it writes any. Returns whether a key was new. */
   boolean store(Strand strand, @Nullable Object[] pairs) {
-    List<Handle> buckets = new ArrayList<>();
+    long[] buckets = new long[pairs.length / 2];
     List<@Nullable Object[]> stored = new ArrayList<>();
     for (int i = 0; i < pairs.length; i += 2) {
-      Handle bucket = bucketToWrite(requireNonNull(pairs[i]));
+      buckets[i / 2] = bucketToWrite(requireNonNull(pairs[i]));
       @Nullable Object[] pair = {pairs[i], pairs[i + 1]};
-      buckets.add(bucket);
-      stored.add(Shared.encodeAll(pair, Ids.partition(bucket.id()), contents.name()));
+      stored.add(Shared.encodeAll(pair, Ids.partition(buckets[i / 2]), contents.name()));
     }
     boolean[] added = {false};
     table.writeAll(
         strand,
         buckets,
-        (i, version) -> {
+        (i, bucket, version) -> {
           int entry = find(version, requireNonNull(pairs[2 * i]));
           if (entry == ABSENT) {
-            table.append(strand, buckets.get(i), stored.get(i)[0], stored.get(i)[1]);
+            table.append(strand, bucket, stored.get(i)[0], stored.get(i)[1]);
             added[0] = true;
           } else {
-            table.replace(strand, buckets.get(i), entry, stored.get(i)[1]);
+            table.replace(strand, bucket, entry, stored.get(i)[1]);
           }
         });
     return added[0];
@@ -250,14 +249,14 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
     Strand strand = node.strand();
     long afterBucket = 0;
     for (boolean more = true; more; ) {
-      Page page = node.scan(contents.handle(), afterBucket, BucketTable.BATCH_BUCKETS);
+      Page page = node.scan(contents.handle(), afterBucket, ReadAhead.maxWindow(node));
       table.writeAll(
           strand,
-          page.buckets(),
-          (i, version) -> {
+          page.buckets().stream().mapToLong(Handle::id).toArray(),
+          (i, bucket, version) -> {
             int[] entries = table.entries(version);
             for (int last = entries.length - 1; last >= 0; last--) {
-              table.remove(strand, page.buckets().get(i), entries[last]);
+              table.remove(strand, bucket, entries[last]);
             }
           });
       more = page.more();

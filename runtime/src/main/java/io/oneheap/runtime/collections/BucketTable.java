@@ -7,8 +7,8 @@ import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
+import java.util.ArrayList;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
@@ -25,9 +25,6 @@ public final class BucketTable {
   static final int KEY = 1;
   static final int VALUE = 2;
   static final int ENTRY_SLOTS = 3;
-
-  /** How many buckets a bulk call asks for at once, and so the most in one of its batches. */
-  static final int BATCH_BUCKETS = 512;
 
   private final Node node;
   private final Handle map;
@@ -88,7 +85,11 @@ public final class BucketTable {
   }
 
   Handle bucket(long keyHash) {
-    return node.handle(Ids.bucket(StableHash.combine(keyHash, map.id())));
+    return node.handle(bucketId(keyHash));
+  }
+
+  long bucketId(long keyHash) {
+    return Ids.bucket(StableHash.combine(keyHash, map.id()));
   }
 
   /** Returns the first of this map's entries that {@code matches}, or {@link #ABSENT}. */
@@ -136,28 +137,37 @@ public final class BucketTable {
    * so it cannot deadlock where one change at a time would not. The grants that arrive while one
    * batch is being saved make up the next.
    *
-   * @param change hears each position in {@code buckets}, in order, and that bucket's version
+   * @param buckets ids, since so many handles at once would flush the cache
    */
-  void writeAll(Strand strand, List<Handle> buckets, BiConsumer<Integer, Slots> change) {
-    int requested = 0;
-    for (int first = 0; first < buckets.size(); ) {
-      while (requested < Math.min(buckets.size(), first + BATCH_BUCKETS)) {
-        node.request(buckets.get(requested++), Mode.WRITE);
+  void writeAll(Strand strand, long[] buckets, Change change) {
+    List<Handle> requested = new ArrayList<>();
+    for (int done = 0; done < buckets.length; ) {
+      int window = Math.min(buckets.length - done, ReadAhead.maxWindow(node));
+      while (requested.size() < window) {
+        Handle bucket = node.handle(buckets[done + requested.size()]);
+        node.request(bucket, Mode.WRITE);
+        requested.add(bucket);
       }
-      node.acquire(strand, buckets.get(first), Mode.WRITE);
-      int end = first + 1;
+      node.acquire(strand, requested.get(0), Mode.WRITE);
+      int held = 1;
       try {
-        while (end < requested && node.tryAcquire(strand, buckets.get(end), Mode.WRITE)) {
-          end++;
+        while (held < requested.size()
+            && node.tryAcquire(strand, requested.get(held), Mode.WRITE)) {
+          held++;
         }
-        for (int i = first; i < end; i++) {
-          change.accept(i, node.read(strand, buckets.get(i)));
+        for (Handle bucket : requested.subList(0, held)) {
+          change.apply(done++, bucket, node.read(strand, bucket));
         }
       } finally {
-        node.releaseAll(strand, buckets.subList(first, end));
+        node.releaseAll(strand, requested.subList(0, held));
       }
-      first = end;
+      requested.subList(0, held).clear();
     }
+  }
+
+  /** One of the changes in {@link #writeAll}, which makes them in order. */
+  interface Change {
+    void apply(int index, Handle bucket, Slots version);
   }
 
   void append(Strand strand, Handle bucket, @Nullable Object key, @Nullable Object value) {

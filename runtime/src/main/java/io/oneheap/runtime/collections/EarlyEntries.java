@@ -106,7 +106,9 @@ final class EarlyEntries<K, V> extends EarlyView.OfSet<Map.Entry<K, V>> {
     @Override
     public V setValue(V value) {
       if (shell.oneheapBacking() == null) {
-        return plain.setValue(value);
+        V replaced = plain.setValue(value);
+        Early.requirePlain(shell);
+        return replaced;
       }
       V previous = getValue();
       Contents.<SharedMap<K, V>>cast(shell.oneheapBacking()).setValue(getKey(), value);

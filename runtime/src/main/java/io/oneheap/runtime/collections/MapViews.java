@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.Spliterator;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The keys, values and entries of any {@link SharedMap}. */
@@ -38,6 +39,22 @@ final class MapViews {
     @Override
     public void clear() {
       map.clear();
+    }
+
+    @Override
+    public boolean removeIf(Predicate<? super E> filter) {
+      Objects.requireNonNull(filter);
+      boolean changed = false;
+      for (Cursor<K, V> cursor = map.cursor(); cursor.hasNext(); ) {
+        cursor.advance();
+        changed |= filter.test(element(cursor)) && removeJudged(cursor);
+      }
+      return changed;
+    }
+
+    /** A verdict on an old value must not remove a new one. */
+    boolean removeJudged(Cursor<K, V> cursor) {
+      return cursor.removeIfUnchanged();
     }
 
     @Override
@@ -138,6 +155,12 @@ final class MapViews {
     @Override
     Collection<K> of(SharedMap<K, V> version) {
       return version.keySet();
+    }
+
+    @Override
+    boolean removeJudged(Cursor<K, V> cursor) {
+      cursor.remove();
+      return true;
     }
 
     @Override

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class ReadAhead {
   private static final int FIRST_WINDOW = 16;
-  private static final int MAX_WINDOW = 512;
+  private static final int MAX_WINDOW = 1024;
+  private static final int CACHE_BYTES_PER_OBJECT_AHEAD = 16 << 10;
 
   private final Contents contents;
   private final int stride;
@@ -24,6 +25,15 @@ final class ReadAhead {
   ReadAhead(Contents contents, int stride) {
     this.contents = contents;
     this.stride = stride;
+  }
+
+  /**
+   * Returns how many objects may be asked for before they are used. The cache resists scans, so it
+   * keeps little room for them, and would evict the first of too many before their turn.
+   */
+  static int maxWindow(Node node) {
+    long fitting = node.statistics().cachedBytes() / CACHE_BYTES_PER_OBJECT_AHEAD;
+    return (int) Math.max(FIRST_WINDOW, Math.min(fitting, MAX_WINDOW));
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals")
@@ -36,7 +46,7 @@ final class ReadAhead {
 
   private void askFrom(Slots version, int first) {
     askedTo = Math.min(version.length(), first + window * stride);
-    window = Math.min(2 * window, MAX_WINDOW);
+    window = Math.min(2 * window, maxWindow(contents.node()));
     List<Handle> wanted = new ArrayList<>();
     for (int slot = first; slot < askedTo; slot += stride) {
       Handle handle = missing(version, slot);

@@ -33,6 +33,12 @@ abstract class SharedMap<K extends @Nullable Object, V extends @Nullable Object>
 
     /** Removes the entry that the cursor last moved to; called at most once for each. */
     void remove();
+
+    /** Removes it unless another thread has given it a new value, and says whether it did. */
+    default boolean removeIfUnchanged() {
+      remove();
+      return true;
+    }
   }
 
   abstract Cursor<K, V> cursor();

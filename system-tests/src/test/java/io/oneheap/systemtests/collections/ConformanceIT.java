@@ -3,10 +3,13 @@ package io.oneheap.systemtests.collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
+import io.oneheap.systemtests.harness.Pending;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.systemtests.harness.TestNode;
 import java.util.Collections;
+import java.util.EnumMap;
 import java.util.List;
+import java.util.Map;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
 import junit.framework.Test;
@@ -21,27 +24,35 @@ class ConformanceIT {
   private static final int TESTS_PER_BATCH = 200;
 
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
-  private static TestNode node;
+  private static final Map<Species, Pending<Void>> UNSHARED = new EnumMap<>(Species.class);
+  private static final Map<Species, Pending<Void>> SHARED = new EnumMap<>(Species.class);
 
+  /** They run side by side, since the concurrent collections' suites mostly wait for disks. */
   @BeforeAll
-  static void startNode() {
-    node = CLUSTER.node();
+  static void startSuites() {
+    TestNode node = CLUSTER.node("-Xmx1g");
+    for (Species species : Species.values()) {
+      UNSHARED.put(species, node.start(heap -> passSuite(species, new Object(), plain -> {})));
+      SHARED.put(
+          species,
+          node.start(
+              heap -> {
+                Shelf shelf = Shelf.of(heap, species.name());
+                passSuite(species, shelf, shelf::share);
+              }));
+    }
   }
 
   @ParameterizedTest
   @EnumSource
-  void beforeItIsShared(Species species) {
-    node.run(heap -> passSuite(species, new Object(), plain -> {}));
+  void suitePassesBeforeSharing(Species species) {
+    UNSHARED.get(species).get();
   }
 
   @ParameterizedTest
   @EnumSource
-  void onceItIsShared(Species species) {
-    node.run(
-        heap -> {
-          Shelf shelf = Shelf.of(heap, species.name());
-          passSuite(species, shelf, shelf::share);
-        });
+  void suitePassesOnceShared(Species species) {
+    SHARED.get(species).get();
   }
 
   private static void passSuite(Species species, Object lock, Consumer<Object> whenFilled) {

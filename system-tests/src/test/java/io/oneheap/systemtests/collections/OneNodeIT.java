@@ -25,7 +25,9 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -132,6 +134,48 @@ class OneNodeIT {
           assertThat(map.<String>search(1, (key, value) -> value == 2 ? key : null)).isEqualTo("b");
           assertThatThrownBy(() -> map.compute("a", (key, old) -> map.put("a", 9)))
               .hasMessage("Recursive update");
+        });
+  }
+
+  @Test
+  void removeIfSparesAValueThatChangedMeanwhile() {
+    node.run(
+        heap -> {
+          Map<String, String> map = share(heap, new ConcurrentHashMap<>(Map.of("cart", "expired")));
+          assertThat(map.values().removeIf(old -> map.replace("cart", old, "renewed"))).isFalse();
+          assertThat(map).containsEntry("cart", "renewed");
+        });
+  }
+
+  @Test
+  void putThatRacesWithSharingIsKeptOrThrows() {
+    node.run(
+        heap -> {
+          for (int round = 0; round < 10; round++) {
+            Map<Integer, Integer> map = new ConcurrentHashMap<>();
+            Map<Integer, Integer> returned = new ConcurrentHashMap<>();
+            AtomicBoolean shared = new AtomicBoolean();
+            Runnable putUntilShared =
+                () -> {
+                  for (int i = 0; !shared.get(); i++) {
+                    int key = i % 50;
+                    try {
+                      map.put(key, i);
+                      returned.put(key, i);
+                    } catch (ConcurrentModificationException outcomeUnknown) {
+                      returned.remove(key);
+                    }
+                  }
+                };
+            CompletableFuture<Void> writer = CompletableFuture.runAsync(putUntilShared);
+            while (returned.size() < 50) {
+              Thread.onSpinWait();
+            }
+            share(heap, map);
+            shared.set(true);
+            writer.join();
+            assertThat(map).containsAllEntriesOf(returned);
+          }
         });
   }
 

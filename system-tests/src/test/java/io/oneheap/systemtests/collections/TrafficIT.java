@@ -156,8 +156,12 @@ class TrafficIT {
           assertThat(fares.size()).isEqualTo(entries);
           assertThat(fares.get("fare 12345")).isEqualTo(new Fare(12345));
           assertThat(heap.statistics().bytesReceived() - before).isLessThan(20_000);
+          long faults = heap.statistics().faults();
           assertThat(fares.values().stream().mapToLong(Fare::pence).sum())
               .isEqualTo((long) entries * (entries - 1) / 2);
+          assertThat(heap.statistics().faults() - faults)
+              .as("what is fetched ahead stays until it is used")
+              .isLessThan(entries / 10);
           assertThat(heap.statistics().evictions()).isGreaterThan(entries / 2);
           assertThat(heap.statistics().cachedBytes()).isLessThan(2 * SMALL_CACHE_BYTES);
           fares.clear();

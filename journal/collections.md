@@ -1,0 +1,86 @@
+# Collections
+
+The problem: `ArrayList`, `HashMap` and `ConcurrentHashMap` must work as written, stay fast while unshared,
+and ship one element when one changes. Eight more classes must not mean eight more copies of that logic.
+
+## One generator, few backings
+
+Woven code creates a subclass of the JDK's class. Any method that it fails to override reads an empty
+superclass and is silently wrong, and Java 21 added methods whose types code for 17 cannot name. So the
+subclass is generated at run time from the running JDK's methods, and forwards by name to a backing. A method
+with no counterpart throws. Handwritten subclasses were not tried.
+
+The JDK calls its own overridable methods in places that we did not expect. Tests found two:
+
+- `TreeMap`'s key set asks the map for ranges and casts them to a private class. It got our guards, and threw
+  `ClassCastException` on an unshared map. The key set now comes from a range of the whole map.
+- On 25, `LinkedHashMap.entrySet` calls `sequencedEntrySet`, so no linked map could be shared there. That led
+  to `EveryMethodIT`, which finds its methods by reflection.
+
+## HashMap: an index that only grows
+
+Hash codes differ between JVMs, so entries sit at plain positions and each node keeps its own index. Threads
+read different versions at once. The options, weighed but not timed:
+
+| Option | Verdict |
+|---|---|
+| One exact index, moved between versions under a lock | Runs a program's `hashCode` under our lock, and serialises readers |
+| A persistent trie for each version | Allocates on every change, and needs each removed key's old hash |
+| One table of candidate positions that only gains entries | Chosen. Readers check a candidate against their own version, so there is no lock |
+
+Comparing versions slot by slot misses a key that was removed, changed and put back in the same slot. Each
+entry therefore carries the number of its insertion.
+
+## ConcurrentHashMap: how far to ask ahead
+
+Scans and bulk writes first used fixed windows of 1,024 and 512 buckets. The cache resists scans, so a small
+one evicted what had been fetched ahead before its turn came. The first test passed all the same, only slowly.
+The window is now one object for each 16 KB cached, and the test counts faults. With 30,000 entries and a
+2 MB cache:
+
+| | Fixed windows | Sized by the cache |
+|---|---|---|
+| `putAll` | 49.7 s, 20,425 batches | 4.2 s, 551 batches |
+| Sum of the values | 14.1 s, 27,694 faults | 1.7 s, 0 faults |
+| `clear` | 2.2 s, 84 batches | 3.8 s, 523 batches |
+
+A bulk write holds many buckets' locks. Taking them in id order would not stop a deadlock with a `compute`
+function that takes another lock, so it waits only for the first and adds those that are free.
+
+## Measurements
+
+All on JDK 17 and a shared 32-core Xeon whose load average was about 60, so they are rough. They come from
+plain loops in a throw-away program, not JMH.
+
+Three million entries (a string key, a record value), one thread, a 32 MB cache and a 512 MB Java heap:
+
+| | Time | Java heap in use after a collection |
+|---|---|---|
+| `putAll`, 10,000 at a time | 117 s; 107 bytes sent for each entry | 82 MB |
+| 20,000 random `get`s on a new node | 10.8 s; 78 bytes received for each | 15 MB |
+| Sum of all values on a new node | 45 s, no faults | 108 MB |
+
+Nanoseconds for each element or call, on 1,000 elements, best of 60 rounds:
+
+| | No agent | Unshared | Shared, cached |
+|---|---|---|---|
+| `ArrayList.get` | 1.0 | 1.0 | 7.8 |
+| `ArrayList`, for-each | 1.0 | 1.2 | 7.6 |
+| `new ArrayList` and 10 adds | 47 | 110 | |
+| `HashMap.get` | 5.9 | 7.1 | 22 |
+| `HashMap`, for-each over entries | 4.6 | 11.7 | 16 |
+| `ConcurrentHashMap.get` | 5.0 | 8.0 | 221 |
+| `TreeMap.get` | 120 | 96 | 182 |
+| `TreeMap.tailMap(key).firstKey()` | 121 | 194 | 226 |
+
+Unshared maps iterate more slowly than we expected, even over values, where the loop gets the JDK's own
+iterator (10.2 against 4.2). In the one compilation that we read, C2 did not inline `values()` or `next()`.
+A shared `ConcurrentHashMap.get` takes the node's mutex three times: for the handle, the lock and the release.
+
+A removal and an insertion under a lock, on 100,000 elements, before the release (median):
+
+| List, at its end | `HashMap` | `LinkedHashMap` | `ArrayDeque`, poll and offer | `TreeMap` |
+|---|---|---|---|---|
+| 10 µs | 21 µs | 41 µs | 382 µs | 611 µs |
+
+The last two are the cost of moving the later slots.
