@@ -98,7 +98,8 @@ class EveryMethodIT {
   /** Describes the result, what any function was given, and the collection afterwards. */
   private static String outcome(Species species, Object collection, Method method)
       throws IllegalAccessException {
-    List<String> heard = new ArrayList<>();
+    // ConcurrentHashMap calls functions from several threads.
+    List<String> heard = Collections.synchronizedList(new ArrayList<>());
     Object[] arguments =
         Arrays.stream(method.getParameterTypes()).map(type -> argument(type, heard)).toArray();
     Object result;

@@ -135,7 +135,7 @@ class TrafficIT {
         });
   }
 
-  /** {@code -Dentries=3000000} runs it at full size. */
+  /** {@code -Dentries} takes a larger multiple of 10,000. */
   @Test
   void largeConcurrentMapIsNeverLoadedWhole() {
     int entries = Integer.getInteger("entries", 30_000);
