@@ -96,6 +96,8 @@
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
           <classesDirectory>${project.build.outputDirectory}</classesDirectory>
+          <!-- A test runs up to a dozen JVMs, so one test at a time for each eight cores. -->
+          <forkCount>0.125C</forkCount>
           <systemPropertyVariables>
             <child.java.home>${child.java.home}</child.java.home>
             <project.root>${project.basedir}/..</project.root>
