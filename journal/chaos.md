@@ -1,0 +1,61 @@
+# Checking the promises on real processes
+
+## The problem
+
+The simulator runs the cores, but not the agent, the threads, the sockets or the disks, and it was
+written with the cores in view. The chaos checker was designed from the requirements and the public
+API. The server's sources were first read after it had run, to switch safeguards off.
+
+## The design
+
+A general linearizability search was not tried: a minute of load is some 200,000 calls. Instead
+every write appends its call's id to a ledger and stores that id in a field, an array, a new object
+and a map. The final heap then gives the order, each read names its writer, and every check is one
+pass. All processes share the machine's monotonic clock.
+
+After each fault the run waits until every thread has been served twice. So an exception is excused
+only inside a fault that kept its node from the stripe, with no grace period. The cost is that
+faults do not overlap, which is why the storm was added.
+
+## Runs
+
+The runs shared 8 cores of a busy machine, up to three at a time; seeds 31-33 had two cores.
+
+| Load | Seeds | Faults | Calls | Result |
+|---|---|---|---|---|
+| First version | 11-13, 21-23, 31-33 | 109 | 3,585,940 | Nothing broken |
+| With large batches, long freezes and the storm | 41-44, 61-64 | 148 | 4,972,250 | Nothing broken |
+| Storms only | 51-54 | 51 | 2,299,521 | Nothing broken |
+| With `snapshot` and `atomically` | 71-74 | 70 | 1,440,535 | `truthful` broken with 72 and 73 |
+
+## What it found
+
+**`atomically` denied a saved batch.** It released its locks one by one. The first release published
+and was acknowledged; the second found the lease expired, and threw an exception that says to repeat
+the work. A caller who did so would pay twice. Freezing a node between its batch and the
+acknowledgement reproduces it.
+
+**A thawed node served old copies.** The first check of unlocked reads allowed one lease, and passed.
+It was blind: freezes lasted at most 6 s, and nobody could change the watched account for the first
+3 s. With freezes of up to 9 s, it saw reads that were 4.9 s behind, for up to 12 ms after the thaw.
+Such a read consults no clock, on purpose, and the requirements allow it to be stale. So the bound
+was restated to leave out the reader's own pauses, and the check with it. Reads under a lock get no
+such allowance, and needed none.
+
+**A wrong guess.** An oversized array was expected to fail its batch. It is refused earlier, where it
+is stored, and the test now demands that.
+
+## The four switches
+
+Each safeguard was cut out of a scratch copy, and chaos was run with the whole deck: first with
+seed 1, then with seed 7 and the final load. None needed a stronger load or a chosen fault.
+
+| Switched off | How | Broken with seed 1 | Broken with seed 7 |
+|---|---|---|---|
+| Deduplication | A resent batch is applied again | `once`, `whole`, `fresh`, `exclusive`; first minute | The same; first minute |
+| Fencing | An expired node's resent batches are accepted | `whole`, `fresh`, `exclusive`, `entries`; first minute | `whole`, `fresh`, `exclusive`; second minute |
+| The wait for a mirror | Saved means forced on the active | `saved`, `quiet`, `recovering`; second minute | Those, `clean` and `entries`; first fault |
+| The wait for missing nodes | A new active lends any lock at once | `whole`, `fresh`, `exclusive`, `fenced`; second minute | Those and `entries`; first minute |
+
+Three of the eight runs needed a second minute, so one default run is not enough to clear a change
+to failover. Use `--seconds 180`.
