@@ -2,6 +2,7 @@ package io.oneheap;
 
 import java.util.Collection;
 import java.util.ServiceLoader;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -36,6 +37,12 @@ public interface Heap {
   boolean removeRoot(String name);
 
   /**
+   * Returns the shared lock of this name. It is re-entrant, and nothing is stored for it, so there
+   * may be any number of names. All the conditions of one name wake together.
+   */
+  Lock lock(String name);
+
+  /**
    * Runs {@code body} with all its reads at one moment: the heap as it is saved when the call
    * starts. It takes no lock and delays no writer; {@code synchronized} inside it does nothing, and
    * a write throws. After a failover the body may run again, so it should only compute its result.
@@ -48,7 +55,7 @@ public interface Heap {
    * Runs {@code body} holding the locks of all these shared objects, and saves what it writes as
    * one batch. If it throws, its writes are dropped. Any other shared lock that it takes is held
    * until the end. The given locks are taken in one order on every node, so they cannot deadlock
-   * with one another.
+   * with one another. A {@link Lock} stands for itself, and any other object for its monitor.
    */
   <T extends @Nullable Object> T atomically(Collection<?> locks, Supplier<T> body);
 

@@ -8,6 +8,7 @@ import io.oneheap.NodeStatistics;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -119,6 +120,11 @@ class BookingServiceTest {
 
     @Override
     public <T> T atomically(Collection<?> locks, Supplier<T> body) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Lock lock(String name) {
       throw new UnsupportedOperationException();
     }
 

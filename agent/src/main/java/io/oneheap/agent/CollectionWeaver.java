@@ -8,12 +8,14 @@ import static org.objectweb.asm.Opcodes.NEW;
 
 import io.oneheap.runtime.collections.CollectionHooks;
 import io.oneheap.runtime.collections.Substitute;
+import io.oneheap.runtime.coordination.CoordinationCatalog;
 import java.lang.invoke.LambdaMetafactory;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Deque;
 import java.util.Set;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -59,7 +61,7 @@ final class CollectionWeaver {
     TypeInsnNode creation = unconstructed.peek();
     if (creation != null && creation.desc.equals(call.owner)) {
       unconstructed.pop();
-      String shell = Substitute.shellFor(call.owner, call.desc);
+      String shell = shellFor(call.owner, call.desc);
       if (shell != null) {
         creation.desc = shell;
         call.owner = shell;
@@ -70,7 +72,7 @@ final class CollectionWeaver {
   private static Handle substitute(Handle target) {
     String owner = null;
     if (target.getTag() == H_NEWINVOKESPECIAL) {
-      owner = Substitute.shellFor(target.getOwner(), target.getDesc());
+      owner = shellFor(target.getOwner(), target.getDesc());
     } else if (target.getTag() == H_INVOKESTATIC
         && isHooked(target.getOwner(), target.getName(), target.getDesc())) {
       owner = HOOKS;
@@ -78,6 +80,11 @@ final class CollectionWeaver {
     return owner == null
         ? target
         : new Handle(target.getTag(), owner, target.getName(), target.getDesc(), false);
+  }
+
+  private static @Nullable String shellFor(String owner, String constructor) {
+    String substitute = CoordinationCatalog.substituteFor(owner);
+    return substitute != null ? substitute : Substitute.shellFor(owner, constructor);
   }
 
   private static boolean isHooked(String owner, String name, String descriptor) {

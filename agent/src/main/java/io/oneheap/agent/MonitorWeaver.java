@@ -1,7 +1,6 @@
 package io.oneheap.agent;
 
 import static io.oneheap.agent.Code.OBJECT;
-import static java.util.Objects.requireNonNull;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.ALOAD;
@@ -14,11 +13,13 @@ import static org.objectweb.asm.Type.VOID_TYPE;
 
 import io.oneheap.agent.Code.Temporary;
 import io.oneheap.runtime.Monitors;
+import io.oneheap.runtime.coordination.QueuedThreads;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -52,6 +53,16 @@ final class MonitorWeaver {
           "notify()V", "signal",
           "notifyAll()V", "signalAll");
 
+  /** With {@link #QUEUE_OWNERS}, the final methods that {@link QueuedThreads} stands in for. */
+  private static final Set<String> QUEUE_METHODS =
+      Set.of("hasQueuedThreads", "hasQueuedThread", "getQueueLength");
+
+  private static final Set<String> QUEUE_OWNERS =
+      Set.of(
+          "java/util/concurrent/Semaphore",
+          "java/util/concurrent/locks/ReentrantLock",
+          "java/util/concurrent/locks/ReentrantReadWriteLock");
+
   private final MethodNode method;
   private final InsnList code;
   private final Map<LabelNode, Integer> variablesByHandler = new HashMap<>();
@@ -82,16 +93,25 @@ final class MonitorWeaver {
   static boolean hooks(MethodInsnNode call) {
     return call.getOpcode() == INVOKESTATIC
         ? call.owner.equals("java/lang/Thread") && call.name.equals("holdsLock")
-        : OBJECT_METHODS.containsKey(call.name + call.desc);
+        : OBJECT_METHODS.containsKey(call.name + call.desc)
+            || (call.name.equals("timedWait") && call.owner.equals("java/util/concurrent/TimeUnit"))
+            || asksAboutQueue(call);
+  }
+
+  private static boolean asksAboutQueue(MethodInsnNode call) {
+    return QUEUE_METHODS.contains(call.name) && QUEUE_OWNERS.contains(call.owner);
   }
 
   private void weaveCall(MethodInsnNode call) {
+    Class<?> hooks = asksAboutQueue(call) ? QueuedThreads.class : Monitors.class;
     if (call.getOpcode() != INVOKESTATIC) {
-      call.name = requireNonNull(OBJECT_METHODS.get(call.name + call.desc));
-      call.desc = "(" + OBJECT.getDescriptor() + call.desc.substring(1);
+      String renamed = OBJECT_METHODS.get(call.name + call.desc);
+      Type receiver = renamed != null ? OBJECT : Type.getObjectType(call.owner);
+      call.name = renamed != null ? renamed : call.name;
+      call.desc = "(" + receiver.getDescriptor() + call.desc.substring(1);
     }
     call.setOpcode(INVOKESTATIC);
-    call.owner = Type.getInternalName(Monitors.class);
+    call.owner = Type.getInternalName(hooks);
     call.itf = false;
   }
 

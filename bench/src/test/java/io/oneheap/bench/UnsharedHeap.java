@@ -3,6 +3,7 @@ package io.oneheap.bench;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import java.util.Collection;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 
 /** Lets the driver's parts run in one JVM, with no agent and no servers. */
@@ -24,6 +25,11 @@ public final class UnsharedHeap implements Heap {
 
   @Override
   public <T> T atomically(Collection<?> locks, Supplier<T> body) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public Lock lock(String name) {
     throw new UnsupportedOperationException();
   }
 

@@ -5,9 +5,13 @@ import io.oneheap.node.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.Graph.Member;
 import java.lang.invoke.VarHandle;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -51,11 +55,13 @@ final class Carryover {
    */
   static boolean around(List<Member> members, Runnable attach, Runnable checkUnchanged) {
     Map<Handle, Carryover> proxies = new HashMap<>();
+    List<Object> everLocked = new ArrayList<>();
     try {
       for (Member member : members) {
         if (!HeldMonitors.wasEverLocked(member.instance.getClass())) {
           continue;
         }
+        everLocked.add(member.instance);
         if (HeldMonitors.current().contains(member.instance)) {
           take(member.instance, member.handle());
         } else {
@@ -68,6 +74,9 @@ final class Carryover {
       attach.run();
       // A thread notes its monitor and then reads the handle. So it is seen, or sees the handle.
       VarHandle.fullFence();
+      if (!everLocked.isEmpty()) {
+        wakeWaiters(everLocked);
+      }
       return !proxies.isEmpty() && handOut(proxies);
     } finally {
       proxies.values().stream().filter(each -> each.threadsInside == 0).forEach(Carryover::release);
@@ -83,6 +92,15 @@ final class Carryover {
           }
         });
     return proxies.values().stream().anyMatch(each -> each.threadsInside > 0);
+  }
+
+  /** Wakes those in a real {@code wait}, which no other node could notify. Java allows it. */
+  private static void wakeWaiters(List<Object> everLocked) {
+    Set<Object> awaited = Collections.newSetFromMap(new IdentityHashMap<>());
+    HeldMonitors.forEachAwaited(awaited::add);
+    everLocked.stream()
+        .filter(awaited::contains)
+        .forEach(monitor -> Monitors.inBackground(() -> EarlyWaits.wakeAll(monitor)));
   }
 
   private void giveTo(HeldMonitors thread) {

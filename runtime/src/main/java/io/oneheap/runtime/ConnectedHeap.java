@@ -4,11 +4,12 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
-import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.collections.BucketTable;
+import io.oneheap.runtime.coordination.Locks;
 import java.util.Collection;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -67,30 +68,17 @@ final class ConnectedHeap implements Heap {
     if (locks.isEmpty()) {
       throw new IllegalArgumentException("atomically needs at least one shared object to lock.");
     }
-    return node.atomically(node.strand(), locks.stream().map(ConnectedHeap::lockOf).toList(), body);
+    return Locks.atomically(locks, body);
   }
 
-  private static Handle lockOf(Object shared) {
-    Handle handle = Shared.handleOf(requireNonNull(shared));
-    if (handle == null) {
-      throw new IllegalArgumentException(
-          "atomically locks shared objects, but this "
-              + shared.getClass().getName()
-              + " is not reachable from a root.");
-    }
-    return handle;
+  @Override
+  public Lock lock(String name) {
+    return Locks.named(name);
   }
 
   @Override
   public long fencingToken(Object shared) {
-    Handle handle = Shared.handleOf(requireNonNull(shared));
-    if (handle == null || !node.strand().holds(handle)) {
-      throw new IllegalMonitorStateException(
-          "A fencing token needs a shared lock, but this "
-              + shared.getClass().getName()
-              + (handle == null ? " is not shared." : " is not locked by this thread."));
-    }
-    return node.fencingToken(node.strand(), handle);
+    return Locks.fencingToken(shared);
   }
 
   @Override

@@ -1,18 +1,18 @@
 package io.oneheap.runtime;
 
 import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.Slots;
-import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.coordination.Handover;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -66,6 +66,11 @@ final class HeldMonitors {
     return EVER_LOCKED.get(type).get();
   }
 
+  /** Reports each monitor that a thread waits on. Needs the sharing lock. */
+  static void forEachAwaited(Consumer<Object> action) {
+    ALL.stream().map(thread -> thread.awaited).filter(Objects::nonNull).forEach(action);
+  }
+
   /** Reports each monitor that a thread is inside and not waiting on. Needs the sharing lock. */
   static void forEachHeld(BiConsumer<HeldMonitors, Object> action) {
     for (HeldMonitors thread : ALL) {
@@ -91,10 +96,23 @@ final class HeldMonitors {
     }
     stack[depth] = monitor;
     depth++;
+    carryOverIfShared(monitor);
+  }
+
+  /** Takes the shared lock of a monitor that was shared while this thread waited for it. */
+  void carryOverIfShared(Object monitor) {
     Handle handle = Shared.handleOf(monitor);
-    if (handle != null && carryoverOf(monitor) == null) {
-      Carryover.take(monitor, handle); // It was shared while this thread waited for the monitor.
+    if (handle != null && contains(monitor) && carryoverOf(monitor) == null) {
+      Carryover.take(monitor, handle);
     }
+  }
+
+  Carryover requireCarryover(Object monitor) {
+    Carryover carryover = carryoverOf(monitor);
+    if (carryover == null) {
+      throw new IllegalMonitorStateException("The thread lost this shared lock while it waited.");
+    }
+    return carryover;
   }
 
   @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
@@ -134,10 +152,12 @@ final class HeldMonitors {
 
   /** Gives this thread's strand a write lock, if a proxy holds one on its behalf. */
   boolean startWriting() {
+    boolean proxied;
     synchronized (Sharing.LOCK) {
-      if (carryovers.stream().noneMatch(Carryover::isProxy)) {
-        return false;
-      }
+      proxied = carryovers.stream().anyMatch(Carryover::isProxy);
+    }
+    if (!proxied) {
+      return Handover.startWriting();
     }
     takePass();
     return true;
@@ -145,16 +165,12 @@ final class HeldMonitors {
 
   private Handle takePass() {
     if (pass == null) {
-      Node node = Shared.node();
-      Handle made = node.create(node.newId(0), 0);
-      node.define(made, Slots.of());
-      node.acquire(node.strand(), made, Mode.WRITE);
-      pass = made;
+      pass = Monitors.takePass();
     }
     return pass;
   }
 
-  private void leave(Carryover carryover) {
+  void leave(Carryover carryover) {
     synchronized (Sharing.LOCK) {
       carryovers.remove(carryover);
       hasCarryovers = !carryovers.isEmpty();

@@ -2,6 +2,7 @@ package io.oneheap.runtime;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.collections.CollectionCatalog;
+import io.oneheap.runtime.coordination.CoordinationCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,7 +16,8 @@ import org.jspecify.annotations.Nullable;
  * woven and built-in classes.
  */
 final class Kinds {
-  private static final List<Catalog> CATALOGS = List.of(new JdkValues(), new CollectionCatalog());
+  private static final List<Catalog> CATALOGS =
+      List.of(new JdkValues(), new CoordinationCatalog(), new CollectionCatalog());
 
   private static final Map<String, Integer> TYPES_BY_NAME = new ConcurrentHashMap<>();
   private static final Map<Integer, Object> KINDS_BY_TYPE = new ConcurrentHashMap<>();

@@ -1,10 +1,13 @@
 package io.oneheap.runtime;
 
-import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.coordination.HeapLock;
+import io.oneheap.runtime.coordination.Waiters;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +18,17 @@ import org.jspecify.annotations.Nullable;
  * waits for its acknowledgement.
  */
 public final class Monitors {
-  private record StandIn(Node node, Strand strand, Handle handle) {}
+  private static final int NANOS_PER_MILLI = 1_000_000;
+
+  private record StandIn(Node node, Strand strand, Handle handle) {
+    void release() {
+      if (strand.holds(handle) || strand.isInSnapshot()) {
+        node.release(strand, handle);
+      } else {
+        HeapLock.releaseLost(handle);
+      }
+    }
+  }
 
   private Monitors() {}
 
@@ -41,7 +54,7 @@ public final class Monitors {
   /** Follows {@code monitorexit}. Whatever it throws, it has let go of the lock. */
   public static void exited(Object monitor) {
     if (monitor instanceof StandIn standIn) {
-      standIn.node().release(standIn.strand(), standIn.handle());
+      standIn.release();
     } else {
       HeldMonitors.current().exited(monitor);
     }
@@ -60,35 +73,76 @@ public final class Monitors {
     await(object, millis, 0);
   }
 
-  @SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
   public static void await(Object object, long millis, int nanos) throws InterruptedException {
-    HeldMonitors held = HeldMonitors.current();
-    held.awaiting(object);
-    try {
-      refuseIfShared(object, "wait");
-      object.wait(millis, nanos);
-    } finally {
-      held.awaiting(null);
+    Handle handle = Shared.handleOf(object);
+    if (handle == null) {
+      EarlyWaits.awaitUnshared(object, millis, nanos);
+      return;
+    } else if (millis < 0 || nanos < 0 || nanos >= NANOS_PER_MILLI) {
+      throw new IllegalArgumentException("Not a time-out: " + millis + " ms, " + nanos + " ns");
     }
-    refuseIfShared(object, "wait");
+    long wholeNanos = Math.min(TimeUnit.MILLISECONDS.toNanos(millis), Waiters.FOREVER - nanos);
+    long limitNanos = wholeNanos + nanos == 0 ? Waiters.FOREVER : wholeNanos + nanos;
+    if (HeldMonitors.current().contains(object)) {
+      EarlyWaits.awaitShared(object, handle, limitNanos);
+    } else {
+      HeapLock.monitorOf(handle).await(limitNanos);
+    }
+  }
+
+  public static void timedWait(TimeUnit unit, Object object, long time)
+      throws InterruptedException {
+    if (time > 0) {
+      await(object, unit.toMillis(time), (int) (unit.toNanos(time) % NANOS_PER_MILLI));
+    }
   }
 
   public static void signal(Object object) {
-    refuseIfShared(object, "notify");
-    object.notify();
+    if (!signalIfShared(object)) {
+      object.notify();
+    }
   }
 
   public static void signalAll(Object object) {
-    refuseIfShared(object, "notifyAll");
-    object.notifyAll();
+    if (!signalIfShared(object)) {
+      object.notifyAll();
+    }
   }
 
-  private static void refuseIfShared(Object object, String method) {
-    if (Shared.handleOf(object) != null) {
-      throw new UnshareableException(
-          ("Cannot call %s on a shared %s: OneHeap does not carry wait and notify across nodes."
-                  + " Check the condition under the lock, and sleep outside it between checks.")
-              .formatted(method, object.getClass().getTypeName()));
+  private static boolean signalIfShared(Object object) {
+    Handle handle = Shared.handleOf(object);
+    if (handle == null) {
+      return false;
+    } else if (HeldMonitors.current().contains(object)) {
+      HeldMonitors.current().requireCarryover(object);
+      Waiters.onMonitor(handle).signal();
+    } else {
+      HeapLock.monitorOf(handle).signal();
     }
+    return true;
+  }
+
+  /** Takes a new lock that nobody else knows. It lets the thread write, and its release saves. */
+  public static Handle takePass() {
+    Node node = Shared.node();
+    Handle pass = node.create(node.newId(0), 0);
+    node.define(pass, Slots.of());
+    node.acquire(node.strand(), pass, Mode.WRITE);
+    return pass;
+  }
+
+  /** Returns once every object of a graph that is being shared has its handle. */
+  public static void awaitSharing() {
+    synchronized (Sharing.LOCK) {
+      // Handles are given out under this lock.
+    }
+  }
+
+  /** Starts a thread for what the caller cannot wait for itself. */
+  public static Thread inBackground(Runnable work) {
+    Thread thread = new Thread(null, work, "oneheap-handover", 0, false);
+    thread.setDaemon(true);
+    thread.start();
+    return thread;
   }
 }

@@ -274,13 +274,11 @@ class MonitorsIT extends TwoNodes {
   }
 
   @Test
-  void waitAndNotifyWorkOnLocalObjectsAndAreRefusedOnSharedOnes() {
+  void waitAndNotifyWorkOnLocalObjectsInsideASharedLock() {
     share(Box::new)
         .locked(
             bob,
             box -> {
-              assertThatThrownBy(box::wait).isInstanceOf(UnshareableException.class);
-              assertThatThrownBy(box::notifyAll).hasMessageContaining("notifyAll on a shared");
               Box local = new Box();
               synchronized (local) {
                 inThread(

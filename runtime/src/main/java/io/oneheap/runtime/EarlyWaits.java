@@ -1,0 +1,65 @@
+package io.oneheap.runtime;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.Handle;
+import io.oneheap.runtime.coordination.Waiters;
+
+/**
+ * {@code wait} for a thread that entered an object's real monitor before the object was shared.
+ * Other such threads need that monitor to go on, so it must sleep in the real {@code wait}.
+ */
+@SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
+final class EarlyWaits {
+  private EarlyWaits() {}
+
+  /** Sharing the object wakes the thread, which then returns with the shared lock. */
+  static void awaitUnshared(Object object, long millis, int nanos) throws InterruptedException {
+    HeldMonitors held = HeldMonitors.current();
+    // The sharer sets the handle and then reads this note. So it wakes us, or we see the handle.
+    held.awaiting(object);
+    try {
+      if (Shared.handleOf(object) == null) {
+        object.wait(millis, nanos);
+      }
+    } finally {
+      held.awaiting(null);
+      held.carryOverIfShared(object);
+    }
+  }
+
+  /** Another thread watches the heap on this one's behalf. */
+  static void awaitShared(Object object, Handle handle, long limitNanos)
+      throws InterruptedException {
+    HeldMonitors held = HeldMonitors.current();
+    Waiters.requireAbleToWait();
+    Carryover carryover = held.requireCarryover(object);
+    Waiters waiters = Waiters.onMonitor(handle);
+    long generation = waiters.join();
+    held.leave(carryover);
+    Thread watcher = Monitors.inBackground(() -> watch(object, waiters, generation, limitNanos));
+    try {
+      object.wait();
+    } finally {
+      watcher.interrupt();
+      held.carryOverIfShared(object);
+      waiters.leave(generation);
+    }
+  }
+
+  private static void watch(Object object, Waiters waiters, long generation, long limitNanos) {
+    try {
+      waiters.sleep(generation, limitNanos);
+      wakeAll(object);
+    } catch (HeapException e) {
+      wakeAll(object); // The waiter meets the same failure when it takes the lock again.
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt(); // The waiter has woken by itself.
+    }
+  }
+
+  static void wakeAll(Object object) {
+    synchronized (object) {
+      object.notifyAll();
+    }
+  }
+}

@@ -1,0 +1,178 @@
+package io.oneheap.runtime.coordination;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.Monitors;
+import io.oneheap.runtime.Shared;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A number and the lock that guards it, local until shared: a latch's count, a semaphore's permits
+ * or the number of a queue's changes. Every change moves the number, so a thread can wait by
+ * watching it, and waiting writes nothing.
+ */
+final class Guard implements Assembly {
+  private final ReentrantLock local = new ReentrantLock();
+  private final Condition changed = local.newCondition();
+  private volatile @Nullable Handle attached;
+
+  /** Set, under the local lock, once everything that was shared along with this has its handle. */
+  private volatile @Nullable Handle handle;
+
+  // Guarded by the local lock.
+  private long localValue;
+  private long localChanges;
+
+  Guard(long value) {
+    localValue = value;
+  }
+
+  /** Only for the bodies that {@link #read} and {@link #changeIf} run. */
+  long value() {
+    Handle shared = handle;
+    return shared == null ? localValue : (Long) requireNonNull(Shared.read(shared).get(0));
+  }
+
+  /** Returns the old value. Only for the change that {@link #changeIf} runs. */
+  long add(long amount) {
+    long old = value();
+    Handle shared = handle;
+    if (shared == null) {
+      localValue += amount;
+      localChanges++;
+      changed.signalAll();
+    } else {
+      Shared.node().set(Shared.writer("a latch, semaphore or queue"), shared, 0, old + amount);
+    }
+    return old;
+  }
+
+  <T extends @Nullable Object> T read(Supplier<T> body) {
+    return locked(Mode.READ, body);
+  }
+
+  /** Returns the result of {@code change}, or null if it was not {@code possible}. */
+  <T> @Nullable T changeIf(BooleanSupplier possible, Supplier<T> change) {
+    // A read lock splits no batch, and nodes that keep finding nothing to do can all keep theirs.
+    Handle shared = handle;
+    if (shared != null
+        && (Shared.node().strand().holdsWriteLock() || shared.clean() != null)
+        && !read(possible::getAsBoolean)) {
+      return null;
+    }
+    return this.<@Nullable T>locked(
+        Mode.WRITE, () -> possible.getAsBoolean() ? change.get() : null);
+  }
+
+  private <T extends @Nullable Object> T locked(Mode mode, Supplier<T> body) {
+    if (attached == null) {
+      local.lock();
+      try {
+        if (attached == null) {
+          return body.get();
+        }
+      } finally {
+        local.unlock();
+      }
+    }
+    Handle shared = settle();
+    Node node = Shared.node();
+    Strand strand = node.strand();
+    node.acquire(strand, shared, mode);
+    try {
+      return body.get();
+    } finally {
+      node.release(strand, shared);
+    }
+  }
+
+  /** Returns what {@link #awaitChange} compares with. */
+  Object version() {
+    if (attached != null) {
+      return Shared.node().read(Shared.node().newStrand(), settle());
+    }
+    local.lock();
+    try {
+      return localChanges;
+    } finally {
+      local.unlock();
+    }
+  }
+
+  /** Returns when the time has passed, or the number may have changed. */
+  @SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
+  void awaitChange(Object version, long limitNanos) throws InterruptedException {
+    if (version instanceof Slots seen) {
+      Shared.node().awaitChange(Shared.node().newStrand(), settle(), seen, limitNanos);
+      return;
+    }
+    local.lock();
+    try {
+      if (attached == null && version.equals(localChanges)) {
+        if (limitNanos == Waiters.FOREVER) {
+          changed.await();
+        } else {
+          changed.awaitNanos(limitNanos);
+        }
+      }
+    } finally {
+      local.unlock();
+    }
+  }
+
+  private Handle settle() {
+    Handle shared = handle;
+    if (shared == null) {
+      Monitors.awaitSharing();
+      shared = requireNonNull(attached);
+      local.lock();
+      try {
+        handle = shared;
+        changed.signalAll();
+      } finally {
+        local.unlock();
+      }
+    }
+    return shared;
+  }
+
+  /** Ends the sharing, in which the heap got this value. */
+  void shared(long imaged) {
+    settle();
+    if (!oneheapParts()[0].equals(imaged)) {
+      throw new UnshareableException(
+          "One thread changed a latch, semaphore or queue while another was sharing it, and the"
+              + " change is lost. Share it before other threads change it; they may wait on it.");
+    }
+  }
+
+  @Override
+  public Object[] oneheapParts() {
+    local.lock();
+    try {
+      return new Object[] {localValue};
+    } finally {
+      local.unlock();
+    }
+  }
+
+  @Override
+  public @Nullable Handle oneheapHandle() {
+    return attached;
+  }
+
+  @Override
+  public void oneheapHandle(@Nullable Handle shared) {
+    attached = shared;
+  }
+}

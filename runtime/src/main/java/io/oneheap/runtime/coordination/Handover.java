@@ -1,0 +1,120 @@
+package io.oneheap.runtime.coordination;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.Monitors;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the exclusion of a lock that was shared while it was held. A thread of its own holds the
+ * shared lock until the plain one is free. Not for programs.
+ */
+public final class Handover {
+  private static final Set<Handover> OPEN = ConcurrentHashMap.newKeySet();
+
+  private final Node node;
+  private final LockCore core;
+  private final Handle handle;
+  private volatile @Nullable Strand proxy;
+  private volatile @Nullable HeapException failure;
+
+  /** Lets the holder write. Guarded by the plain write lock. */
+  private @Nullable Handle pass;
+
+  Handover(Node node, LockCore core, Handle handle) {
+    this.node = node;
+    this.core = core;
+    this.handle = handle;
+  }
+
+  /** Gives this thread's strand a write lock, if a handover holds one on its behalf. */
+  public static boolean startWriting() {
+    for (Handover each : OPEN) {
+      if (each.core.plainHolds(Mode.WRITE) > 0) {
+        each.takePass();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Takes the shared lock, which nobody else knows yet, and then runs {@code reveal}. */
+  void start(Runnable reveal) {
+    CompletableFuture<Handover> started = new CompletableFuture<>();
+    Monitors.inBackground(
+        () -> {
+          Strand strand = node.strand();
+          try {
+            node.acquire(strand, handle, Mode.WRITE);
+          } catch (HeapException e) {
+            failure = e;
+          }
+          proxy = strand;
+          OPEN.add(this);
+          reveal.run();
+          started.complete(this);
+          finish(strand);
+        });
+    started.join();
+  }
+
+  private void finish(Strand strand) {
+    Lock plain = core.plain(Mode.WRITE);
+    plain.lock();
+    try {
+      OPEN.remove(this);
+      core.wakePlainWaiters();
+    } finally {
+      plain.unlock();
+    }
+    try {
+      if (strand.holds(handle)) {
+        node.release(strand, handle);
+      }
+    } catch (HeapException e) {
+      failure = e; // The lock is free anyway, and a holder that wrote has had its own exception.
+    }
+  }
+
+  /** Throws if the shared lock has been lost. */
+  long fencingToken() {
+    HeapException failed = failure;
+    if (failed != null) {
+      throw failed;
+    }
+    return node.fencingToken(requireNonNull(proxy), handle);
+  }
+
+  /** Returns a lock that this thread holds, and that lasts no longer than the shared one. */
+  Handle takePass() {
+    if (pass == null) {
+      Handle taken = Monitors.takePass();
+      try {
+        fencingToken();
+      } catch (HeapException e) {
+        node.release(node.strand(), taken);
+        throw e;
+      }
+      pass = taken;
+    }
+    return pass;
+  }
+
+  /** Saves the holder's writes, as leaving the shared lock would. */
+  void publish() {
+    if (node.strand().holdsWriteLock()) {
+      Handle held = pass != null ? pass : Monitors.takePass();
+      pass = null;
+      node.release(node.strand(), held);
+    }
+  }
+}

@@ -1,0 +1,195 @@
+package io.oneheap.runtime.coordination;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.Shared;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shared lock as the current thread uses it: a monitor, or what is behind an explicit lock. Not
+ * for programs.
+ *
+ * <p>A read-write lock's writers first take a <i>gate</i>. It keeps other writers out while one
+ * downgrades, by releasing the lock itself and taking it again to read.
+ */
+public final class HeapLock {
+  private static final long GATE_SALT = 0x4741_5445_0000_0000L;
+
+  /** One way to ask the node for a lock. */
+  interface Attempt<E extends Exception> {
+    boolean take(Node node, Strand strand, Handle handle, Mode mode) throws E;
+  }
+
+  static final Attempt<RuntimeException> PATIENTLY =
+      (node, strand, handle, mode) -> {
+        node.acquire(strand, handle, mode);
+        return true;
+      };
+
+  private final Node node = Shared.node();
+  private final Handle handle;
+  private final @Nullable Handle gate;
+
+  HeapLock(Handle handle, boolean hasReaders) {
+    this.handle = handle;
+    this.gate = hasReaders ? node.handle(Ids.bucket(handle.id() ^ GATE_SALT)) : null;
+  }
+
+  public static HeapLock monitorOf(Handle object) {
+    return new HeapLock(object, false);
+  }
+
+  Handle handle() {
+    return handle;
+  }
+
+  /** Returns the lock that a writer takes first. */
+  Handle outermost() {
+    return gate == null ? handle : gate;
+  }
+
+  int holds(Mode mode) {
+    int writes = node.strand().depth(outermost());
+    return mode == Mode.WRITE ? writes : node.strand().depth(handle) - writes;
+  }
+
+  /** Returns whether this thread would wait for itself to write. */
+  boolean isOnlyReading() {
+    return holds(Mode.READ) > 0 && holds(Mode.WRITE) == 0;
+  }
+
+  static UnshareableException cannotUpgrade() {
+    return new UnshareableException(
+        "The thread holds this read lock, and would wait for itself to get the write lock. Unlock"
+            + " the read lock first.");
+  }
+
+  <E extends Exception> boolean acquire(Mode mode, Attempt<E> attempt) throws E {
+    Strand strand = node.strand();
+    if (gate == null || mode == Mode.READ) {
+      return attempt.take(node, strand, handle, mode);
+    } else if (isOnlyReading()) {
+      throw cannotUpgrade();
+    } else if (!attempt.take(node, strand, gate, mode)) {
+      return false;
+    }
+    boolean taken = false;
+    try {
+      taken = attempt.take(node, strand, handle, mode);
+      return taken;
+    } finally {
+      if (!taken) {
+        node.release(strand, gate);
+      }
+    }
+  }
+
+  /** Lets go of one hold, whatever it throws. */
+  void release(Mode mode) {
+    Strand strand = node.strand();
+    if (strand.isInSnapshot()) {
+      return;
+    }
+    int holds = holds(mode);
+    if (holds == 0) {
+      LostHolds.release(handle);
+    } else if (gate == null || mode == Mode.READ) {
+      node.release(strand, handle);
+    } else {
+      int reads = holds == 1 ? holds(Mode.READ) : 0;
+      try {
+        retakeAfter(
+            () -> node.releaseAll(strand, Collections.nCopies(reads + 1, handle)), 0, reads);
+      } finally {
+        node.release(strand, gate);
+      }
+    }
+  }
+
+  /** Leaves a monitor that the thread failed to take back after waiting. */
+  public static void releaseLost(Handle object) {
+    LostHolds.release(object);
+  }
+
+  /** Runs {@code lettingGo} and then takes these holds, or notes that they are lost. */
+  void retakeAfter(Runnable lettingGo, int writes, int reads) {
+    try {
+      lettingGo.run();
+      for (int i = 0; i < writes + reads; i++) {
+        acquire(i < writes ? Mode.WRITE : Mode.READ, PATIENTLY); // Only the first can fail.
+      }
+    } catch (RuntimeException e) {
+      LostHolds.add(handle, writes + reads, e);
+      throw e;
+    }
+  }
+
+  /** Returns whether a thread on any node is writing, or about to. */
+  boolean isWriteLocked() {
+    Strand probe = node.newStrand();
+    boolean free = node.acquireUnlessUsed(probe, handle, Mode.READ);
+    if (free) {
+      node.release(probe, handle);
+    }
+    return !free;
+  }
+
+  public void signal() {
+    signal(Waiters.MONITOR);
+  }
+
+  void signal(long key) {
+    requireWriting();
+    new Waiters(handle, key).signal();
+  }
+
+  public void await(long limitNanos) throws InterruptedException {
+    await(Waiters.MONITOR, limitNanos);
+  }
+
+  /** Publishes, sleeps without the lock, and returns whether a signal came. */
+  boolean await(long key, long limitNanos) throws InterruptedException {
+    Waiters.requireAbleToWait();
+    requireWriting();
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    Waiters waiters = new Waiters(handle, key);
+    long generation = waiters.join();
+    int writes = holds(Mode.WRITE);
+    int reads = holds(Mode.READ);
+    List<Handle> held = new ArrayList<>(Collections.nCopies(writes + reads, handle));
+    held.addAll(gate == null ? List.of() : Collections.nCopies(writes, gate));
+    retakeAfter(
+        () -> {
+          node.releaseAll(node.strand(), held);
+          try {
+            waiters.sleep(generation, limitNanos);
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt(); // It is thrown once the lock is back.
+          }
+        },
+        writes,
+        reads);
+    boolean signalled = waiters.leave(generation);
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    return signalled;
+  }
+
+  private void requireWriting() {
+    if (node.strand().isInSnapshot()) {
+      Shared.writer("a wait set");
+    } else if (holds(Mode.WRITE) == 0) {
+      throw LostHolds.whyNotHeld(handle);
+    }
+  }
+}

@@ -1,0 +1,261 @@
+package io.oneheap.runtime.coordination;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.Shared;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Condition;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An explicit lock: the JDK's own until it is shared, and then a {@link HeapLock}.
+ *
+ * <p>Threads that hold the plain lock when it is shared keep to it until they leave, under a {@link
+ * Handover}. A thread that gets the plain lock after that drops it, and takes the shared one.
+ */
+final class LockCore implements Assembly {
+  /** One way to ask for the plain lock. */
+  private interface PlainAttempt<E extends Exception> {
+    boolean take(Lock plain) throws E;
+  }
+
+  /** Exactly one of these two is set. */
+  private final @Nullable ReentrantLock exclusive;
+
+  private final @Nullable ReentrantReadWriteLock readWrite;
+
+  private volatile @Nullable HeapLock shared;
+  private volatile @Nullable Handover handover;
+
+  /** How many threads wait on each plain condition. Guarded by the plain write lock. */
+  private @Nullable Map<Condition, Integer> awaited;
+
+  LockCore(boolean hasReaders, boolean fair) {
+    exclusive = hasReaders ? null : new ReentrantLock(fair);
+    readWrite = hasReaders ? new ReentrantReadWriteLock(fair) : null;
+  }
+
+  boolean isFair() {
+    return exclusive != null ? exclusive.isFair() : requireNonNull(readWrite).isFair();
+  }
+
+  Lock plain(Mode mode) {
+    if (readWrite == null) {
+      return requireNonNull(exclusive);
+    }
+    return mode == Mode.WRITE ? readWrite.writeLock() : readWrite.readLock();
+  }
+
+  /** Returns the JDK's lock, for a question that only it can answer. */
+  <T> T plainFor(String method, Class<T> type) {
+    if (shared != null) {
+      throw cannotCount(method);
+    }
+    return type.cast(exclusive != null ? exclusive : requireNonNull(readWrite));
+  }
+
+  static UnshareableException cannotCount(String method) {
+    return new UnshareableException(
+        "Cannot call "
+            + method
+            + " once the object is shared: no node knows the threads of the others. Keep a count"
+            + " of your own in a shared field.");
+  }
+
+  int plainHolds(Mode mode) {
+    if (readWrite == null) {
+      return mode == Mode.WRITE ? requireNonNull(exclusive).getHoldCount() : 0;
+    }
+    return mode == Mode.WRITE ? readWrite.getWriteHoldCount() : readWrite.getReadHoldCount();
+  }
+
+  private int plainHolds() {
+    return plainHolds(Mode.WRITE) + plainHolds(Mode.READ);
+  }
+
+  @Nullable HeapLock shared() {
+    return shared;
+  }
+
+  /** Returns the shared lock, unless this thread is to use the plain one. */
+  @Nullable HeapLock inUse() {
+    HeapLock lock = shared;
+    return lock == null || plainHolds() > 0 ? null : lock;
+  }
+
+  int holds(Mode mode) {
+    HeapLock lock = inUse();
+    return lock == null ? plainHolds(mode) : lock.holds(mode);
+  }
+
+  boolean isWriteLocked() {
+    HeapLock lock = inUse();
+    if (lock != null) {
+      return lock.holds(Mode.WRITE) > 0 || (!lock.isOnlyReading() && lock.isWriteLocked());
+    }
+    return exclusive != null ? exclusive.isLocked() : requireNonNull(readWrite).isWriteLocked();
+  }
+
+  @SuppressWarnings("LockNotBeforeTry") // The caller unlocks.
+  void lock(Mode mode) {
+    PlainAttempt<RuntimeException> patiently =
+        plain -> {
+          plain.lock();
+          return true;
+        };
+    acquire(mode, patiently, HeapLock.PATIENTLY);
+  }
+
+  @SuppressWarnings("LockNotBeforeTry") // The caller unlocks.
+  void lockInterruptibly(Mode mode) throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    PlainAttempt<InterruptedException> interruptibly =
+        plain -> {
+          plain.lockInterruptibly();
+          return true;
+        };
+    acquire(
+        mode,
+        interruptibly,
+        (node, strand, handle, wanted) -> node.acquire(strand, handle, wanted, Waiters.FOREVER));
+  }
+
+  boolean tryLock(Mode mode) {
+    return !isUpgrade(mode) && acquire(mode, Lock::tryLock, Node::acquireUnlessUsed);
+  }
+
+  boolean tryLock(Mode mode, long limitNanos) throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    long start = System.nanoTime();
+    return !isUpgrade(mode)
+        && acquire(
+            mode,
+            plain -> plain.tryLock(limitNanos, TimeUnit.NANOSECONDS),
+            // A free lock is taken even if the limit is too short for its grant to arrive.
+            (node, strand, handle, wanted) ->
+                node.acquire(
+                        strand,
+                        handle,
+                        wanted,
+                        Math.max(0, limitNanos) - (System.nanoTime() - start))
+                    || node.acquireUnlessUsed(strand, handle, wanted));
+  }
+
+  private boolean isUpgrade(Mode mode) {
+    HeapLock lock = shared;
+    return lock != null && mode == Mode.WRITE && lock.isOnlyReading();
+  }
+
+  private <E extends Exception> boolean acquire(
+      Mode mode, PlainAttempt<E> plainly, HeapLock.Attempt<E> attempt) throws E {
+    if (inUse() == null) {
+      Lock plain = plain(mode);
+      if (!plainly.take(plain)) {
+        return false;
+      } else if (shared == null || plainHolds() > 1) {
+        return true;
+      }
+      plain.unlock();
+    }
+    return requireNonNull(shared).acquire(mode, attempt);
+  }
+
+  void unlock(Mode mode) {
+    HeapLock lock = inUse();
+    if (lock != null) {
+      lock.release(mode);
+      return;
+    }
+    try {
+      if (handover != null && mode == Mode.WRITE && plainHolds(mode) == 1) {
+        requireNonNull(handover).publish();
+      }
+    } finally {
+      plain(mode).unlock();
+    }
+  }
+
+  /** Returns what stands in for this thread, which holds the plain lock of a shared one. */
+  Handover handover() {
+    return requireNonNull(handover);
+  }
+
+  /** Trades this thread's plain holds for shared ones. Other threads may get in between. */
+  void moveOver() {
+    int writes = plainHolds(Mode.WRITE);
+    int reads = plainHolds(Mode.READ);
+    Runnable lettingGo =
+        () -> {
+          for (int i = 0; i < reads + writes; i++) {
+            unlock(i < reads ? Mode.READ : Mode.WRITE);
+          }
+        };
+    requireNonNull(shared).retakeAfter(lettingGo, writes, reads);
+  }
+
+  /** Counts a thread into or out of a plain condition. Needs the plain write lock. */
+  void countWaiter(Condition condition, int change) {
+    if (awaited == null) {
+      awaited = new HashMap<>();
+    }
+    awaited.merge(condition, change, (old, more) -> old + more == 0 ? null : old + more);
+  }
+
+  /** Sends the plain conditions' waiters to the shared lock. Needs the plain write lock. */
+  void wakePlainWaiters() {
+    if (awaited != null) {
+      awaited.keySet().forEach(Condition::signalAll);
+    }
+  }
+
+  @Override
+  public @Nullable Object[] oneheapParts() {
+    return new Object[] {readWrite != null, isFair()};
+  }
+
+  @Override
+  public @Nullable Handle oneheapHandle() {
+    HeapLock lock = shared;
+    return lock == null ? null : lock.handle();
+  }
+
+  @Override
+  public void oneheapHandle(@Nullable Handle handle) {
+    HeapLock lock = new HeapLock(requireNonNull(handle), readWrite != null);
+    Lock plain = plain(Mode.WRITE);
+    if (plainHolds() == 0 && plain.tryLock()) {
+      try {
+        shared = lock;
+        wakePlainWaiters();
+      } finally {
+        plain.unlock();
+      }
+    } else {
+      Handover started = new Handover(Shared.node(), this, handle);
+      started.start(
+          () -> {
+            handover = started;
+            shared = lock;
+          });
+    }
+  }
+
+  @Override
+  public String toString() {
+    String plain = String.valueOf(exclusive != null ? exclusive : readWrite);
+    return shared != null ? "[Shared]" : plain.substring(plain.indexOf('['));
+  }
+}

@@ -1,0 +1,237 @@
+package io.oneheap.runtime.coordination;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.AbstractQueue;
+import java.util.Deque;
+import java.util.NoSuchElementException;
+import java.util.Queue;
+import java.util.concurrent.BlockingDeque;
+import java.util.concurrent.TimeUnit;
+import java.util.function.BiPredicate;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The calls of a {@link GuardedQueue} that move one element. */
+abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E> {
+  final Guard guard;
+  final Queue<E> elements;
+  final int capacity;
+  private final Line takers;
+  private final Line putters;
+
+  QueueEnds(Guard guard, Queue<E> elements, int capacity, boolean fair) {
+    this.guard = guard;
+    this.elements = elements;
+    this.capacity = capacity;
+    takers = new Line(guard, fair);
+    putters = new Line(guard, fair);
+  }
+
+  /** Returns the result of {@code change}, or null if it was not {@code possible}. */
+  final <T> @Nullable T change(BooleanSupplier possible, Supplier<T> change) {
+    return guard.changeIf(
+        possible,
+        () -> {
+          guard.add(1);
+          return change.get();
+        });
+  }
+
+  private @Nullable Boolean insert(E element, BiPredicate<Queue<E>, E> atEnd) {
+    requireNonNull(element);
+    return change(
+        () -> capacity == Integer.MAX_VALUE || elements.size() < capacity,
+        () -> atEnd.test(elements, element));
+  }
+
+  private static <E> boolean pushOn(Queue<E> elements, E element) {
+    return ((Deque<E>) elements).offerFirst(element);
+  }
+
+  /** Only a deque's substitute has the methods that call this. */
+  private Deque<E> deque() {
+    return (Deque<E>) elements;
+  }
+
+  static IllegalStateException full() {
+    return new IllegalStateException("Queue full");
+  }
+
+  private static <E> E present(@Nullable E element) {
+    if (element == null) {
+      throw new NoSuchElementException();
+    }
+    return element;
+  }
+
+  @Override
+  public boolean offerFirst(E element) {
+    return insert(element, QueueEnds::pushOn) != null;
+  }
+
+  @Override
+  public boolean offerFirst(E element, long time, TimeUnit unit) throws InterruptedException {
+    requireNonNull(element);
+    return putters.await(() -> insert(element, QueueEnds::pushOn), unit.toNanos(time)) != null;
+  }
+
+  @Override
+  public void putFirst(E element) throws InterruptedException {
+    offerFirst(element, Waiters.FOREVER, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void addFirst(E element) {
+    if (!offerFirst(element)) {
+      throw full();
+    }
+  }
+
+  @Override
+  public @Nullable E pollFirst() {
+    return change(() -> !elements.isEmpty(), elements::remove);
+  }
+
+  @Override
+  public @Nullable E pollFirst(long time, TimeUnit unit) throws InterruptedException {
+    return takers.await(this::pollFirst, unit.toNanos(time));
+  }
+
+  @Override
+  public E takeFirst() throws InterruptedException {
+    return requireNonNull(takers.await(this::pollFirst, Waiters.FOREVER));
+  }
+
+  @Override
+  public E removeFirst() {
+    return present(pollFirst());
+  }
+
+  @Override
+  public @Nullable E peekFirst() {
+    return guard.<@Nullable E>read(elements::peek);
+  }
+
+  @Override
+  public E getFirst() {
+    return present(peekFirst());
+  }
+
+  @Override
+  public boolean removeFirstOccurrence(@Nullable Object element) {
+    return element != null
+        && change(() -> elements.contains(element), () -> elements.remove(element)) != null;
+  }
+
+  @Override
+  public boolean offerLast(E element) {
+    return insert(element, Queue::offer) != null;
+  }
+
+  @Override
+  public boolean offerLast(E element, long time, TimeUnit unit) throws InterruptedException {
+    requireNonNull(element);
+    return putters.await(() -> insert(element, Queue::offer), unit.toNanos(time)) != null;
+  }
+
+  @Override
+  public void putLast(E element) throws InterruptedException {
+    offerLast(element, Waiters.FOREVER, TimeUnit.NANOSECONDS);
+  }
+
+  @Override
+  public void addLast(E element) {
+    if (!offerLast(element)) {
+      throw full();
+    }
+  }
+
+  @Override
+  public @Nullable E pollLast() {
+    return change(() -> !elements.isEmpty(), () -> deque().removeLast());
+  }
+
+  @Override
+  public @Nullable E pollLast(long time, TimeUnit unit) throws InterruptedException {
+    return takers.await(this::pollLast, unit.toNanos(time));
+  }
+
+  @Override
+  public E takeLast() throws InterruptedException {
+    return requireNonNull(takers.await(this::pollLast, Waiters.FOREVER));
+  }
+
+  @Override
+  public E removeLast() {
+    return present(pollLast());
+  }
+
+  @Override
+  public @Nullable E peekLast() {
+    return guard.<@Nullable E>read(() -> deque().peekLast());
+  }
+
+  @Override
+  public E getLast() {
+    return present(peekLast());
+  }
+
+  @Override
+  public boolean removeLastOccurrence(@Nullable Object element) {
+    return element != null
+        && change(() -> elements.contains(element), () -> deque().removeLastOccurrence(element))
+            != null;
+  }
+
+  @Override
+  public boolean offer(E element) {
+    return offerLast(element);
+  }
+
+  @Override
+  public boolean offer(E element, long time, TimeUnit unit) throws InterruptedException {
+    return offerLast(element, time, unit);
+  }
+
+  @Override
+  public void put(E element) throws InterruptedException {
+    putLast(element);
+  }
+
+  @Override
+  public void push(E element) {
+    addFirst(element);
+  }
+
+  @Override
+  public @Nullable E poll() {
+    return pollFirst();
+  }
+
+  @Override
+  public @Nullable E poll(long time, TimeUnit unit) throws InterruptedException {
+    return pollFirst(time, unit);
+  }
+
+  @Override
+  public E take() throws InterruptedException {
+    return takeFirst();
+  }
+
+  @Override
+  public E pop() {
+    return removeFirst();
+  }
+
+  @Override
+  public @Nullable E peek() {
+    return peekFirst();
+  }
+
+  @Override
+  public boolean remove(@Nullable Object element) {
+    return removeFirstOccurrence(element);
+  }
+}

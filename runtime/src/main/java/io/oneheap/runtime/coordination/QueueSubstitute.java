@@ -1,0 +1,229 @@
+package io.oneheap.runtime.coordination;
+
+import static java.util.Objects.requireNonNull;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+import static org.objectweb.asm.Opcodes.V17;
+import static org.objectweb.asm.commons.Method.getMethod;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.runtime.collections.Substitute;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.GeneratorAdapter;
+
+/**
+ * A JDK queue class, and the generated subclass that woven code creates in its place. That forwards
+ * every public method of the running JDK's class to a {@link GuardedQueue}, or throws. It never
+ * uses its superclass, because a thread that waited there could not be moved to the heap.
+ */
+final class QueueSubstitute {
+  static final List<QueueSubstitute> ALL =
+      List.of(
+          new QueueSubstitute(ArrayBlockingQueue.class, ArrayBlockingQueue::new),
+          new QueueSubstitute(
+              LinkedBlockingQueue.class, (size, fair) -> new LinkedBlockingQueue<>(size)),
+          new QueueSubstitute(
+              LinkedBlockingDeque.class, (size, fair) -> new LinkedBlockingDeque<>(size)),
+          new QueueSubstitute(
+              ConcurrentLinkedQueue.class, (size, fair) -> new ConcurrentLinkedQueue<>()),
+          new QueueSubstitute(
+              ConcurrentLinkedDeque.class, (size, fair) -> new ConcurrentLinkedDeque<>()));
+
+  private static final Type CORE = Type.getType(GuardedQueue.class);
+  private static final String FIELD = "queue";
+
+  final Class<?> plainType;
+  private final BiFunction<Integer, Boolean, Queue<Object>> plain;
+  private @Nullable Class<?> generated;
+
+  private QueueSubstitute(Class<?> plainType, BiFunction<Integer, Boolean, Queue<Object>> plain) {
+    this.plainType = plainType;
+    this.plain = plain;
+  }
+
+  static QueueSubstitute of(Object substitute) {
+    return ALL.stream()
+        .filter(each -> each.plainType.isInstance(substitute))
+        .findAny()
+        .orElseThrow();
+  }
+
+  Object plainCopy(List<?> elements, int capacity, boolean fair) {
+    Queue<Object> copy = plain.apply(capacity, fair);
+    copy.addAll(elements);
+    return copy;
+  }
+
+  Object assemble(@Nullable Object[] parts) {
+    try {
+      return type().getConstructor(Object[].class).newInstance((Object) parts);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot create a shareable " + plainType.getName(), e);
+    }
+  }
+
+  /** Takes a JDK constructor's arguments, or an array of parts from the heap. */
+  @SuppressWarnings("unchecked")
+  static GuardedQueue<Object> construct(Object substitute, Object[] arguments) {
+    if (arguments.length == 1 && arguments[0] instanceof Object[] parts) {
+      return new GuardedQueue<>(
+          substitute,
+          (Guard) parts[0],
+          (Queue<Object>) parts[1],
+          (int) parts[2],
+          (boolean) parts[3]);
+    }
+    int capacity = Integer.MAX_VALUE;
+    boolean fair = false;
+    Queue<Object> elements = newDeque();
+    for (Object argument : arguments) {
+      if (argument instanceof Integer bound) {
+        capacity = bound;
+      } else if (argument instanceof Boolean given) {
+        fair = given;
+      } else {
+        elements.addAll((Collection<?>) argument);
+      }
+    }
+    if (capacity < Math.max(1, elements.size())) {
+      throw new IllegalArgumentException("Too small a capacity: " + capacity);
+    }
+    return new GuardedQueue<>(substitute, new Guard(0), elements, capacity, fair);
+  }
+
+  @SuppressWarnings("unchecked")
+  private static Queue<Object> newDeque() {
+    try {
+      return (Queue<Object>) Deques.EMPTY.newInstance();
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot create a shareable ArrayDeque", e);
+    }
+  }
+
+  static RuntimeException unknown(String method) {
+    return new UnshareableException(
+        "Cannot call " + method + ", which is newer than OneHeap. Use the methods of Java 17.");
+  }
+
+  synchronized Class<?> type() {
+    if (generated == null) {
+      try {
+        generated = MethodHandles.lookup().defineClass(write());
+      } catch (IllegalAccessException e) {
+        throw new LinkageError("cannot generate a shareable " + plainType.getName(), e);
+      }
+    }
+    return generated;
+  }
+
+  private byte[] write() {
+    String name = getClass().getPackageName() + ".Shareable" + plainType.getSimpleName();
+    Type self = Type.getObjectType(name.replace('.', '/'));
+    ClassWriter out = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+    String[] interfaces = {Type.getInternalName(Assembly.class)};
+    String parent = Type.getInternalName(plainType);
+    out.visit(V17, ACC_PUBLIC | ACC_FINAL, self.getInternalName(), null, parent, interfaces);
+    out.visitField(
+        ACC_PRIVATE | ACC_FINAL | ACC_TRANSIENT, FIELD, CORE.getDescriptor(), null, null);
+    writeConstructor(out, self, getMethod("void <init>(Object[])"));
+    for (Constructor<?> constructor : plainType.getConstructors()) {
+      writeConstructor(out, self, getMethod(constructor));
+    }
+    List<Method> methods = new ArrayList<>(List.of(plainType.getMethods()));
+    methods.addAll(List.of(Assembly.class.getMethods()));
+    Set<Object> written = new HashSet<>();
+    for (Method method : methods) {
+      // The reverse of a deque is a view that calls only its public methods.
+      if (!Modifier.isStatic(method.getModifiers())
+          && method.getDeclaringClass() != Object.class
+          && !method.getName().equals("reversed")
+          && written.add(getMethod(method))) {
+        writeForward(out, self, getMethod(method), isKnown(method));
+      }
+    }
+    writeForward(out, self, getMethod("Object writeReplace()"), true);
+    return out.toByteArray();
+  }
+
+  private static boolean isKnown(Method method) {
+    try {
+      Method ours = GuardedQueue.class.getMethod(method.getName(), method.getParameterTypes());
+      return ours.getReturnType() == method.getReturnType();
+    } catch (NoSuchMethodException absent) {
+      return false;
+    }
+  }
+
+  private void writeConstructor(
+      ClassWriter out, Type self, org.objectweb.asm.commons.Method constructor) {
+    GeneratorAdapter code = new GeneratorAdapter(ACC_PUBLIC, constructor, null, null, out);
+    code.loadThis();
+    boolean needsCapacity = plainType == ArrayBlockingQueue.class;
+    if (needsCapacity) {
+      code.push(1);
+    }
+    code.invokeConstructor(
+        Type.getType(plainType), getMethod(needsCapacity ? "void <init>(int)" : "void <init>()"));
+    code.loadThis();
+    code.loadThis();
+    code.loadArgArray();
+    code.invokeStatic(
+        Type.getType(QueueSubstitute.class),
+        getMethod(CORE.getClassName() + " construct(Object, Object[])"));
+    code.putField(self, FIELD, CORE);
+    code.returnValue();
+    code.endMethod();
+  }
+
+  private void writeForward(
+      ClassWriter out, Type self, org.objectweb.asm.commons.Method method, boolean known) {
+    GeneratorAdapter code = new GeneratorAdapter(ACC_PUBLIC, method, null, null, out);
+    if (known) {
+      code.loadThis();
+      code.getField(self, FIELD, CORE);
+      code.loadArgs();
+      code.invokeVirtual(CORE, method);
+      code.returnValue();
+    } else {
+      code.push(plainType.getSimpleName() + "." + method.getName());
+      code.invokeStatic(
+          Type.getType(QueueSubstitute.class), getMethod("RuntimeException unknown(String)"));
+      code.throwException();
+    }
+    code.endMethod();
+  }
+
+  /** Generates the shareable ArrayDeque when the first queue is made. */
+  private static final class Deques {
+    static final Constructor<?> EMPTY = find();
+
+    private static Constructor<?> find() {
+      String name = requireNonNull(Substitute.shellFor("java/util/ArrayDeque", "()V"));
+      try {
+        return Class.forName(name.replace('/', '.')).getConstructor();
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("cannot find the shareable ArrayDeque", e);
+      }
+    }
+  }
+}

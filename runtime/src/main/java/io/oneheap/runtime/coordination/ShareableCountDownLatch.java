@@ -1,0 +1,67 @@
+package io.oneheap.runtime.coordination;
+
+import io.oneheap.node.Handle;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What woven code creates for a {@link CountDownLatch}. Not for programs. */
+public final class ShareableCountDownLatch extends CountDownLatch implements Assembly {
+  private final Guard count;
+  private final Line line;
+  private @Nullable Handle handle;
+
+  public ShareableCountDownLatch(int count) {
+    this(count, new Guard(count));
+  }
+
+  ShareableCountDownLatch(int checked, Guard count) {
+    super(checked);
+    this.count = count;
+    this.line = new Line(count, false);
+  }
+
+  @Override
+  public void await() throws InterruptedException {
+    line.await(this::openOrNull, Waiters.FOREVER);
+  }
+
+  @Override
+  public boolean await(long time, TimeUnit unit) throws InterruptedException {
+    return line.await(this::openOrNull, unit.toNanos(time)) != null;
+  }
+
+  private @Nullable Boolean openOrNull() {
+    return getCount() == 0 ? Boolean.TRUE : null;
+  }
+
+  @Override
+  public void countDown() {
+    count.changeIf(() -> count.value() > 0, () -> count.add(-1));
+  }
+
+  @Override
+  public long getCount() {
+    return count.read(count::value);
+  }
+
+  @Override
+  public String toString() {
+    return Locks.nameOf(this) + "[Count = " + getCount() + "]";
+  }
+
+  @Override
+  public @Nullable Object[] oneheapParts() {
+    return new Object[] {count};
+  }
+
+  @Override
+  public @Nullable Handle oneheapHandle() {
+    return handle;
+  }
+
+  @Override
+  public void oneheapHandle(@Nullable Handle attached) {
+    handle = attached;
+  }
+}

@@ -1,0 +1,150 @@
+package io.oneheap.runtime.coordination;
+
+import io.oneheap.node.Handle;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** What woven code creates for a {@link Semaphore}. Not for programs. */
+public final class ShareableSemaphore extends Semaphore implements Assembly {
+  private static final long serialVersionUID = 1;
+
+  final transient Line line;
+  private final transient Guard permits;
+  private transient @Nullable Handle handle;
+
+  public ShareableSemaphore(int permits) {
+    this(permits, false);
+  }
+
+  public ShareableSemaphore(int permits, boolean fair) {
+    this(new Guard(permits), fair);
+  }
+
+  ShareableSemaphore(Guard permits, boolean fair) {
+    super(0, fair);
+    this.permits = permits;
+    this.line = new Line(permits, fair);
+  }
+
+  private @Nullable Long take(int count) {
+    requireNotNegative(count);
+    return permits.changeIf(() -> permits.value() >= count, () -> permits.add(-count));
+  }
+
+  private static void requireNotNegative(int count) {
+    if (count < 0) {
+      throw new IllegalArgumentException("A negative number of permits: " + count);
+    }
+  }
+
+  @Override
+  public void acquire() throws InterruptedException {
+    acquire(1);
+  }
+
+  @Override
+  public void acquire(int count) throws InterruptedException {
+    requireNotNegative(count);
+    line.await(() -> take(count), Waiters.FOREVER);
+  }
+
+  @Override
+  public void acquireUninterruptibly() {
+    acquireUninterruptibly(1);
+  }
+
+  @Override
+  public void acquireUninterruptibly(int count) {
+    boolean interrupted = false;
+    try {
+      while (true) {
+        try {
+          acquire(count);
+          return;
+        } catch (InterruptedException e) {
+          interrupted = true;
+        }
+      }
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  @Override
+  public boolean tryAcquire() {
+    return tryAcquire(1);
+  }
+
+  @Override
+  public boolean tryAcquire(int count) {
+    return take(count) != null;
+  }
+
+  @Override
+  public boolean tryAcquire(long time, TimeUnit unit) throws InterruptedException {
+    return tryAcquire(1, time, unit);
+  }
+
+  @Override
+  public boolean tryAcquire(int count, long time, TimeUnit unit) throws InterruptedException {
+    requireNotNegative(count);
+    return line.await(() -> take(count), unit.toNanos(time)) != null;
+  }
+
+  @Override
+  public void release() {
+    release(1);
+  }
+
+  @Override
+  public void release(int count) {
+    requireNotNegative(count);
+    permits.changeIf(
+        () -> count > 0,
+        () -> {
+          if (permits.value() + count > Integer.MAX_VALUE) {
+            throw new Error("Maximum permit count exceeded");
+          }
+          return permits.add(count);
+        });
+  }
+
+  @Override
+  public int availablePermits() {
+    return permits.read(permits::value).intValue();
+  }
+
+  @Override
+  public int drainPermits() {
+    Long drained =
+        permits.changeIf(() -> permits.value() != 0, () -> permits.add(-permits.value()));
+    return drained == null ? 0 : drained.intValue();
+  }
+
+  @Override
+  public String toString() {
+    return Locks.nameOf(this) + "[Permits = " + availablePermits() + "]";
+  }
+
+  @Override
+  public @Nullable Object[] oneheapParts() {
+    return new Object[] {permits, isFair()};
+  }
+
+  @Override
+  public @Nullable Handle oneheapHandle() {
+    return handle;
+  }
+
+  @Override
+  public void oneheapHandle(@Nullable Handle attached) {
+    handle = attached;
+  }
+
+  private Object writeReplace() {
+    return new Semaphore(availablePermits(), isFair());
+  }
+}

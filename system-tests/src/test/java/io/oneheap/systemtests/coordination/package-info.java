@@ -1,0 +1,2 @@
+/** Waits, explicit locks, latches, semaphores and queues, on real processes. */
+package io.oneheap.systemtests.coordination;
