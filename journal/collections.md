@@ -29,7 +29,25 @@ read different versions at once. The options, weighed but not timed:
 | One table of candidate positions that only gains entries | Chosen. Readers check a candidate against their own version, so there is no lock |
 
 Comparing versions slot by slot misses a key that was removed, changed and put back in the same slot. Each
-entry therefore carries the number of its insertion.
+entry therefore carries a mark of its insertion. At first that was a count. But `heap.atomically` can undo an
+insertion that is already indexed, and the next one then has the same number: a test lost a key that way. The
+mark is now 64 random bits.
+
+## ConcurrentHashMap: a failure midway through sharing
+
+A populated map is saved in many batches. The first design marked the map incomplete until the last, and other
+nodes refused it meanwhile. Testing it against a full store showed that the caller's other writes were
+published, though the exception said they were dropped. Reading the code showed worse: a second attempt to
+store the map, or an object that held it, succeeded at once, since both had handles by then.
+
+| Option | Verdict |
+|---|---|
+| Save the entries before any object gets its handle | Keys that are compared by identity hash by their ids |
+| Finish every failed map at each later store on the node | One abandoned map that does not fit would fail every write |
+| Hold back only the objects that lead to the map | Chosen. It costs a field read for each stored reference, and the mark is gone |
+
+In an atomic body, `size`, iteration and `clear` missed the body's own new entries, because they ask a server.
+They now add the buckets that the thread has drafted.
 
 ## ConcurrentHashMap: how far to ask ahead
 

@@ -26,6 +26,8 @@ public final class Handle extends Ref {
 
   private volatile @Nullable Object instance;
 
+  private volatile @Nullable Runnable prerequisite;
+
   /** Non-null only while every thread would read exactly this. See {@link Copies#refresh}. */
   volatile @Nullable Slots clean;
 
@@ -99,6 +101,15 @@ public final class Handle extends Ref {
   /** Attaches the Java object for this handle, and returns the first that was ever attached. */
   public Object attach(Object candidate) {
     return INSTANCE.updateAndGet(this, first -> first == null ? candidate : first);
+  }
+
+  /** Returns what the runtime must still do before it stores a reference to this, or null. */
+  public @Nullable Runnable prerequisite() {
+    return prerequisite;
+  }
+
+  public void prerequisite(@Nullable Runnable work) {
+    prerequisite = work;
   }
 
   /** Returns the copy if it is known to lack no change that this node has heard of. */

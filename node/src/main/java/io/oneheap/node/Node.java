@@ -1,5 +1,6 @@
 package io.oneheap.node;
 
+import io.oneheap.HeapException;
 import io.oneheap.HeapSetupException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.NodeStatistics;
@@ -230,6 +231,16 @@ public final class Node implements AutoCloseable {
   public Page scan(Handle map, long after, int limit) {
     Strand strand = strand();
     return runner.block(() -> core.scan(strand, map, after, limit));
+  }
+
+  /** See {@link NodeCore#draftedBuckets}. */
+  public List<Handle> draftedBuckets(Strand strand) {
+    return runner.call(() -> core.draftedBuckets(strand));
+  }
+
+  /** See {@link NodeCore#fail}. */
+  public HeapException fail(Strand strand, HeapException cause) {
+    return runner.call(() -> core.fail(strand, cause));
   }
 
   public long fencingToken(Strand strand, Handle handle) {

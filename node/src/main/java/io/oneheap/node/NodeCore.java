@@ -4,6 +4,7 @@ import io.oneheap.HeapException;
 import io.oneheap.NodeStatistics;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
@@ -217,6 +218,16 @@ public final class NodeCore {
   public void request(Handle handle, Mode mode) {
     node.cache.use(handle);
     node.locks.request(handle, mode);
+  }
+
+  /** Returns the buckets that the strand has written and not yet published. */
+  public List<Handle> draftedBuckets(Strand strand) {
+    return strand.drafts.keySet().stream().filter(handle -> Ids.isBucket(handle.id())).toList();
+  }
+
+  /** Fails the rest of the strand's section, if it is in one, so that it publishes nothing more. */
+  public HeapException fail(Strand strand, HeapException cause) {
+    return sections.fail(strand, () -> cause);
   }
 
   public long fencingToken(Strand strand, Handle handle) {

@@ -9,8 +9,12 @@ import io.oneheap.protocol.Limits;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.IdentityHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -86,6 +90,31 @@ final class Graph {
     return members;
   }
 
+  /** Returns the targets, and every member from which a path leads to one. */
+  List<Member> leadingTo(List<Member> targets) {
+    Map<Member, List<Member>> referrers = new HashMap<>();
+    members.forEach(member -> noteReferrer(member, member.plans, referrers));
+    Set<Member> found = new LinkedHashSet<>();
+    for (Deque<Member> next = new ArrayDeque<>(targets); !next.isEmpty(); ) {
+      Member member = next.remove();
+      if (found.add(member)) {
+        next.addAll(referrers.getOrDefault(member, List.of()));
+      }
+    }
+    return List.copyOf(found);
+  }
+
+  private static void noteReferrer(
+      Member referrer, @Nullable Object[] plans, Map<Member, List<Member>> referrers) {
+    for (Object plan : plans) {
+      if (plan instanceof PendingValue pending) {
+        noteReferrer(referrer, pending.plans, referrers);
+      } else if (plan instanceof Member member) {
+        referrers.computeIfAbsent(member, first -> new ArrayList<>(1)).add(referrer);
+      }
+    }
+  }
+
   /** Returns the slot values of the roots, once every member has its handle. */
   @Nullable Object[] encodeRoots() {
     return encode(rootPlans);
@@ -121,7 +150,7 @@ final class Graph {
     }
     Handle handle = Shared.handleOf(value);
     if (handle != null) {
-      return handle;
+      return Remainder.saveFor(handle);
     }
     Object verdict = Kinds.of(value.getClass());
     if (verdict instanceof Kind kind) {

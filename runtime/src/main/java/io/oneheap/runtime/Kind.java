@@ -39,6 +39,14 @@ public interface Kind {
    */
   default void shared(Object instance, Handle handle, @Nullable Object[] values) {}
 
+  /** Tells whether the image leaves out contents, for {@link #saveRemainder} to save. */
+  default boolean hasRemainder() {
+    return false;
+  }
+
+  /** Saves what the image left out, in batches of its own. If it throws, it is called again. */
+  default void saveRemainder(Object instance) {}
+
   /** Returns an empty instance for an object from elsewhere. The caller gives it its handle. */
   Object newShell(Slots version);
 }

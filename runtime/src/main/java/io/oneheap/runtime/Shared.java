@@ -90,13 +90,20 @@ public final class Shared {
       return value;
     }
     Handle handle = handleOf(value);
-    return handle != null ? handle : encodeAll(new @Nullable Object[] {value}, partition, where)[0];
+    return handle != null
+        ? Remainder.saveFor(handle)
+        : encodeAll(new @Nullable Object[] {value}, partition, where)[0];
   }
 
   /** Does {@link #encode} for all the values, or for none. */
   public static @Nullable Object[] encodeAll(
       @Nullable Object[] values, int partition, String where) {
     return Sharing.share(values, partition, where);
+  }
+
+  /** Returns once all that an object held when it was shared is saved, or is in its image. */
+  public static void finishSharing(Handle handle) {
+    Remainder.saveFor(handle);
   }
 
   /** Returns the parts of an immutable value, as Java values, or null for anything else. */

@@ -34,7 +34,12 @@ final class Sharing {
         member.handle(node.create(node.newId(partition), Kinds.typeOf(member.kind)));
       }
       @Nullable Object[] encoded = graph.encodeRoots();
-      if (graph.members().isEmpty() || new Sharing(graph.members()).commit(node)) {
+      if (graph.members().isEmpty()) {
+        return encoded;
+      }
+      Remainder.holdBack(graph);
+      if (new Sharing(graph.members()).commit(node)) {
+        graph.members().forEach(member -> Remainder.saveFor(member.handle()));
         return encoded;
       }
     }

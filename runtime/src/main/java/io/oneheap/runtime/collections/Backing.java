@@ -4,8 +4,6 @@ package io.oneheap.runtime.collections;
 interface Backing {
   Contents contents();
 
-  /** Takes over from a shell that this node has just shared. */
-  default void takeOver(Shell shell) {
-    shell.oneheapClearPlain();
-  }
+  /** Saves those of a shell's plain contents that the first version left out. */
+  default void saveRemainder(Shell shell) {}
 }

@@ -46,7 +46,7 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   }
 
   private void turnPage() {
-    Page scanned = node.scan(map.contents.handle(), afterBucket, pageBuckets);
+    Page scanned = map.table.scan(node.strand(), afterBucket, pageBuckets);
     List<Place> places = new ArrayList<>();
     for (Handle bucket : scanned.buckets()) {
       Slots version = Shared.read(bucket);

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Enumeration;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -33,15 +34,15 @@ import org.jspecify.annotations.Nullable;
  * under the read lock first, so that one which changes nothing publishes nothing.
  */
 final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMap<K, V> {
+  private static final int CHUNK_ENTRIES = 8192;
+
   final BucketTable table;
   private final Node node;
-  private final BucketLoader loader;
 
-  BucketMap(Shell shell, Contents contents) {
+  BucketMap(Contents contents) {
     super(contents);
     node = contents.node();
     table = new BucketTable(node, contents.handle());
-    loader = new BucketLoader(shell, this);
   }
 
   /** Returns alternating keys and values, once sure that a shared map can have those keys. */
@@ -53,9 +54,25 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
     return pairs;
   }
 
+  /** Writes on a strand of its own, so the caller's writes stay private. */
   @Override
-  public void takeOver(Shell shell) {
-    loader.finish();
+  public void saveRemainder(Shell shell) {
+    Strand strand = node.newStrand();
+    for (Iterator<?> plain = shell.oneheapIteratePlain(); plain.hasNext(); ) {
+      store(strand, Storage.pairs(shell, plain, CHUNK_ENTRIES));
+    }
+  }
+
+  /** Returns the thread's strand, once the entries from before the sharing are in their buckets. */
+  private Strand reader() {
+    Shared.finishSharing(contents.handle());
+    return node.strand();
+  }
+
+  /** In a snapshot, throws before a function is called or a value shared. */
+  private Strand writer() {
+    Strand strand = reader();
+    return strand.isInSnapshot() ? Shared.writer(contents.name()) : strand;
   }
 
   @Override
@@ -71,9 +88,9 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
   }
 
   private Slots lookUp(Object key) {
-    loader.finish();
+    Strand strand = reader();
     long hash = KeyHash.of(key);
-    return hash == KeyHash.NONE ? Slots.of() : table.read(node.strand(), table.bucket(hash));
+    return hash == KeyHash.NONE ? Slots.of() : table.read(strand, table.bucket(hash));
   }
 
   private int find(Slots version, Object key) {
@@ -161,8 +178,7 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
 
   private Update<V> update(
       @Nullable Object key, Predicate<@Nullable V> condition, UnaryOperator<@Nullable V> change) {
-    loader.finish();
-    Strand strand = node.strand();
+    Strand strand = writer();
     Handle bucket = node.handle(bucketToWrite(requireNonNull(key)));
     return table.write(
         strand,
@@ -214,12 +230,11 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
 
   @Override
   boolean putPairs(@Nullable Object[] pairs) {
-    loader.finish();
-    return store(node.strand(), requireKeys(pairs));
+    return store(writer(), requireKeys(pairs));
   }
 
   /** Shares every key and value before it writes any. Returns whether a key was new. */
-  boolean store(Strand strand, @Nullable Object[] pairs) {
+  private boolean store(Strand strand, @Nullable Object[] pairs) {
     long[] buckets = new long[pairs.length / 2];
     List<@Nullable Object[]> stored = new ArrayList<>();
     for (int i = 0; i < pairs.length; i += 2) {
@@ -245,11 +260,10 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
 
   @Override
   public void clear() {
-    loader.finish();
-    Strand strand = node.strand();
+    Strand strand = writer();
     long afterBucket = 0;
     for (boolean more = true; more; ) {
-      Page page = node.scan(contents.handle(), afterBucket, ReadAhead.maxWindow(node));
+      Page page = table.scan(strand, afterBucket, ReadAhead.maxWindow(node));
       table.writeAll(
           strand,
           page.buckets().stream().mapToLong(Handle::id).toArray(),
@@ -265,8 +279,7 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
   }
 
   public long mappingCount() {
-    loader.finish();
-    return node.scan(contents.handle(), 0, 0).entries();
+    return table.count(reader());
   }
 
   @Override
@@ -308,7 +321,7 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
 
   @Override
   Cursor<K, V> cursor() {
-    loader.finish();
+    Shared.finishSharing(contents.handle());
     return new BucketCursor<>(this);
   }
 

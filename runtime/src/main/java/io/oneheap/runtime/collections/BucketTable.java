@@ -2,17 +2,20 @@ package io.oneheap.runtime.collections;
 
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
+import io.oneheap.node.Page;
 import io.oneheap.node.Slots;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -111,6 +114,39 @@ public final class BucketTable {
 
   private boolean isOurs(Slots version, int entry) {
     return version.get(entry) instanceof Ref owner && owner.id() == map.id();
+  }
+
+  /** Returns the buckets of one saved page, and those in its range that only the strand has. */
+  Page scan(Strand strand, long afterBucket, int limit) {
+    Page saved = node.scan(map, afterBucket, limit);
+    List<Handle> drafted = drafted(strand);
+    if (drafted.isEmpty()) {
+      return saved;
+    }
+    List<Handle> listed = saved.buckets();
+    long last = saved.more() ? listed.get(listed.size() - 1).id() : Long.MAX_VALUE;
+    List<Handle> buckets =
+        Stream.concat(listed.stream(), drafted.stream())
+            .filter(bucket -> bucket.id() > afterBucket && bucket.id() <= last)
+            .distinct()
+            .sorted(Comparator.comparingLong(Handle::id))
+            .toList();
+    return new Page(saved.entries(), buckets, saved.more());
+  }
+
+  /** Returns how many entries are saved, corrected for what the strand has yet to publish. */
+  long count(Strand strand) {
+    long count = node.scan(map, 0, 0).entries();
+    for (Handle bucket : drafted(strand)) {
+      count += entries(node.read(strand, bucket)).length;
+      count -= entries(node.read(node.newStrand(), bucket)).length;
+    }
+    return count;
+  }
+
+  /** Outside an atomic body, each change is published as its lock is left. */
+  private List<Handle> drafted(Strand strand) {
+    return strand.isAtomic() ? node.draftedBuckets(strand) : List.of();
   }
 
   Slots read(Strand strand, Handle bucket) {

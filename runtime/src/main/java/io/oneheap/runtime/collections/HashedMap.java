@@ -2,6 +2,7 @@ package io.oneheap.runtime.collections;
 
 import io.oneheap.node.Slots;
 import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -9,15 +10,16 @@ import org.jspecify.annotations.Nullable;
  * last entry fills the gap that a removal leaves, so no change ships more than one entry. Each node
  * hashes the keys for itself, into a {@link KeyIndex}.
  *
- * <p>The header counts insertions, and each entry keeps the count at its own. That shows other
- * nodes a key that was removed, changed and put back in the same slot, and needs hashing again.
+ * <p>The header counts insertions. Each gives its entry a random mark, which shows a key that was
+ * removed, changed and put back in the same slot, and needs hashing again. The count would not do:
+ * after an insertion that was indexed and then undone, the next one has the same.
  */
 class HashedMap<K extends @Nullable Object, V extends @Nullable Object> extends SlotMap<K, V> {
   static final int HEADER_SLOTS = 1;
   static final int ENTRY_SLOTS = 3;
 
   private static final int INSERTIONS = 0;
-  private static final int SERIAL = 2;
+  private static final int MARK = 2;
 
   /** Up to this size a search is as quick as an index, and takes no memory. */
   private static final int MAX_UNINDEXED = 8;
@@ -98,7 +100,7 @@ class HashedMap<K extends @Nullable Object, V extends @Nullable Object> extends 
   private void indexChange(KeyIndex known, ReadAhead keys, Slots version, int slot) {
     if (slot >= headerSlots && slot < version.length()) {
       int part = (slot - headerSlots) % entrySlots;
-      if (part == 0 || part == SERIAL) {
+      if (part == 0 || part == MARK) {
         known.add(Objects.hashCode(keys.get(version, slot - part)), slot - part);
       }
     }
@@ -107,10 +109,9 @@ class HashedMap<K extends @Nullable Object, V extends @Nullable Object> extends 
   @Override
   int insert(Slots version, int notFound) {
     int entry = version.length();
-    Long serial = contents.<Long>get(version, INSERTIONS) + 1;
     contents.splice(entry, 0, entrySlots);
-    contents.set(INSERTIONS, serial);
-    contents.set(entry + SERIAL, serial);
+    contents.set(INSERTIONS, contents.<Long>get(version, INSERTIONS) + 1);
+    contents.set(entry + MARK, ThreadLocalRandom.current().nextLong());
     return entry;
   }
 

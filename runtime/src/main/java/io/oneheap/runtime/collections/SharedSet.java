@@ -26,8 +26,8 @@ class SharedSet<E extends @Nullable Object> extends MapViews.Keys<E, Boolean> im
   }
 
   @Override
-  public final void takeOver(Shell shell) {
-    map.takeOver(shell);
+  public final void saveRemainder(Shell shell) {
+    map.saveRemainder(shell);
   }
 
   @Override

@@ -30,6 +30,6 @@ public interface Shell extends Shareable {
 
   @Override
   default void oneheapHandle(@Nullable Handle handle) {
-    oneheapBacking(handle == null ? null : ((Substitute) oneheapSubstitute()).back(this, handle));
+    oneheapBacking(handle == null ? null : ((Substitute) oneheapSubstitute()).back(handle));
   }
 }

@@ -10,7 +10,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.SortedMap;
 import java.util.SortedSet;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -25,7 +24,7 @@ import org.jspecify.annotations.Nullable;
  */
 record Storage(
     Class<? extends Backing> backingType,
-    BiFunction<Shell, Contents, Backing> back,
+    Function<Contents, Backing> back,
     Function<Shell, @Nullable Object[]> values,
     UnaryOperator<@Nullable Object[]> image) {
 
@@ -35,23 +34,16 @@ record Storage(
   static final Storage DEQUE = sequence(SlotDeque.class, slots -> new SlotDeque<>(slots, false));
 
   static final Storage HASHED =
-      new Storage(
-          HashedMap.class,
-          (shell, slots) -> new HashedMap<>(slots),
-          Storage::pairs,
-          HashedMap::image);
+      new Storage(HashedMap.class, HashedMap::new, Storage::pairs, HashedMap::image);
 
   static final Storage LINKED =
       new Storage(
-          LinkedMap.class,
-          (shell, slots) -> new LinkedMap<>(slots, null),
-          Storage::pairs,
-          LinkedMap::image);
+          LinkedMap.class, slots -> new LinkedMap<>(slots, null), Storage::pairs, LinkedMap::image);
 
   static final Storage SORTED =
       new Storage(
           SortedSlotMap.class,
-          (shell, slots) -> new SortedSlotMap<>(slots),
+          SortedSlotMap::new,
           sorted -> SortedSlotMap.values(comparator(sorted), pairs(sorted)),
           UnaryOperator.identity());
 
@@ -60,7 +52,7 @@ record Storage(
           BucketMap.class,
           BucketMap::new,
           collection -> BucketMap.requireKeys(pairs(collection)),
-          BucketLoader::image);
+          pairs -> new Object[0]);
 
   static final Storage HASHED_SET = HASHED.keys(SharedSet.class, map -> new SharedSet<>(cast(map)));
   static final Storage LINKED_SET = LINKED.keys(LinkedSet.class, map -> new LinkedSet<>(cast(map)));
@@ -70,8 +62,7 @@ record Storage(
       SORTED.keys(SortedKeys.class, map -> new SortedKeys<>(cast(map), true));
 
   private static Storage sequence(Class<? extends Backing> type, Function<Contents, Backing> back) {
-    return new Storage(
-        type, (shell, slots) -> back.apply(slots), Storage::elements, UnaryOperator.identity());
+    return new Storage(type, back, Storage::elements, UnaryOperator.identity());
   }
 
   /** Returns this way to keep a map, used for a set. */

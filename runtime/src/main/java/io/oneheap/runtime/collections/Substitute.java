@@ -107,7 +107,7 @@ public final class Substitute implements Kind {
 
   /** Returns whether threads may use a plain one with no lock, and so race with its sharing. */
   boolean isConcurrent() {
-    return this == CONCURRENT_MAP || this == CONCURRENT_SET;
+    return hasRemainder();
   }
 
   /** Returns a new, empty and unshared collection. */
@@ -142,8 +142,8 @@ public final class Substitute implements Kind {
     return emptyShell;
   }
 
-  Backing back(Shell shell, Handle handle) {
-    return storage.back().apply(shell, new Contents(handle, name()));
+  Backing back(Handle handle) {
+    return storage.back().apply(new Contents(handle, name()));
   }
 
   @Override
@@ -179,9 +179,12 @@ public final class Substitute implements Kind {
 
   @Override
   public void shared(Object instance, Handle handle, @Nullable Object[] values) {
+    if (hasRemainder()) {
+      return;
+    }
     Shell shell = (Shell) instance;
-    boolean missedChange = !isConcurrent() && !isImageOf(shell, values);
-    ((Backing) Objects.requireNonNull(shell.oneheapBacking())).takeOver(shell);
+    boolean missedChange = !isImageOf(shell, values);
+    shell.oneheapClearPlain();
     if (missedChange) {
       throw new UnshareableException(
           "One thread changed a "
@@ -189,6 +192,18 @@ public final class Substitute implements Kind {
               + " while another was sharing it, and the change is lost. Share a collection before"
               + " other threads use it, or hold its lock while you share it.");
     }
+  }
+
+  @Override
+  public boolean hasRemainder() {
+    return this == CONCURRENT_MAP || this == CONCURRENT_SET;
+  }
+
+  @Override
+  public void saveRemainder(Object instance) {
+    Shell shell = (Shell) instance;
+    ((Backing) Objects.requireNonNull(shell.oneheapBacking())).saveRemainder(shell);
+    shell.oneheapClearPlain();
   }
 
   private boolean isImageOf(Shell shell, @Nullable Object[] values) {

@@ -1,0 +1,75 @@
+package io.oneheap.runtime;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.runtime.Graph.Member;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.locks.ReentrantLock;
+
+/**
+ * What a newly shared graph's images leave out: the entries of its concurrent maps. Until those are
+ * saved, nothing that leads to such a map can be stored, so no other node can meet part of one.
+ * After a failure, whoever next stores one of those objects or uses the map takes up the work.
+ */
+final class Remainder implements Runnable {
+  private final ReentrantLock lock = new ReentrantLock();
+  private final Queue<Member> unsaved;
+  private final List<Member> heldBack;
+
+  private Remainder(List<Member> unsaved, List<Member> heldBack) {
+    this.unsaved = new ArrayDeque<>(unsaved);
+    this.heldBack = heldBack;
+  }
+
+  /** Holds back the members that lead to a remainder. No instance may have its handle yet. */
+  static void holdBack(Graph graph) {
+    List<Member> unsaved = graph.members().stream().filter(m -> m.kind.hasRemainder()).toList();
+    if (!unsaved.isEmpty()) {
+      Remainder remainder = new Remainder(unsaved, graph.leadingTo(unsaved));
+      remainder.heldBack.forEach(member -> member.handle().prerequisite(remainder));
+    }
+  }
+
+  /** Returns the handle once nothing holds it back. */
+  static Handle saveFor(Handle handle) {
+    Runnable remainder = handle.prerequisite();
+    if (remainder != null) {
+      remainder.run();
+    }
+    return handle;
+  }
+
+  @Override
+  public void run() {
+    if (lock.isHeldByCurrentThread()) {
+      return; // An entry that is being saved leads to one of the maps.
+    }
+    lock.lock();
+    try {
+      while (!unsaved.isEmpty()) {
+        Member next = awaitHandles();
+        next.kind.saveRemainder(next.instance);
+        unsaved.remove();
+      }
+      heldBack.forEach(member -> member.handle().prerequisite(null));
+    } catch (HeapException e) {
+      // The exception says that the caller's work is dropped, though other strands did the saving.
+      Node node = Shared.node();
+      throw node.fail(node.strand(), e);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  /**
+   * Returns the next to save. The thread that shares the graph may still be handing out handles.
+   */
+  private Member awaitHandles() {
+    synchronized (Sharing.LOCK) {
+      return unsaved.element();
+    }
+  }
+}
