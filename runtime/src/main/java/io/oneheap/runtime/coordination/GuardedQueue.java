@@ -7,6 +7,7 @@ import io.oneheap.runtime.Shared;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Iterator;
@@ -28,7 +29,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   /** The object that the program holds, which forwards to this. */
   private final Object substitute;
 
-  private final boolean fair;
+  final boolean fair;
   private @Nullable Handle handle;
 
   GuardedQueue(Object substitute, Guard guard, Queue<E> elements, int capacity, boolean fair) {
@@ -44,7 +45,11 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public int remainingCapacity() {
-    return capacity - size();
+    return elements instanceof BinaryHeap ? capacity : capacity - size();
+  }
+
+  public @Nullable Comparator<? super E> comparator() {
+    return elements instanceof BinaryHeap<E> heap ? heap.order : null;
   }
 
   @Override
@@ -164,14 +169,15 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public Spliterator<E> spliterator() {
-    return Spliterators.spliterator(
-        this, Spliterator.ORDERED | Spliterator.NONNULL | Spliterator.CONCURRENT);
+    int ordered = elements instanceof BinaryHeap ? 0 : Spliterator.ORDERED;
+    return Spliterators.spliterator(this, ordered | Spliterator.NONNULL | Spliterator.CONCURRENT);
   }
 
   @Override
   public @Nullable Object[] oneheapParts() {
     // The guard is first, so any change to the elements after they are read moves its number.
-    return new Object[] {guard, elements, capacity, fair};
+    Object stored = elements instanceof BinaryHeap<E> heap ? heap.list : elements;
+    return new @Nullable Object[] {guard, stored, capacity, fair, comparator()};
   }
 
   @Override
@@ -186,7 +192,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   /** Returns the JDK's own queue with these elements, which needs no agent to deserialize. */
   public Object writeReplace() {
-    return QueueSubstitute.of(substitute).plainCopy(now(), capacity, fair);
+    return QueueSubstitute.of(substitute).plainCopy(this);
   }
 
   private final class Walk implements Iterator<E> {

@@ -14,18 +14,22 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Queue;
 import java.util.Set;
+import java.util.SortedSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.function.BiFunction;
+import java.util.concurrent.PriorityBlockingQueue;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
@@ -39,24 +43,40 @@ import org.objectweb.asm.commons.GeneratorAdapter;
 final class QueueSubstitute {
   static final List<QueueSubstitute> ALL =
       List.of(
-          new QueueSubstitute(ArrayBlockingQueue.class, ArrayBlockingQueue::new),
           new QueueSubstitute(
-              LinkedBlockingQueue.class, (size, fair) -> new LinkedBlockingQueue<>(size)),
+              ArrayBlockingQueue.class, like -> new ArrayBlockingQueue<>(like.capacity, like.fair)),
           new QueueSubstitute(
-              LinkedBlockingDeque.class, (size, fair) -> new LinkedBlockingDeque<>(size)),
+              LinkedBlockingQueue.class, like -> new LinkedBlockingQueue<>(like.capacity)),
           new QueueSubstitute(
-              ConcurrentLinkedQueue.class, (size, fair) -> new ConcurrentLinkedQueue<>()),
+              LinkedBlockingDeque.class, like -> new LinkedBlockingDeque<>(like.capacity)),
           new QueueSubstitute(
-              ConcurrentLinkedDeque.class, (size, fair) -> new ConcurrentLinkedDeque<>()));
+              PriorityBlockingQueue.class,
+              like -> new PriorityBlockingQueue<>(1, like.comparator())),
+          new QueueSubstitute(ConcurrentLinkedQueue.class, like -> new ConcurrentLinkedQueue<>()),
+          new QueueSubstitute(ConcurrentLinkedDeque.class, like -> new ConcurrentLinkedDeque<>()));
+
+  /** The empty constructors of the shareable collections that hold the elements. */
+  private static final ClassValue<Constructor<?>> SHELLS =
+      new ClassValue<>() {
+        @Override
+        protected Constructor<?> computeValue(Class<?> plain) {
+          String name = requireNonNull(Substitute.shellFor(Type.getInternalName(plain), "()V"));
+          try {
+            return Class.forName(name.replace('/', '.')).getConstructor();
+          } catch (ReflectiveOperationException e) {
+            throw new LinkageError("cannot find the shareable " + plain.getName(), e);
+          }
+        }
+      };
 
   private static final Type CORE = Type.getType(GuardedQueue.class);
   private static final String FIELD = "queue";
 
   final Class<?> plainType;
-  private final BiFunction<Integer, Boolean, Queue<Object>> plain;
+  private final Function<GuardedQueue<Object>, Queue<Object>> plain;
   private @Nullable Class<?> generated;
 
-  private QueueSubstitute(Class<?> plainType, BiFunction<Integer, Boolean, Queue<Object>> plain) {
+  private QueueSubstitute(Class<?> plainType, Function<GuardedQueue<Object>, Queue<Object>> plain) {
     this.plainType = plainType;
     this.plain = plain;
   }
@@ -68,9 +88,10 @@ final class QueueSubstitute {
         .orElseThrow();
   }
 
-  Object plainCopy(List<?> elements, int capacity, boolean fair) {
-    Queue<Object> copy = plain.apply(capacity, fair);
-    copy.addAll(elements);
+  @SuppressWarnings("unchecked")
+  Object plainCopy(GuardedQueue<?> queue) {
+    Queue<Object> copy = plain.apply((GuardedQueue<Object>) queue);
+    copy.addAll(queue);
     return copy;
   }
 
@@ -85,38 +106,56 @@ final class QueueSubstitute {
   /** Takes a JDK constructor's arguments, or an array of parts from the heap. */
   @SuppressWarnings("unchecked")
   static GuardedQueue<Object> construct(Object substitute, Object[] arguments) {
+    boolean prioritized = substitute instanceof PriorityBlockingQueue;
     if (arguments.length == 1 && arguments[0] instanceof Object[] parts) {
+      Queue<Object> elements =
+          prioritized
+              ? new BinaryHeap<>((List<Object>) parts[1], (Comparator<Object>) parts[4])
+              : (Queue<Object>) parts[1];
       return new GuardedQueue<>(
-          substitute,
-          (Guard) parts[0],
-          (Queue<Object>) parts[1],
-          (int) parts[2],
-          (boolean) parts[3]);
+          substitute, (Guard) parts[0], elements, (int) parts[2], (boolean) parts[3]);
     }
-    int capacity = Integer.MAX_VALUE;
+    int size = Integer.MAX_VALUE;
     boolean fair = false;
-    Queue<Object> elements = newDeque();
+    Comparator<?> order = null;
+    Collection<?> initial = List.of();
     for (Object argument : arguments) {
-      if (argument instanceof Integer bound) {
-        capacity = bound;
+      if (argument instanceof Integer given) {
+        size = given;
       } else if (argument instanceof Boolean given) {
         fair = given;
+      } else if (prioritized && arguments.length == 2) {
+        order = (Comparator<?>) argument;
       } else {
-        elements.addAll((Collection<?>) argument);
+        initial = (Collection<?>) argument;
+        order = orderOf(initial);
       }
     }
-    if (capacity < Math.max(1, elements.size())) {
-      throw new IllegalArgumentException("Too small a capacity: " + capacity);
+    Queue<Object> elements =
+        prioritized
+            ? new BinaryHeap<>(
+                (List<Object>) shareable(ArrayList.class), (Comparator<Object>) order)
+            : (Queue<Object>) shareable(ArrayDeque.class);
+    elements.addAll(List.copyOf(initial));
+    if (size < Math.max(1, elements.size())) {
+      throw new IllegalArgumentException("Too small a capacity: " + size);
     }
+    int capacity = prioritized ? Integer.MAX_VALUE : size;
     return new GuardedQueue<>(substitute, new Guard(0), elements, capacity, fair);
   }
 
-  @SuppressWarnings("unchecked")
-  private static Queue<Object> newDeque() {
+  private static @Nullable Comparator<?> orderOf(Collection<?> source) {
+    if (source instanceof SortedSet<?> sorted) {
+      return sorted.comparator();
+    }
+    return source instanceof PriorityBlockingQueue<?> queue ? queue.comparator() : null;
+  }
+
+  private static Object shareable(Class<?> plain) {
     try {
-      return (Queue<Object>) Deques.EMPTY.newInstance();
+      return SHELLS.get(plain).newInstance();
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot create a shareable ArrayDeque", e);
+      throw new LinkageError("cannot create a shareable " + plain.getName(), e);
     }
   }
 
@@ -211,19 +250,5 @@ final class QueueSubstitute {
       code.throwException();
     }
     code.endMethod();
-  }
-
-  /** Generates the shareable ArrayDeque when the first queue is made. */
-  private static final class Deques {
-    static final Constructor<?> EMPTY = find();
-
-    private static Constructor<?> find() {
-      String name = requireNonNull(Substitute.shellFor("java/util/ArrayDeque", "()V"));
-      try {
-        return Class.forName(name.replace('/', '.')).getConstructor();
-      } catch (ReflectiveOperationException e) {
-        throw new LinkageError("cannot find the shareable ArrayDeque", e);
-      }
-    }
   }
 }

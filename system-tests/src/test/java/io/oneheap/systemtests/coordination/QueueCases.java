@@ -14,9 +14,11 @@ import io.oneheap.systemtests.harness.Pending;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
+import java.util.Random;
 import java.util.Spliterator;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
@@ -25,6 +27,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -137,6 +140,43 @@ abstract class QueueCases {
           assertThatThrownBy(() -> queue.add(new Room())).isInstanceOf(IllegalStateException.class);
         });
     taker.get();
+  }
+
+  @Test
+  void aPriorityQueueKeepsItsOrderAcrossNodes() {
+    Scene<PriorityBlockingQueue<Integer>> scene =
+        Scene.on(alice, () -> new PriorityBlockingQueue<>(1, Collections.reverseOrder()));
+    List<Integer> numbers = new Random(3).ints(60, 0, 40).boxed().toList();
+    scene.run(
+        alice,
+        queue -> {
+          queue.addAll(numbers);
+          queue.removeIf(number -> number % 3 == 0);
+          queue.put(99);
+          assertThat(queue.remove(99)).isTrue();
+        });
+    scene.run(
+        bob,
+        queue -> {
+          List<Integer> taken = new ArrayList<>(List.of(queue.take()));
+          queue.drainTo(taken);
+          assertThat(taken)
+              .isEqualTo(
+                  numbers.stream()
+                      .filter(number -> number % 3 != 0)
+                      .sorted(queue.comparator())
+                      .toList());
+        });
+  }
+
+  @Test
+  void aQueueIsSerializedAsTheJdksOwn() {
+    Queue<String> copy =
+        alice.call(
+            heap ->
+                heap.root(
+                    "serialized", () -> new ArrayBlockingQueue<>(3, true, List.of("a", "b"))));
+    assertThat(copy).isExactlyInstanceOf(ArrayBlockingQueue.class).containsExactly("a", "b");
   }
 
   @Test
