@@ -89,7 +89,7 @@ Unwoven code sees only real elements. Weaving array access in every library woul
 libraries, though not for the JDK, at the price of rewriting every class at start-up. It was not
 tried. Instead a known JDK callee gets a copy that is written back, other array parameters throw,
 and an array that leaves as an `Object` or from a getter has its real elements refreshed. A library
-that keeps or writes such an array remains a hole, which only naming its package closes.
+that keeps or writes such an array was a hole, until [libraries were woven too](weaving-libraries.md).
 
 `Arrays.setAll` was first lent a copy like the rest. That is wrong for a generator that reads
 earlier elements, so it now stores directly.
@@ -101,8 +101,8 @@ Most of a shared element's cost is the node assembling a packed slot byte by byt
 
 Weaving only the named packages would let a test or a main class in another package read dead
 fields. So any class whose bytes mention a named package has its code woven too. Every other
-library has just its reflection hooked. Trials beside JaCoCo (in either order), Mockito and Jackson
-3, and with 5,000 virtual threads, gave the right results; they are not yet in the test suite.
+library had just its reflection hooked at first. Trials beside JaCoCo (in either order), Mockito and Jackson
+3, and with 5,000 virtual threads, gave the right results.
 
 The JVM ignores a transformer's exception and loads the class unwoven. So a method that cannot be
 woven becomes a throw, and a class that cannot be read becomes a class file that the JVM rejects.

@@ -3,6 +3,7 @@ package io.oneheap;
 import java.util.Collection;
 import java.util.ServiceLoader;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,6 +19,11 @@ public interface Heap {
    * @throws HeapSetupException if the agent is missing, a setting is wrong or no server answers
    */
   static Heap connect() {
+    if (Heap.class.getClassLoader() != ClassLoader.getSystemClassLoader()
+        && ClassLoader.getSystemResource("io/oneheap/Heap.class") != null) {
+      throw new HeapSetupException(
+          "This application has its own copy of OneHeap's classes, which hides the agent's. Leave the OneHeap jar out of WEB-INF/lib: in Maven, give it the scope provided.");
+    }
     return ServiceLoader.load(Connector.class, Heap.class.getClassLoader())
         .findFirst()
         .orElseThrow(HeapSetupException::missingAgent)
@@ -77,6 +83,15 @@ public interface Heap {
    * @throws IllegalMonitorStateException unless this thread holds that shared lock
    */
   long fencingToken(Object shared);
+
+  /**
+   * Lets an immutable class of the JDK or of a library, and its subclasses, be stored as a value.
+   * Every node must register it before it stores or reads one. Equal values must give equal text.
+   *
+   * @throws IllegalArgumentException if the class is shareable already, or known to be mutable
+   */
+  <T> void registerValue(
+      Class<T> type, Function<? super T, String> toText, Function<String, ? extends T> fromText);
 
   /** Returns what this node has done since it connected. */
   NodeStatistics statistics();

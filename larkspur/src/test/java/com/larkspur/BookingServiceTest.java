@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -130,6 +131,12 @@ class BookingServiceTest {
 
     @Override
     public long fencingToken(Object shared) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public <T> void registerValue(
+        Class<T> type, Function<? super T, String> toText, Function<String, ? extends T> fromText) {
       throw new UnsupportedOperationException();
     }
 

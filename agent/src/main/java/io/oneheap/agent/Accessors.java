@@ -7,12 +7,14 @@ import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+import static org.objectweb.asm.Opcodes.ACC_VOLATILE;
 import static org.objectweb.asm.Opcodes.F_NEW;
 
 import io.oneheap.node.Handle;
 import io.oneheap.runtime.FieldAccess;
 import io.oneheap.runtime.Shareable;
 import io.oneheap.runtime.Woven;
+import java.lang.invoke.VarHandle;
 import java.util.List;
 import org.objectweb.asm.AnnotationVisitor;
 import org.objectweb.asm.Label;
@@ -57,6 +59,12 @@ final class Accessors {
     if (ancestors.stream().noneMatch(Outline::shareable)) {
       addHandle(node);
     }
+    node.visitField(
+        ACC_PRIVATE | ACC_STATIC | ACC_VOLATILE | ACC_SYNTHETIC,
+        Woven.IN_USE_FIELD,
+        "Z",
+        null,
+        null);
     int number = ancestors.stream().mapToInt(each -> each.sharedFields().size()).sum();
     AnnotationVisitor woven = node.visitAnnotation(Type.getDescriptor(Woven.class), true);
     woven.visit("firstNumber", number);
@@ -141,18 +149,42 @@ final class Accessors {
     if ((field.access & ACC_FINAL) == 0) {
       code.loadArgs();
       code.putField(self, field.name, type);
+      recheck(code, type, number);
     }
     code.returnValue();
 
     code.mark(shared);
     code.visitFrame(F_NEW, 2, new Object[] {node.name, Code.inFrame(type)}, 0, null);
-    loadHandle(code);
+    callSetter(code, "set", type, number);
+    code.returnValue();
+  }
+
+  private void callSetter(GeneratorAdapter code, String name, Type type, int number) {
+    code.loadArg(0);
+    code.invokeStatic(
+        RUNTIME, new Method("handleToWrite", HANDLE, new Type[] {Type.getType(Shareable.class)}));
     code.push(number);
     code.loadArg(1);
     code.valueOf(type);
     Type[] parameters = {HANDLE, Type.INT_TYPE, Code.OBJECT};
-    code.invokeStatic(RUNTIME, new Method("set", Type.VOID_TYPE, parameters));
-    code.returnValue();
+    code.invokeStatic(RUNTIME, new Method(name, Type.VOID_TYPE, parameters));
+  }
+
+  /**
+   * Another thread may have shared the object since the handle was read. It sets the handle and
+   * then compares the fields, so with a fence on both sides one of the two sees the other. A class
+   * that has never had an instance shared goes without.
+   */
+  private void recheck(GeneratorAdapter code, Type type, int number) {
+    Label done = code.newLabel();
+    code.getStatic(self, Woven.IN_USE_FIELD, Type.BOOLEAN_TYPE);
+    code.ifZCmp(GeneratorAdapter.EQ, done);
+    code.invokeStatic(Type.getType(VarHandle.class), Method.getMethod("void fullFence()"));
+    loadHandle(code);
+    code.ifNull(done);
+    callSetter(code, "setAfterRace", type, number);
+    code.mark(done);
+    code.visitFrame(F_NEW, 0, new Object[0], 0, null);
   }
 
   private void loadHandle(GeneratorAdapter code) {

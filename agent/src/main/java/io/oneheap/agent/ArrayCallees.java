@@ -8,6 +8,7 @@ import java.util.Set;
  * read and write the copy.
  */
 final class ArrayCallees {
+  private static final String UNSAFE = "sun/misc/Unsafe";
   private static final Set<String> CLASSES =
       Set.of(
           "java/lang/Character",
@@ -63,6 +64,39 @@ final class ArrayCallees {
     return !owner.startsWith("java/")
         || owner.startsWith("java/io/")
         || method.equals("deepEquals");
+  }
+
+  /** Tells whether a JDK method is made for arrays, though its parameter is an {@code Object}. */
+  static boolean takesArrayAsObject(String owner, String method) {
+    return switch (method) {
+      case "arraycopy", "deepEquals", "writeObject", "writeUnshared" -> owner.startsWith("java/");
+      default -> owner.equals(UNSAFE);
+    };
+  }
+
+  /**
+   * Tells, without reading the owner's class file, whether a call could take an array to code that
+   * is not woven: the JDK's, a native method, or what a stream or collection inherits from the JDK.
+   */
+  static boolean mayBeUnwoven(String owner, String method, String descriptor) {
+    if (!takesArray(descriptor)) {
+      return false;
+    }
+    for (int at = descriptor.indexOf('['); at >= 0; at = descriptor.indexOf('[', at + 1)) {
+      if ("L[".indexOf(descriptor.charAt(at + 1)) < 0 && at < descriptor.lastIndexOf(')')) {
+        return true;
+      }
+    }
+    return method.equals("toArray") || Reach.isNeverWoven(owner);
+  }
+
+  static boolean takesArray(String descriptor) {
+    return descriptor.lastIndexOf('[', descriptor.lastIndexOf(')')) >= 0;
+  }
+
+  /** Tells whether a method may write to an array that it takes as an object. */
+  static boolean mayWriteInside(String owner, String method) {
+    return owner.equals(UNSAFE) && !method.startsWith("get");
   }
 
   static boolean letsGo(String owner, String method) {

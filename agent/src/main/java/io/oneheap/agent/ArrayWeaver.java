@@ -30,7 +30,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
-/** Hooks one method's array loads and stores, and the places where arrays leave woven code. */
+/** Hooks one method's array loads and stores, and the places where arrays go to the JDK. */
 final class ArrayWeaver {
   private static final Type STRING = Type.getType(String.class);
 
@@ -56,7 +56,7 @@ final class ArrayWeaver {
         weaver.weaveLoad(instruction);
       } else if (opcode >= IASTORE && opcode <= SASTORE) {
         weaver.weaveStore(instruction);
-      } else if (opcode == ARETURN) {
+      } else if (opcode == ARETURN && !hierarchy.isForLibrary()) {
         weaver.weaveReturn(instruction);
       } else if (instruction instanceof MethodInsnNode call) {
         weaver.weaveCall(call);
@@ -81,7 +81,7 @@ final class ArrayWeaver {
   private void weaveStore(AbstractInsnNode store) {
     boolean wide = store.getOpcode() == LASTORE || store.getOpcode() == DASTORE;
     Type array = stacks.arrayAt(store, wide ? 3 : 2);
-    if (array != null) {
+    if (array != null && !stacks.isFreshAt(store)) {
       Type erased = Code.erased(elementOf(array));
       method.instructions.set(
           store,
@@ -93,7 +93,7 @@ final class ArrayWeaver {
   private void weaveReturn(AbstractInsnNode instruction) {
     boolean callerIsWoven = (method.access & (ACC_PRIVATE | ACC_SYNTHETIC)) == ACC_PRIVATE;
     if (!callerIsWoven
-        && (stacks.arrayAt(instruction, 0) != null || stacks.isObjectAt(instruction, 0))) {
+        && (stacks.arrayAt(instruction, 0) != null || stacks.mayBeObjectAt(instruction, 0))) {
       method.instructions.insertBefore(
           instruction,
           Code.listOf(new InsnNode(DUP), Code.hook(Showing.class, "returning", VOID_TYPE, OBJECT)));
@@ -101,8 +101,12 @@ final class ArrayWeaver {
   }
 
   private void weaveCall(MethodInsnNode call) {
-    if (REPLACED.contains(call.owner + "." + call.name)) {
-      call.owner = Type.getInternalName(ArrayCalls.class);
+    if (hierarchy.isForLibrary()
+        && !ArrayCallees.takesArray(call.desc)
+        && !ArrayCallees.takesArrayAsObject(call.owner, call.name)) {
+      return;
+    } else if (REPLACED.contains(call.owner + "." + call.name)) {
+      replace(call);
       return;
     }
     Type[] parameters = Type.getArgumentTypes(call.desc);
@@ -110,15 +114,34 @@ final class ArrayWeaver {
     boolean any = false;
     int words = 0;
     for (int i = parameters.length - 1; i >= 0; i--) {
-      mayBeArray[i] =
-          stacks.arrayAt(call, words) != null
-              || (stacks.isObjectAt(call, words)
-                  && ArrayCallees.mayLookInside(call.owner, call.name));
+      mayBeArray[i] = mayBeArray(call, parameters[i], words);
       any |= mayBeArray[i];
       words += parameters[i].getSize();
     }
     Optional<String> declarer = any ? hierarchy.unwovenDeclarer(call) : Optional.empty();
     declarer.ifPresent(owner -> weaveArguments(call, owner, parameters, mayBeArray));
+  }
+
+  private void replace(MethodInsnNode call) {
+    if (!stacks.isFreshAt(call)) {
+      call.owner = Type.getInternalName(ArrayCalls.class);
+      // Libraries such as serializers know the JDK's list by its class, so they keep it if they
+      // can.
+      if (call.name.equals("asList") && !hierarchy.isForLibrary()) {
+        call.name = "viewOf";
+      }
+    }
+  }
+
+  private boolean mayBeArray(MethodInsnNode call, Type parameter, int words) {
+    if (words == 0 && stacks.isFreshAt(call) && !call.name.startsWith("deep")) {
+      return false;
+    }
+    return parameter.getSort() == Type.ARRAY
+        || stacks.arrayAt(call, words) != null
+        || (parameter.equals(OBJECT)
+            && stacks.mayBeObjectAt(call, words)
+            && ArrayCallees.mayLookInside(call.owner, call.name));
   }
 
   private void weaveArguments(
@@ -134,7 +157,8 @@ final class ArrayWeaver {
         continue;
       }
       before.add(new InsnNode(DUP));
-      if (parameters[i].getSort() != Type.ARRAY) {
+      if (parameters[i].getSort() != Type.ARRAY
+          && !ArrayCallees.mayWriteInside(declarer, call.name)) {
         before.add(Code.hook(Showing.class, "show", VOID_TYPE, OBJECT));
       } else if (ArrayCallees.letsGo(declarer, call.name)) {
         if (call.name.startsWith("deep")) {

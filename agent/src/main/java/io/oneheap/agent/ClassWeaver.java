@@ -18,17 +18,18 @@ import org.objectweb.asm.tree.MethodNode;
  * computing them anew would load classes.
  */
 final class ClassWeaver {
+  static final String TOO_LARGE =
+      "it would pass the JVM's limit of 64 KB of code. Split it into smaller methods";
+
   private final Hierarchy hierarchy;
   private final Outline outline;
-  private final Reach reach;
 
   /** Why a method cannot be woven, by its name and descriptor. */
   private final Map<String, String> refusals = new HashMap<>();
 
-  ClassWeaver(Hierarchy hierarchy, Outline outline, Reach reach) {
+  ClassWeaver(Hierarchy hierarchy, Outline outline) {
     this.hierarchy = hierarchy;
     this.outline = outline;
-    this.reach = reach;
   }
 
   byte[] weave(byte[] classFile) {
@@ -38,20 +39,13 @@ final class ClassWeaver {
       try {
         return writer.toByteArray();
       } catch (MethodTooLargeException e) {
-        refusals.put(
-            e.getMethodName() + e.getDescriptor(),
-            "it would pass the JVM's limit of 64 KB of code. Split it into smaller methods");
+        refusals.put(e.getMethodName() + e.getDescriptor(), TOO_LARGE);
       }
     }
   }
 
   private ClassNode rewrite(ClassReader reader) {
     ClassNode node = new ClassNode();
-    if (!reach.includes(Reach.CODE)) {
-      reader.accept(node, 0);
-      node.methods.forEach(method -> weaveOrRefuse(node, method));
-      return node;
-    }
     SerializationWeaver serialization = new SerializationWeaver(hierarchy, outline);
     reader.accept(serialization.keepingVersionUid(node), ClassReader.EXPAND_FRAMES);
     MethodReferences.expose(node, hierarchy);
@@ -69,16 +63,14 @@ final class ClassWeaver {
     }
     String refusal = refusals.get(method.name + method.desc);
     if (refusal != null) {
-      refuse(method, refusal);
+      refuse(node, method, refusal);
       return;
     }
     try {
-      if (reach.includes(Reach.CODE)) {
-        weaveCode(node, method);
-      }
+      weaveCode(node, method);
       ReflectionWeaver.weave(method);
     } catch (UnweavableException e) {
-      refuse(method, String.valueOf(e.getMessage()));
+      refuse(node, method, String.valueOf(e.getMessage()));
     }
   }
 
@@ -89,18 +81,20 @@ final class ClassWeaver {
     StackTypes stacks = new StackTypes(node.name, method);
     ArrayWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weave(method, stacks, hierarchy);
+    FieldWeaver.weaveClones(method, hierarchy);
+    Guards.guardBuffers(method);
     MonitorWeaver.weave(method);
     CollectionWeaver.weave(method);
   }
 
   /** Replaces a method's body with a throw, and so leaves the rest of its class usable. */
-  private void refuse(MethodNode method, String reason) {
+  static void refuse(ClassNode node, MethodNode method, String reason) {
     method.instructions.clear();
     method.tryCatchBlocks.clear();
     method.localVariables = null;
     method.visibleLocalVariableAnnotations = null;
     method.invisibleLocalVariableAnnotations = null;
-    String where = outline.name().replace('/', '.') + "." + method.name;
+    String where = node.name.replace('/', '.') + "." + method.name;
     new GeneratorAdapter(method, method.access, method.name, method.desc)
         .throwException(
             Type.getType(UnshareableException.class),

@@ -45,8 +45,6 @@ final class FieldWeaver {
         weaver.weaveAccess((FieldInsnNode) instruction);
       } else if (instruction instanceof InvokeDynamicInsnNode call) {
         weaver.weaveGetterHandles(call);
-      } else if (instruction instanceof MethodInsnNode call) {
-        weaver.weaveClone(call);
       }
     }
   }
@@ -98,14 +96,17 @@ final class FieldWeaver {
   }
 
   /** {@code Object.clone} copies the handle and the dead fields. */
-  private void weaveClone(MethodInsnNode call) {
-    if (call.name.equals("clone")
-        && call.desc.equals("()Ljava/lang/Object;")
-        && call.getOpcode() != INVOKESTATIC
-        && hierarchy.unwovenDeclarer(call).isPresent()) {
-      method.instructions.insertBefore(call, new InsnNode(DUP));
-      method.instructions.insert(
-          call, Code.hook(Copies.class, "cloned", Code.OBJECT, Code.OBJECT, Code.OBJECT));
+  static void weaveClones(MethodNode method, Hierarchy hierarchy) {
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction instanceof MethodInsnNode call
+          && call.name.equals("clone")
+          && call.desc.equals("()Ljava/lang/Object;")
+          && call.getOpcode() != INVOKESTATIC
+          && hierarchy.unwovenDeclarer(call).isPresent()) {
+        method.instructions.insertBefore(call, new InsnNode(DUP));
+        method.instructions.insert(
+            call, Code.hook(Copies.class, "cloned", Code.OBJECT, Code.OBJECT, Code.OBJECT));
+      }
     }
   }
 

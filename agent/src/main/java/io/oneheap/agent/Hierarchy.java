@@ -17,8 +17,13 @@ final class Hierarchy {
   private final Packages packages;
   private final ClassLoader loader;
   private final Map<String, Optional<Outline>> cache;
+  private final boolean forLibrary;
+  private Map<String, byte[]> atHand = Map.of();
 
-  Hierarchy(Packages packages, ClassLoader loader, Map<String, Optional<Outline>> cache) {
+  /** For a library it reads far fewer class files, which would slow an application's start. */
+  Hierarchy(
+      Packages packages, ClassLoader loader, Map<String, Optional<Outline>> cache, Reach reach) {
+    this.forLibrary = reach == Reach.LIBRARY;
     this.packages = packages;
     this.loader = loader;
     this.cache = cache;
@@ -34,6 +39,11 @@ final class Hierarchy {
     return outline;
   }
 
+  /** Spares the loader a search for the library class that it is loading. */
+  void noteLibrary(String name, byte[] classFile) {
+    atHand = Map.of(name, classFile);
+  }
+
   /** Returns a class and its superclasses, nearest first, as far as they can be found. */
   List<Outline> lineage(@Nullable String name) {
     List<Outline> lineage = new ArrayList<>();
@@ -47,6 +57,10 @@ final class Hierarchy {
 
   /** Finds the first match among a class and its superclasses, then among their interfaces. */
   Optional<Outline> findSupertype(String name, Predicate<Outline> matches) {
+    Optional<Outline> own = outline(name).filter(matches);
+    if (own.isPresent()) {
+      return own; // The usual case, which needs no more class files.
+    }
     List<Outline> lineage = lineage(name);
     return lineage.stream()
         .filter(matches)
@@ -61,8 +75,10 @@ final class Hierarchy {
 
   /** Returns the class that declares a called method, unless that class's code is woven. */
   Optional<String> unwovenDeclarer(MethodInsnNode call) {
-    if (Packages.isReserved(call.owner) || call.owner.startsWith("[")) {
+    if (Reach.isNeverWoven(call.owner) || call.owner.startsWith("[")) {
       return Optional.of(call.owner);
+    } else if (forLibrary && !ArrayCallees.mayBeUnwoven(call.owner, call.name, call.desc)) {
+      return Optional.empty();
     }
     String method = call.name + call.desc;
     Optional<Outline> declarer =
@@ -71,6 +87,10 @@ final class Hierarchy {
       return isNamed(call.owner) ? Optional.empty() : Optional.of(call.owner);
     }
     return declarer.filter(each -> !each.weaves(method)).map(Outline::name);
+  }
+
+  boolean isForLibrary() {
+    return forLibrary;
   }
 
   /** Tells whether a class is in the named packages. */
@@ -87,6 +107,10 @@ final class Hierarchy {
   }
 
   private Optional<Outline> read(String name) {
+    byte[] classFile = atHand.get(name);
+    if (classFile != null) {
+      return Optional.of(parse(name, classFile));
+    }
     try (InputStream in = loader.getResourceAsStream(name + ".class")) {
       return in == null ? Optional.empty() : Optional.of(parse(name, in.readAllBytes()));
     } catch (IOException e) {

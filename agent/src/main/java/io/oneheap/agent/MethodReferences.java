@@ -62,7 +62,8 @@ final class MethodReferences {
         new MethodInsnNode(
             opcode, target.getOwner(), target.getName(), target.getDesc(), target.isInterface());
     boolean passesArrays =
-        call.desc.substring(0, call.desc.indexOf(')')).contains("[")
+        (ArrayCallees.takesArray(call.desc)
+                || ArrayCallees.takesArrayAsObject(call.owner, call.name))
             && hierarchy.unwovenDeclarer(call).isPresent();
     if (passesArrays || MonitorWeaver.hooks(call) || ReflectionWeaver.hooks(call)) {
       MethodNode lambda = lambda("oneheap$lambda$" + node.methods.size(), site, call);

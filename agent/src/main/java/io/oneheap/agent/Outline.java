@@ -52,7 +52,7 @@ record Outline(
   }
 
   boolean weaves(String method) {
-    return reach.includes(Reach.CODE) && (methods.getOrDefault(method, 0) & ACC_NATIVE) == 0;
+    return reach != Reach.NOTHING && (methods.getOrDefault(method, 0) & ACC_NATIVE) == 0;
   }
 
   /** Returns the fields that live in slots once an instance is shared. */

@@ -2,19 +2,24 @@ package io.oneheap.agent;
 
 import io.oneheap.runtime.Packages;
 import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.Set;
 
 /** How much of a class is woven. Each level includes those before it. */
 enum Reach {
+  /** The JDK, and OneHeap itself. */
   NOTHING,
-  /** A library that may reach fields by reflection. Only those calls change. */
-  REFLECTION,
-  /** A class outside the named packages that names one inside, and so may use its objects. */
+  /** Any other class may be handed shared objects. Its arrays, monitors and reflection change. */
+  LIBRARY,
+  /** A class outside the named packages that names one inside, and so may use its fields. */
   CODE,
   /** A class in the named packages. Its instances can be shared. */
   INSTANCES;
 
+  private static final Set<String> JDK_PACKAGES = jdkPackages();
+
   static Reach of(Packages packages, String name, byte[] classFile) {
-    if (Packages.isReserved(name)) {
+    if (isNeverWoven(name)) {
       return NOTHING;
     }
     if (packages.contain(name)) {
@@ -22,13 +27,27 @@ enum Reach {
     }
     // Searching the bytes is far cheaper than parsing, and a false match only weaves more.
     String text = new String(classFile, StandardCharsets.ISO_8859_1);
-    if (packages.areMentionedIn(text)) {
-      return CODE;
-    }
-    return ReflectionWeaver.mayApplyTo(text) ? REFLECTION : NOTHING;
+    return packages.areMentionedIn(text) ? CODE : LIBRARY;
+  }
+
+  static boolean isNeverWoven(String name) {
+    return Packages.isReserved(name)
+        || JDK_PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('/'))));
   }
 
   boolean includes(Reach other) {
     return compareTo(other) >= 0;
+  }
+
+  private static Set<String> jdkPackages() {
+    Set<String> names = new HashSet<>();
+    for (Module module : ModuleLayer.boot().modules()) {
+      if (module.getName().startsWith("java.") || module.getName().startsWith("jdk.")) {
+        for (String name : module.getPackages()) {
+          names.add(name.replace('.', '/'));
+        }
+      }
+    }
+    return names;
   }
 }

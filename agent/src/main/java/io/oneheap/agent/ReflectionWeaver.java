@@ -42,14 +42,6 @@ final class ReflectionWeaver {
 
   private ReflectionWeaver() {}
 
-  static boolean mayApplyTo(String classFile) {
-    return classFile.contains(FIELD.getInternalName())
-        || classFile.contains(ARRAY)
-        || classFile.contains("findGetter")
-        || classFile.contains("findSetter")
-        || classFile.contains("findVarHandle");
-  }
-
   static boolean hooks(MethodInsnNode call) {
     return switch (call.owner) {
       case "java/lang/reflect/Field", ARRAY -> ACCESS.matcher(call.name).matches();

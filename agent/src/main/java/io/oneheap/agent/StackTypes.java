@@ -1,27 +1,87 @@
 package io.oneheap.agent;
 
+import static org.objectweb.asm.Opcodes.ANEWARRAY;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.DASTORE;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.IALOAD;
+import static org.objectweb.asm.Opcodes.IASTORE;
+import static org.objectweb.asm.Opcodes.INVOKEDYNAMIC;
+import static org.objectweb.asm.Opcodes.LASTORE;
+import static org.objectweb.asm.Opcodes.NEWARRAY;
+import static org.objectweb.asm.Opcodes.SALOAD;
+import static org.objectweb.asm.Opcodes.SASTORE;
+
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.AnalyzerAdapter;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.MethodNode;
 
-/** The verifier's types on the operand stack before each of a method's original instructions. */
+/**
+ * The verifier's types on the operand stack before a method's original accesses, calls and returns.
+ */
 final class StackTypes {
   private final IdentityHashMap<AbstractInsnNode, List<Object>> stacks = new IdentityHashMap<>();
+
+  /** The instructions that meet an array which only the operand stack has ever held. */
+  private final Set<AbstractInsnNode> onFreshArray = new HashSet<>();
+
+  /** Knows nothing, as for a class file with no frames. */
+  StackTypes() {}
 
   StackTypes(String owner, MethodNode method) {
     AnalyzerAdapter analyzer =
         new AnalyzerAdapter(owner, method.access, method.name, method.desc, null);
+    BitSet fresh = new BitSet(); // By place on the stack.
     for (AbstractInsnNode instruction : method.instructions) {
       if (analyzer.stack != null) {
-        stacks.put(instruction, List.copyOf(analyzer.stack));
+        if (isAskedAbout(instruction.getOpcode())) {
+          stacks.put(instruction, new ArrayList<>(analyzer.stack));
+        }
+        followFreshArrays(instruction, analyzer.stack.size() - 1, fresh);
       }
       instruction.accept(analyzer);
     }
+  }
+
+  /** Keeping the stack at every instruction would slow an application's start. */
+  private static boolean isAskedAbout(int opcode) {
+    return (opcode >= IALOAD && opcode <= SALOAD)
+        || (opcode >= IASTORE && opcode <= SASTORE)
+        || (opcode >= ARETURN && opcode <= INVOKEDYNAMIC);
+  }
+
+  /** A compiler fills a new array by repeating {@code dup}, the index, the value and a store. */
+  private void followFreshArrays(AbstractInsnNode instruction, int top, BitSet fresh) {
+    int opcode = instruction.getOpcode();
+    if (opcode == NEWARRAY || opcode == ANEWARRAY) {
+      fresh.set(top);
+    } else if (opcode >= IASTORE && opcode <= SASTORE) {
+      fresh.clear(top);
+      int original = top - (opcode == LASTORE || opcode == DASTORE ? 4 : 3);
+      if (original >= 0 && fresh.get(original)) {
+        onFreshArray.add(instruction);
+      }
+    } else if (opcode >= 0 && top >= 0 && fresh.get(top)) {
+      onFreshArray.add(instruction);
+      fresh.set(top, opcode == DUP && Survey.pushesIndex(instruction.getNext().getOpcode()));
+    } else if (instruction instanceof FrameNode && top >= 0) {
+      fresh.clear(top); // Another path may bring another array.
+    }
+  }
+
+  /** Tells whether a store's array, or a call's last argument, is too new to be shared. */
+  boolean isFreshAt(AbstractInsnNode instruction) {
+    return onFreshArray.contains(instruction);
   }
 
   /** Returns the type {@code words} below the top, if it is an array's. */
@@ -32,8 +92,8 @@ final class StackTypes {
   }
 
   /** Tells whether nothing is known of a reference, so that it could be an array. */
-  boolean isObjectAt(AbstractInsnNode instruction, int words) {
-    return Code.OBJECT.getInternalName().equals(at(instruction, words));
+  boolean mayBeObjectAt(AbstractInsnNode instruction, int words) {
+    return stacks.isEmpty() || Code.OBJECT.getInternalName().equals(at(instruction, words));
   }
 
   boolean isUnconstructedThis(AbstractInsnNode instruction, int words) {

@@ -1,12 +1,13 @@
 package io.oneheap.agent;
 
 import io.oneheap.runtime.Installation;
-import io.oneheap.runtime.Packages;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
+import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
+import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Hands each class of the application to the weaver as it loads. */
@@ -16,6 +17,8 @@ final class Transformer implements ClassFileTransformer {
   private final Installation installation;
   private final Instrumentation instrumentation;
   private final Weaver weaver;
+  private final Map<ClassLoader, Boolean> loadersSeeingRuntime =
+      Collections.synchronizedMap(new WeakHashMap<>());
 
   Transformer(Installation installation, Instrumentation instrumentation) {
     this.installation = installation;
@@ -31,7 +34,7 @@ final class Transformer implements ClassFileTransformer {
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
-    if (loader == null || name == null || Packages.isReserved(name) || !seesRuntime(loader)) {
+    if (loader == null || name == null || Reach.isNeverWoven(name) || !seesRuntime(loader)) {
       return null;
     }
     try {
@@ -50,13 +53,18 @@ final class Transformer implements ClassFileTransformer {
     }
   }
 
-  private static boolean seesRuntime(ClassLoader loader) {
-    for (ClassLoader each = loader; each != null; each = each.getParent()) {
-      if (each == RUNTIME.getClassLoader()) {
-        return true;
+  /** A container's loader may hide its parent's classes, or have copies of its own. */
+  private boolean seesRuntime(ClassLoader loader) {
+    Boolean sees = loadersSeeingRuntime.get(loader);
+    if (sees == null) {
+      try {
+        sees = Class.forName(Installation.class.getName(), false, loader) == Installation.class;
+      } catch (ClassNotFoundException hidden) {
+        sees = false;
       }
+      loadersSeeingRuntime.put(loader, sees);
     }
-    return false;
+    return sees;
   }
 
   private void openToRuntime(Module module, String className) {

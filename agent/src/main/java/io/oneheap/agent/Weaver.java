@@ -26,8 +26,14 @@ final class Weaver {
     }
     Hierarchy hierarchy =
         new Hierarchy(
-            packages, loader, outlines.computeIfAbsent(loader, any -> new ConcurrentHashMap<>()));
-    return new ClassWeaver(hierarchy, hierarchy.outlineOfLoading(name, classFile), reach)
-        .weave(classFile);
+            packages,
+            loader,
+            outlines.computeIfAbsent(loader, any -> new ConcurrentHashMap<>()),
+            reach);
+    if (reach == Reach.LIBRARY) {
+      hierarchy.noteLibrary(name, classFile);
+      return LibraryWeaver.weave(classFile, hierarchy);
+    }
+    return new ClassWeaver(hierarchy, hierarchy.outlineOfLoading(name, classFile)).weave(classFile);
   }
 }

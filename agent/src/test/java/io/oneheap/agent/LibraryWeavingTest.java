@@ -7,6 +7,7 @@ import java.io.ObjectStreamClass;
 import java.io.Serializable;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.jar.JarEntry;
 import java.util.jar.JarFile;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,7 +26,15 @@ class LibraryWeavingTest {
   })
   void everyClassVerifiesAndKeepsItsSerialVersion(String packageName, Class<?> member)
       throws Exception {
-    WeavingLoader loader = new WeavingLoader(packageName);
+    verify(new WeavingLoader(packageName), packageName, member);
+    verify(
+        new WeavingLoader(packageName, "org.elsewhere", UnaryOperator.identity()),
+        packageName,
+        member);
+  }
+
+  private static void verify(WeavingLoader loader, String packageName, Class<?> member)
+      throws Exception {
     List<String> names = classesBeside(member, packageName);
     int verified = 0;
     for (String name : names) {

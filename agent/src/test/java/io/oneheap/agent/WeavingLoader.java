@@ -17,9 +17,14 @@ final class WeavingLoader extends ClassLoader {
   }
 
   WeavingLoader(String packageName, UnaryOperator<byte[]> beforeWeaving) {
+    this(packageName, packageName, beforeWeaving);
+  }
+
+  /** Weaves one package as a library, unless it is also the named one. */
+  WeavingLoader(String packageName, String named, UnaryOperator<byte[]> beforeWeaving) {
     super(WeavingLoader.class.getClassLoader());
     this.prefix = packageName + ".";
-    this.weaver = new Weaver(Packages.fromAgentOptions("packages=" + packageName));
+    this.weaver = new Weaver(Packages.fromAgentOptions("packages=" + named));
     this.beforeWeaving = beforeWeaving;
   }
 
@@ -29,8 +34,8 @@ final class WeavingLoader extends ClassLoader {
       if (in == null) {
         throw new ClassNotFoundException(name);
       }
-      return Objects.requireNonNull(
-          weaver.weave(this, path, beforeWeaving.apply(in.readAllBytes())));
+      byte[] classFile = beforeWeaving.apply(in.readAllBytes());
+      return Objects.requireNonNullElse(weaver.weave(this, path, classFile), classFile);
     } catch (IOException e) {
       throw new ClassNotFoundException(name, e);
     }

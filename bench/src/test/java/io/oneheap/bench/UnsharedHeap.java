@@ -4,6 +4,7 @@ import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import java.util.Collection;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Lets the driver's parts run in one JVM, with no agent and no servers. */
@@ -35,6 +36,12 @@ public final class UnsharedHeap implements Heap {
 
   @Override
   public long fencingToken(Object shared) {
+    throw new UnsupportedOperationException();
+  }
+
+  @Override
+  public <T> void registerValue(
+      Class<T> type, Function<? super T, String> toText, Function<String, ? extends T> fromText) {
     throw new UnsupportedOperationException();
   }
 

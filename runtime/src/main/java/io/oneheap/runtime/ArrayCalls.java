@@ -4,6 +4,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
+import java.io.Serializable;
 import java.lang.reflect.Array;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -31,7 +32,7 @@ public final class ArrayCalls {
 
   /** Returns a loan, or null if the array is not shared. */
   public static @Nullable Object lend(@Nullable Object array) {
-    Handle handle = Shared.handleOf(array);
+    Handle handle = handleOf(array);
     if (array == null || handle == null) {
       return null;
     }
@@ -64,18 +65,18 @@ public final class ArrayCalls {
   }
 
   public static void refuseIfShared(@Nullable Object array, String callee) {
-    if (array != null && Shared.handleOf(array) != null) {
+    if (array != null && handleOf(array) != null) {
       throw new UnshareableException(
           ("Cannot pass a shared %s to %s, which may keep or change it where OneHeap cannot see."
                   + " Pass array.clone(), and copy any result back with System.arraycopy.")
               .formatted(array.getClass().getTypeName(), callee));
     }
-    Showing.show(array); // It may hold shared arrays, as a logger's varargs do.
+    Showing.show(array); // It may hold shared arrays.
   }
 
   public static void arraycopy(Object source, int from, Object target, int to, int count) {
-    Handle sourceHandle = Shared.handleOf(source);
-    Handle targetHandle = Shared.handleOf(target);
+    Handle sourceHandle = handleOf(source);
+    Handle targetHandle = handleOf(target);
     if (sourceHandle == null && targetHandle == null) {
       System.arraycopy(source, from, target, to, count);
     } else {
@@ -137,7 +138,18 @@ public final class ArrayCalls {
   }
 
   public static List<@Nullable Object> asList(@Nullable Object[] array) {
-    return Shared.handleOf(array) == null ? Arrays.asList(array) : new SharedArrayList(array);
+    return handleOf(array) == null ? Arrays.asList(array) : new SharedArrayList(array);
+  }
+
+  /** Returns a list that follows the array, also if that is shared later. */
+  public static List<@Nullable Object> viewOf(@Nullable Object[] array) {
+    return new SharedArrayList(Objects.requireNonNull(array));
+  }
+
+  /** Skips the test for a woven class, which is slow when it fails. */
+  private static @Nullable Handle handleOf(@Nullable Object array) {
+    Identities.Entry entry = Identities.find(array);
+    return entry == null ? null : entry.handle();
   }
 
   private static Object copyOf(Object array, Handle handle, int from, int count) {
@@ -165,7 +177,9 @@ public final class ArrayCalls {
   }
 
   private static final class SharedArrayList extends AbstractList<@Nullable Object>
-      implements RandomAccess {
+      implements RandomAccess, Serializable {
+    private static final long serialVersionUID = 1;
+
     private final @Nullable Object[] array;
 
     SharedArrayList(@Nullable Object[] array) {
@@ -187,6 +201,10 @@ public final class ArrayCalls {
       Object old = get(index);
       ArrayAccess.store(array, index, value);
       return old;
+    }
+
+    private Object writeReplace() {
+      return Arrays.asList(toArray());
     }
   }
 }

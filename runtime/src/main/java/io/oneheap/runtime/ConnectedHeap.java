@@ -10,6 +10,7 @@ import io.oneheap.runtime.collections.BucketTable;
 import io.oneheap.runtime.coordination.Locks;
 import java.util.Collection;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -79,6 +80,12 @@ final class ConnectedHeap implements Heap {
   @Override
   public long fencingToken(Object shared) {
     return Locks.fencingToken(shared);
+  }
+
+  @Override
+  public <T> void registerValue(
+      Class<T> type, Function<? super T, String> toText, Function<String, ? extends T> fromText) {
+    Kinds.register(new RegisteredValue<>(type, requireNonNull(toText), requireNonNull(fromText)));
   }
 
   @Override

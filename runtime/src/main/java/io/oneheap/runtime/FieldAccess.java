@@ -48,11 +48,32 @@ public final class FieldAccess {
     VarHandle.loadLoadFence();
   }
 
+  /** Code that another agent adds after the weaving can copy a handle, as a Mockito spy's does. */
+  public static Handle handleToWrite(Shareable instance) {
+    Handle handle = Objects.requireNonNull(instance.oneheapHandle());
+    if (handle.instance() != instance) {
+      throw new UnshareableException(
+          "Cannot write to this "
+              + instance.getClass().getName()
+              + ": a tool copied it field by field from a shared object, which the write would change. Give the tool an unshared copy.");
+    }
+    return handle;
+  }
+
   public static void set(Handle handle, int number, @Nullable Object value) {
     Layout layout = layoutOf(handle);
     Strand strand = Shared.writer(layout.label(number));
     Object encoded = Shared.encode(value, Ids.partition(handle.id()), layout.label(number));
     Shared.node().set(strand, handle, layout.slot(number), encoded);
+  }
+
+  /**
+   * Follows a write to the real field that raced the sharing, which may or may not have seen it.
+   */
+  public static void setAfterRace(Handle handle, int number, @Nullable Object value) {
+    if (!Shared.isSame(value, layoutOf(handle).value(Shared.read(handle), number))) {
+      set(handle, number, value);
+    }
   }
 
   public static @Nullable Object getObject(Handle handle, int number) {

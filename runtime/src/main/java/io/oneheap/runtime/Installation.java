@@ -90,22 +90,39 @@ public final class Installation {
     return joined;
   }
 
+  /** Reads the files afresh, since a container may have deployed more. */
+  Renames renames() {
+    return new Renames(loaders());
+  }
+
   /** Loads a class that the heap names. It is not initialised, so none of its code runs. */
-  Class<?> load(String name) {
-    List<ClassLoader> candidates = new ArrayList<>(loaders);
-    candidates.add(0, Thread.currentThread().getContextClassLoader());
+  Class<?> load(String heapName) {
     UnshareableException missing =
         new UnshareableException(
             "The heap holds a "
-                + name
-                + ", but this node has no such class. Add it to the class path.");
-    for (ClassLoader loader : candidates) {
-      try {
-        return Class.forName(name, false, loader);
-      } catch (ClassNotFoundException e) {
-        missing.addSuppressed(e);
+                + heapName
+                + ", but this node has no such class. Add it to the class path or, if it has been renamed, to "
+                + Renames.FILE
+                + ".");
+    for (String name : renames().typesCalled(heapName)) {
+      for (ClassLoader loader : loaders()) {
+        try {
+          return Class.forName(name, false, loader);
+        } catch (ClassNotFoundException e) {
+          missing.addSuppressed(e);
+        }
       }
     }
     throw missing;
+  }
+
+  private List<ClassLoader> loaders() {
+    List<ClassLoader> all = new ArrayList<>(loaders);
+    ClassLoader context = Thread.currentThread().getContextClassLoader();
+    if (context != null) {
+      all.remove(context);
+      all.add(0, context);
+    }
+    return all;
   }
 }

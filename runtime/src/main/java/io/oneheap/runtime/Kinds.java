@@ -7,6 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +22,10 @@ final class Kinds {
 
   private static final Map<String, Integer> TYPES_BY_NAME = new ConcurrentHashMap<>();
   private static final Map<Integer, Object> KINDS_BY_TYPE = new ConcurrentHashMap<>();
+
+  /** Sorted, so that all nodes choose the same of two that fit a class. */
+  private static final Map<String, RegisteredValue<?>> REGISTERED = new ConcurrentSkipListMap<>();
+
   private static final ClassValue<Object> KINDS =
       new ClassValue<>() {
         @Override
@@ -36,7 +41,30 @@ final class Kinds {
 
   /** Returns a {@link Kind}, a {@link ValueKind} or a {@link Refusal}. */
   static Object of(Class<?> type) {
-    return KINDS.get(type);
+    Object kind = KINDS.get(type);
+    if (kind instanceof Refusal) {
+      for (RegisteredValue<?> value : REGISTERED.values()) {
+        if (value.type().isAssignableFrom(type) && remedyFor(type) == null) {
+          return value;
+        }
+      }
+    }
+    return kind;
+  }
+
+  static void register(RegisteredValue<?> value) {
+    Class<?> type = value.type();
+    String flaw =
+        KINDS.get(type) instanceof Refusal ? remedyFor(type) : "It can be shared already.";
+    if (flaw != null) {
+      throw new IllegalArgumentException(
+          "Cannot register " + type.getName() + " as a value. " + flaw);
+    }
+    REGISTERED.put(value.name(), value);
+  }
+
+  private static @Nullable String remedyFor(Class<?> type) {
+    return firstAnswer(each -> each.remedyFor(type));
   }
 
   /** Returns a kind's type. The first call for a kind may wait for the heap. */
@@ -60,7 +88,12 @@ final class Kinds {
     // Not computeIfAbsent, here and below: the heap may be slow, and racers get the same answer.
     Integer type = TYPES_BY_NAME.get(name);
     if (type == null) {
-      type = Installation.get().heap().types().register(name, List.of()).type();
+      type =
+          Installation.get()
+              .heap()
+              .types()
+              .register(Installation.get().renames().ofType(name), List.of())
+              .type();
       TYPES_BY_NAME.put(name, type);
     }
     return type;
@@ -82,6 +115,9 @@ final class Kinds {
   }
 
   private static Object named(String name) {
+    if (name.startsWith(RegisteredValue.PREFIX)) {
+      return registeredAs(name);
+    }
     Object kind = builtIn(each -> each.kindNamed(name), each -> each.valueKindNamed(name));
     if (kind == null) {
       kind = of(Installation.get().load(name));
@@ -89,6 +125,18 @@ final class Kinds {
     if (kind instanceof Refusal refusal) {
       throw new UnshareableException(
           "The heap holds a " + name + ", which this node cannot use. " + refusal.reason());
+    }
+    return kind;
+  }
+
+  private static ValueKind registeredAs(String heapName) {
+    String className = heapName.substring(RegisteredValue.PREFIX.length());
+    ValueKind kind = REGISTERED.get(heapName);
+    if (kind == null) {
+      throw new UnshareableException(
+          "The heap holds a "
+              + className
+              + " as a value. Call Heap.registerValue for it on this node too.");
     }
     return kind;
   }
@@ -101,7 +149,7 @@ final class Kinds {
     } else if (Enum.class.isAssignableFrom(type)) {
       Class<?> declared = type.isEnum() ? type : type.getSuperclass();
       boolean allowed = declared.isEnum() && (isJdk(declared) || isNamed(declared));
-      return allowed ? new EnumKind(declared) : new Refusal(whyNot(type));
+      return allowed ? EnumKind.of(declared) : new Refusal(whyNot(type));
     } else if (isNamed(type) && type.isAnnotationPresent(Woven.class)) {
       String flaw = Layout.flawOf(type);
       return flaw == null ? new Layout(type) : new Refusal(flaw);
@@ -111,14 +159,14 @@ final class Kinds {
   }
 
   private static String whyNot(Class<?> type) {
-    String remedy = firstAnswer(each -> each.remedyFor(type));
+    String remedy = remedyFor(type);
     if (remedy != null) {
       return remedy;
     } else if (type.isHidden()) {
       return "A lambda has no class that another node could load. Use a named class or an enum, or"
           + " mark the field transient.";
     } else if (isJdk(type)) {
-      return "OneHeap does not track this JDK class. Keep its data in a class of your own, or mark"
+      return "OneHeap does not track this JDK class. If it is immutable, call Heap.registerValue. If not, keep its data in a class of your own, or mark"
           + " the field transient so that it stays on this node.";
     } else if (isNamed(type)) {
       return "The agent did not weave it: it was loaded before the agent started, or by a class"

@@ -1,5 +1,7 @@
 package io.oneheap.runtime;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Slots;
@@ -29,6 +31,7 @@ final class Layout implements Kind {
 
   private volatile int type;
   private volatile boolean used;
+  private volatile boolean writersWarned;
 
   Layout(Class<?> javaClass) {
     this.javaClass = javaClass;
@@ -75,8 +78,26 @@ final class Layout implements Kind {
               + " the field with synchronized, or mark it transient so that it stays on this node.";
         }
       }
+      String locking = woven ? null : synchronizedMethodOf(each);
+      if (locking != null) {
+        return "It inherits the synchronized method "
+            + locking
+            + ", which would lock only this node's instance. Add that class's package to the"
+            + " agent's packages= option or, for a JDK class, do not extend it.";
+      }
     }
     return null;
+  }
+
+  private static @Nullable String synchronizedMethodOf(Class<?> declarer) {
+    return Arrays.stream(declarer.getDeclaredMethods())
+        .filter(
+            method ->
+                Modifier.isSynchronized(method.getModifiers())
+                    && !Modifier.isStatic(method.getModifiers()))
+        .map(method -> declarer.getName() + "." + method.getName())
+        .findFirst()
+        .orElse(null);
   }
 
   /** Returns a field's number, or -1 if it never lives in a slot. */
@@ -96,13 +117,19 @@ final class Layout implements Kind {
   /** Returns the type, after adding to the type table whatever it lacks of this class. */
   int register() {
     if (type == 0) {
+      Renames renames = Installation.get().renames();
       Set<String> taken = new HashSet<>();
       List<TypeTable.Field> wanted = new ArrayList<>();
       for (Field field : fields) {
-        String prefix = taken.add(field.getName()) ? "" : field.getDeclaringClass().getName() + ".";
-        wanted.add(new TypeTable.Field(prefix + field.getName(), field.getType().getTypeName()));
+        Class<?> declarer = field.getDeclaringClass();
+        List<String> siblings = List.of(declarer.getAnnotation(Woven.class).fields());
+        String name = requireNonNull(renames.ofMembers(declarer, siblings).get(field.getName()));
+        String prefix = taken.add(name) ? "" : renames.ofType(declarer.getName()) + ".";
+        wanted.add(
+            new TypeTable.Field(prefix + name, renames.ofType(field.getType().getTypeName())));
       }
-      TypeTable.Registration known = Installation.get().heap().types().register(name(), wanted);
+      TypeTable.Registration known =
+          Installation.get().heap().types().register(renames.ofType(name()), wanted);
       Arrays.setAll(slots, known.slots()::get);
       FieldAccess.addLayout(known.type(), this);
       type = known.type();
@@ -140,7 +167,25 @@ final class Layout implements Kind {
   @Override
   public @Nullable Object[] contents(Object instance) {
     startUsing();
+    if (!writersWarned) {
+      warnWriters();
+      writersWarned = true;
+    }
     return realValues(instance);
+  }
+
+  /** Has this class's setters look for a race with sharing from now on. */
+  private void warnWriters() {
+    for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
+      for (Field field : each.getDeclaredFields()) {
+        if (field.getName().equals(Woven.IN_USE_FIELD)) {
+          field.setAccessible(true);
+          set(field, each, true);
+        }
+      }
+    }
+    // This stops every thread for a moment, so a write that missed the flag is visible after it.
+    Thread.getAllStackTraces();
   }
 
   @Nullable Object[] realValues(Object instance) {

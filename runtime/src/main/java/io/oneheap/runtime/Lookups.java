@@ -101,7 +101,7 @@ public final class Lookups {
   private static MethodHandle getter(MethodHandle real, Field field)
       throws ReflectiveOperationException {
     if (Layout.numberOf(field) < 0) {
-      return real;
+      return ReflectiveAccess.isHandleField(field) ? MethodHandles.empty(real.type()) : real;
     }
     Class<?> type = field.getType();
     MethodHandle getter = accessor(field, Woven.GETTER_PREFIX, real);
@@ -119,7 +119,7 @@ public final class Lookups {
   private static MethodHandle setter(MethodHandle real, Field field)
       throws ReflectiveOperationException {
     if (Layout.numberOf(field) < 0) {
-      return real;
+      return ReflectiveAccess.isHandleField(field) ? MethodHandles.empty(real.type()) : real;
     }
     MethodHandle setter = accessor(field, Woven.SETTER_PREFIX, real);
     // A final field's accessor leaves the real write to its caller.

@@ -67,15 +67,30 @@ public final class Packages {
 
   /** Tells whether a class is the JDK's or OneHeap's, and so is never woven. */
   public static boolean isReserved(String className) {
-    return RESERVED.stream().anyMatch(className::startsWith)
+    return startsWithAny(className, RESERVED)
         || (className.startsWith(API) && className.indexOf('/', API.length()) < 0);
   }
 
   public boolean contain(String className) {
-    return prefixes.stream().anyMatch(className::startsWith) && !isReserved(className);
+    return startsWithAny(className, prefixes) && !isReserved(className);
   }
 
   public boolean areMentionedIn(String classFile) {
-    return prefixes.stream().anyMatch(classFile::contains);
+    for (String prefix : prefixes) {
+      if (classFile.contains(prefix)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A loop, because every class that loads comes through here before the JIT has warmed up. */
+  private static boolean startsWithAny(String name, List<String> prefixes) {
+    for (int i = 0; i < prefixes.size(); i++) {
+      if (name.startsWith(prefixes.get(i))) {
+        return true;
+      }
+    }
+    return false;
   }
 }

@@ -16,6 +16,9 @@ public final class ReflectiveAccess {
   private ReflectiveAccess() {}
 
   public static @Nullable Object got(Field field, @Nullable Object target, @Nullable Object real) {
+    if (isHandleField(field)) {
+      return null;
+    }
     Handle handle = handleOf(field, target);
     Object value = handle == null ? real : value(handle, field);
     Showing.show(value);
@@ -64,17 +67,22 @@ public final class ReflectiveAccess {
 
   /** Returns the object on which to call a setter: a scratch one, if the field is in a slot. */
   public static @Nullable Object scratchFor(Field field, @Nullable Object target) {
-    Handle handle = handleOf(field, target);
+    Handle handle = isHandleField(field) ? Shared.handleOf(target) : handleOf(field, target);
     return handle == null ? target : Layout.of(handle).newInstance();
   }
 
   /** Follows a setter, and moves the value from the scratch object to the slot. */
   public static void store(Field field, @Nullable Object target, @Nullable Object scratch) {
-    if (scratch != target) {
+    if (scratch != target && !isHandleField(field)) {
       Handle handle = requireNonNull(Shared.handleOf(target));
       int number = Layout.numberOf(field);
       FieldAccess.set(handle, number, Layout.of(handle).realValue(requireNonNull(scratch), number));
     }
+  }
+
+  /** A tool that copies every field must not give the copy its original's handle, or erase one. */
+  static boolean isHandleField(Field field) {
+    return field.getType() == Handle.class;
   }
 
   private static @Nullable Handle handleOf(Field field, @Nullable Object target) {

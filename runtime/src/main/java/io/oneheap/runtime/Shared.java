@@ -111,6 +111,13 @@ public final class Shared {
     return Kinds.of(value.getClass()) instanceof ValueKind kind ? kind.parts(value) : null;
   }
 
+  /** Returns the name that every version of the application gives a constant in the heap. */
+  public static String heapNameOf(Enum<?> constant) {
+    return Kinds.of(constant.getDeclaringClass()) instanceof EnumKind kind
+        ? kind.heapNameOf(constant)
+        : constant.name();
+  }
+
   /**
    * Returns the strand that may write.
    *

@@ -12,9 +12,9 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Unwoven code sees only an array's real elements. So as a shared array goes to such code, it is
- * <i>shown</i>: its real elements are brought up to the version that the thread reads. Woven code
- * never looks at them. Not for programs.
+ * Unwoven code, chiefly the JDK's, sees only an array's real elements. So as a shared array goes to
+ * such code, it is <i>shown</i>: its real elements are brought up to the version that the thread
+ * reads. Woven code never looks at them. Not for programs.
  */
 public final class Showing {
   /** Showing an array up to this long costs less than finding out who will get it. */
@@ -104,10 +104,9 @@ public final class Showing {
       entry.shown = version;
       if (tampered) {
         throw new UnshareableException(
-            "Code outside the agent's packages wrote to a shared "
+            "Code that OneHeap cannot weave, such as the JDK's or native code, wrote to a shared "
                 + array.getClass().getTypeName()
-                + ", and that write is lost. Give such code array.clone(), or add its package to"
-                + " the agent's packages= option.");
+                + ", and that write is lost. Give such code array.clone().");
       }
     }
   }

@@ -12,6 +12,9 @@ public @interface Woven {
   String GETTER_PREFIX = "oneheap$get$";
   String SETTER_PREFIX = "oneheap$set$";
 
+  /** A static flag, set before the first instance of the class or of a subclass is shared. */
+  String IN_USE_FIELD = "oneheap$inUse";
+
   /** Returns the number by which the accessors of the first field name it. */
   int firstNumber();
 

@@ -1,9 +1,13 @@
 package io.oneheap.unwoven;
 
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Knows no woven class, so the agent leaves it alone. */
+/** Knows no class of the named packages, as a library does not. */
 public final class Library {
   /** Proves whether a node ran a class's initialiser. */
   public enum Loud {
@@ -14,7 +18,55 @@ public final class Library {
     }
   }
 
+  /** Keeps the array that it was made with. */
+  public static final class Ring {
+    private final String[] names;
+
+    public Ring(String[] names) {
+      this.names = names;
+    }
+
+    public void push(String name) {
+      System.arraycopy(names, 0, names, 1, names.length - 1);
+      names[0] = name;
+    }
+
+    @Override
+    public String toString() {
+      return names[0]
+          + Stream.<Object[]>of(names).map(Arrays::toString).toList()
+          + names.clone()[1];
+    }
+  }
+
+  /** Has no fields, so only its lock stands in the way of sharing a subclass. */
+  public static class Locking {
+    public synchronized void run(Runnable body) {
+      body.run();
+    }
+  }
+
   private Library() {}
+
+  public static void locked(Object lock, Runnable body) {
+    synchronized (lock) {
+      body.run();
+    }
+  }
+
+  public static ByteBuffer wrap(byte[] bytes) {
+    return ByteBuffer.wrap(bytes);
+  }
+
+  /** Copies as a mocking or mapping tool does. */
+  public static void copyFields(Object from, Object to) throws IllegalAccessException {
+    for (Field field : from.getClass().getDeclaredFields()) {
+      if (!Modifier.isStatic(field.getModifiers())) {
+        field.setAccessible(true);
+        field.set(to, field.get(from));
+      }
+    }
+  }
 
   public static int sum(int[] numbers) {
     return Arrays.stream(numbers).sum();

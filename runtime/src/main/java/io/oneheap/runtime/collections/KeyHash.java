@@ -48,7 +48,7 @@ final class KeyHash {
         || key instanceof Byte) {
       return ofBits(((Number) key).longValue());
     } else if (key instanceof Enum<?> constant) {
-      return ofText(constant.name());
+      return ofText(Shared.heapNameOf(constant));
     } else if (key instanceof Double || key instanceof Float) {
       return ofBits(Double.doubleToLongBits(((Number) key).doubleValue()));
     } else if (key instanceof Character character) {

@@ -152,9 +152,9 @@ class ArraysIT extends TwoNodes {
               assertThatThrownBy(() -> ByteBuffer.wrap(tables.bytes))
                   .isInstanceOf(UnshareableException.class)
                   .hasMessageContainingAll("byte[]", "java.nio.ByteBuffer.wrap", "clone()");
-              assertThatThrownBy(() -> Library.sum(tables.ints))
-                  .hasMessageContaining("Library.sum");
-              assertThat(Library.sum(tables.ints.clone())).isEqualTo(1);
+              assertThatThrownBy(() -> Library.wrap(tables.bytes))
+                  .hasMessageContaining("java.nio.ByteBuffer.wrap");
+              assertThat(Library.wrap(tables.bytes.clone()).get()).isEqualTo((byte) -1);
             });
   }
 
@@ -169,16 +169,23 @@ class ArraysIT extends TwoNodes {
   }
 
   @Test
-  void aLibrarysWriteIsReportedWhenTheArrayIsNextShown() {
-    share(() -> new Box(new int[2]))
-        .locked(
-            bob,
-            box -> {
-              int[] numbers = box.get();
-              Library.scribble(numbers);
-              numbers[1] = 1;
-              assertThatThrownBy(box::get).hasMessageContaining("that write is lost");
-            });
+  void aListOrBufferMadeBeforeTheSharingNeverUsesDeadElements() {
+    Root<Box> root = share(Box::new);
+    root.locked(
+        alice,
+        box -> {
+          String[] names = {"a"};
+          byte[] bytes = new byte[1];
+          List<String> list = Arrays.asList(names);
+          ByteBuffer buffer = ByteBuffer.wrap(bytes).put(0, (byte) 1);
+          box.value = new Object[] {names, bytes};
+          list.set(0, "b");
+          assertThatThrownBy(() -> buffer.put(0, (byte) 2))
+              .isInstanceOf(UnshareableException.class);
+          assertThatThrownBy(() -> ByteBuffer.allocate(1).put(buffer))
+              .hasMessageContaining("wrapped");
+        });
+    root.locked(bob, box -> assertThat(Library.describe(box::get)).isEqualTo("[[b], [1]]"));
   }
 
   @Test

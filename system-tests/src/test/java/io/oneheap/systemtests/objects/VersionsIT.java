@@ -4,14 +4,22 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.gson.Gson;
+import io.oneheap.HeapSetupException;
 import io.oneheap.UnshareableException;
+import io.oneheap.systemtests.harness.Task;
 import io.oneheap.systemtests.harness.TestNode;
 import java.io.File;
 import java.lang.reflect.Field;
 import java.net.URL;
 import java.net.URLClassLoader;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Date;
+import java.util.List;
+import java.util.function.IntSupplier;
+import java.util.stream.Stream;
 import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,9 +33,12 @@ class VersionsIT extends TwoNodes {
 
   @TempDir Path directory;
 
-  private void deploy(TestNode node, String name, String fields) throws Exception {
+  private void deploy(TestNode node, String name, String body, String... renames) throws Exception {
     Path classes = Files.createTempDirectory(directory, name);
-    String text = "package %s; public class %s { %s }".formatted(PACKAGE, name, fields);
+    Files.write(
+        Files.createDirectory(classes.resolve("META-INF")).resolve("oneheap-renames.properties"),
+        Stream.of(renames).map(line -> line.replace("~", PACKAGE + ".")).toList());
+    String text = "package %s; public class %s %s".formatted(PACKAGE, name, body);
     Path source = Files.writeString(classes.resolve(name + ".java"), text);
     String[] arguments = {"--release", "17", "-proc:none", "-d", "" + classes, "" + source};
     assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
@@ -50,8 +61,8 @@ class VersionsIT extends TwoNodes {
 
   @Test
   void addedFieldsReadAsDefaultsAndUnknownOnesSurvive() throws Exception {
-    deploy(alice, "Cart", "public String old = \"o\"; public int both = 1;");
-    deploy(bob, "Cart", "public long added = 9; public int both;");
+    deploy(alice, "Cart", "{ public String old = \"o\"; public int both = 1; }");
+    deploy(bob, "Cart", "{ public long added = 9; public int both; }");
     Root<Box> root = share(Box::new);
     root.locked(alice, box -> box.value = deployed.getConstructor().newInstance());
     root.locked(
@@ -70,10 +81,83 @@ class VersionsIT extends TwoNodes {
     root.locked(bob, box -> assertHolds(box, "{'added':5,'both':3}"));
   }
 
+  private static final String ORDER =
+      """
+      implements java.util.function.IntSupplier {
+        enum State { OPEN, DROPPED }
+        static class Line { int amount = 1; State state = State.DROPPED; }
+        Line[] lines = {new Line()};
+        java.util.Map<State, Line> byState = new java.util.concurrent.ConcurrentHashMap<>();
+        public int getAsInt() {
+          lines = new Line[] {new Line(), lines[0]};
+          byState.putIfAbsent(lines[1].state, lines[1]);
+          return byState.get(State.DROPPED).amount++ + 10 * byState.size();
+        }
+      }
+      """;
+
+  private static int use(Box box) {
+    return ((IntSupplier) box.value).getAsInt();
+  }
+
+  @Test
+  void renamedClassesFieldsAndConstantsKeepTheirObjectsInBothVersions() throws Exception {
+    deploy(alice, "Order", ORDER);
+    deploy(
+        bob,
+        "Purchase",
+        ORDER.replace("Line", "Item").replace("amount", "count").replace("DROPPED", "CANCELLED"),
+        "~Purchase = ~Order",
+        "~Purchase$Item = ~Order$Line",
+        "~Purchase$Item#count = amount",
+        "~Purchase$State#CANCELLED = DROPPED");
+    for (List<TestNode> nodes : List.of(List.of(alice, bob), List.of(bob, alice))) {
+      Root<Box> root = share(Box::new);
+      root.locked(nodes.get(0), box -> box.value = deployed.getConstructor().newInstance());
+      root.locked(nodes.get(1), box -> assertThat(use(box)).isEqualTo(11));
+      root.locked(nodes.get(0), box -> assertThat(use(box)).isEqualTo(12));
+      root.locked(nodes.get(1), box -> assertThat(use(box)).isEqualTo(13));
+    }
+  }
+
+  @Test
+  void aMistypedRenameIsNamed() throws Exception {
+    deploy(alice, "Typo", "{ int total; }", "~Typo#totl = sum");
+    assertThatThrownBy(
+            () ->
+                share(Box::new)
+                    .locked(alice, box -> box.value = deployed.getConstructor().newInstance()))
+        .isInstanceOf(HeapSetupException.class)
+        .hasMessageContainingAll("Typo#totl", "oneheap-renames.properties");
+  }
+
+  @Test
+  void aRegisteredValueIsReadByTheNodesThatRegisterIt() {
+    Task.Action register =
+        heap -> heap.registerValue(Charset.class, Charset::name, Charset::forName);
+    assertThatThrownBy(() -> share(() -> new Box(StandardCharsets.UTF_16)))
+        .isInstanceOf(UnshareableException.class);
+    alice.run(register);
+    Root<Box> root = share(() -> new Box(StandardCharsets.UTF_16));
+    assertThatThrownBy(() -> root.on(bob, Box::get))
+        .hasMessageContainingAll("Charset", "registerValue");
+    bob.run(register);
+    root.on(bob, box -> assertThat(box.value).isEqualTo(StandardCharsets.UTF_16));
+  }
+
+  @Test
+  void aMutableDateCannotBeRegistered() {
+    assertThatThrownBy(
+            () ->
+                alice.run(
+                    heap -> heap.registerValue(Date.class, Date::toString, text -> new Date())))
+        .hasMessageContaining("java.time.Instant");
+  }
+
   @Test
   void aFieldWhoseTypeChangedIsNamed() throws Exception {
-    deploy(alice, "Price", "public int pence;");
-    deploy(bob, "Price", "public long pence;");
+    deploy(alice, "Price", "{ public int pence; }");
+    deploy(bob, "Price", "{ public long pence; }");
     Root<Box> root = share(Box::new);
     root.locked(alice, box -> box.value = deployed.getConstructor().newInstance());
     assertThatThrownBy(() -> root.on(bob, Box::get))
@@ -83,7 +167,7 @@ class VersionsIT extends TwoNodes {
 
   @Test
   void aClassThatANodeLacksIsNamed() throws Exception {
-    deploy(alice, "Newer", "");
+    deploy(alice, "Newer", "{}");
     Root<Box> root = share(Box::new);
     root.locked(alice, box -> box.value = deployed.getConstructor().newInstance());
     assertThatThrownBy(() -> root.on(bob, Box::get))

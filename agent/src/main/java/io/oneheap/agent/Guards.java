@@ -1,0 +1,103 @@
+package io.oneheap.agent;
+
+import static io.oneheap.agent.Code.OBJECT;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.DUP2;
+import static org.objectweb.asm.Opcodes.IALOAD;
+import static org.objectweb.asm.Opcodes.IASTORE;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.MONITORENTER;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.SALOAD;
+import static org.objectweb.asm.Opcodes.SASTORE;
+
+import io.oneheap.agent.Code.Temporary;
+import io.oneheap.runtime.Unwoven;
+import java.nio.Buffer;
+import java.util.ArrayList;
+import java.util.List;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** Makes code that cannot be woven throw when it meets a shared object, and run for all others. */
+final class Guards {
+  /** What each array store takes, from {@code IASTORE} on. */
+  private static final Type[] STORED = Type.getArgumentTypes("(IJFDLjava/lang/Object;III)V");
+
+  private Guards() {}
+
+  static void guardElements(MethodNode method, String where) {
+    String why = where + ", whose class file is older than Java 7's. Pass array.clone()";
+    for (AbstractInsnNode access : method.instructions.toArray()) {
+      int opcode = access.getOpcode();
+      boolean stores = opcode >= IASTORE && opcode <= SASTORE;
+      if (stores || (opcode >= IALOAD && opcode <= SALOAD)) {
+        InsnList guard = Code.listOf(new InsnNode(DUP2), new InsnNode(POP));
+        guard.add(refusal(why));
+        if (stores) {
+          Temporary value = Temporary.in(method, STORED[opcode - IASTORE]);
+          guard.insert(value.store());
+          guard.add(value.load());
+        }
+        method.instructions.insertBefore(access, guard);
+      }
+    }
+  }
+
+  static void guardMonitors(MethodNode method, String where) {
+    String why = where + ", which locks in a way that OneHeap cannot weave. Pass a copy";
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction.getOpcode() == MONITORENTER) {
+        InsnList guard = refusal(why);
+        guard.insert(new InsnNode(DUP));
+        method.instructions.insertBefore(instruction, guard);
+      }
+    }
+  }
+
+  /** A buffer keeps the array that it wraps, which may be shared later. */
+  static void guardBuffers(MethodNode method) {
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction instanceof MethodInsnNode call && call.owner.startsWith("java/nio/")) {
+        List<Type> operands = new ArrayList<>(List.of(Type.getArgumentTypes(call.desc)));
+        if (call.getOpcode() == INVOKEVIRTUAL) {
+          operands.add(0, Type.getObjectType(call.owner));
+        }
+        if (operands.stream().anyMatch(Guards::isBuffer)) {
+          method.instructions.insertBefore(call, checkBuffers(method, operands));
+        }
+      }
+    }
+  }
+
+  private static InsnList checkBuffers(MethodNode method, List<Type> operands) {
+    InsnList code = new InsnList();
+    for (Type type : operands) {
+      Temporary operand = Temporary.in(method, type);
+      code.insert(operand.store());
+      code.add(operand.load());
+      if (isBuffer(type)) {
+        code.add(new InsnNode(DUP));
+        code.add(
+            Code.hook(Unwoven.class, "checkBuffer", Type.VOID_TYPE, Type.getType(Buffer.class)));
+      }
+    }
+    return code;
+  }
+
+  private static boolean isBuffer(Type type) {
+    return type.getDescriptor().startsWith("Ljava/nio/")
+        && type.getDescriptor().endsWith("Buffer;");
+  }
+
+  private static InsnList refusal(String why) {
+    return Code.listOf(
+        new LdcInsnNode(why),
+        Code.hook(Unwoven.class, "refuse", Type.VOID_TYPE, OBJECT, Type.getType(String.class)));
+  }
+}

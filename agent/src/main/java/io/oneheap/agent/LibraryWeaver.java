@@ -1,0 +1,153 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
+import static org.objectweb.asm.Opcodes.ASM9;
+import static org.objectweb.asm.Opcodes.V1_7;
+
+import java.util.HashSet;
+import java.util.IdentityHashMap;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodTooLargeException;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Hooks the arrays, monitors and reflection of a class that knows nothing of the named packages.
+ * Only the methods that a {@link Survey} chose are parsed; the rest are copied as bytes. The class
+ * keeps its fields, its modifiers and all but private methods, and so its serialVersionUID.
+ */
+final class LibraryWeaver {
+  private final ClassReader reader;
+  private final int[] needs;
+  private final Hierarchy hierarchy;
+
+  /** By name and descriptor, the methods that an earlier attempt failed on. */
+  private final Set<String> oddlyLocking = new HashSet<>();
+
+  private final Set<String> tooLarge = new HashSet<>();
+
+  private final IdentityHashMap<MethodVisitor, Integer> chosen = new IdentityHashMap<>();
+
+  private LibraryWeaver(ClassReader reader, int[] needs, Hierarchy hierarchy) {
+    this.reader = reader;
+    this.needs = needs;
+    this.hierarchy = hierarchy;
+  }
+
+  /** Returns null if the class has nothing to hook. */
+  static byte @Nullable [] weave(byte[] classFile, Hierarchy hierarchy) {
+    ClassReader reader = new ClassReader(classFile);
+    int[] needs = Survey.needsOfMethods(reader);
+    for (int need : needs) {
+      if (need != 0) {
+        return new LibraryWeaver(reader, needs, hierarchy).weave();
+      }
+    }
+    return null;
+  }
+
+  private byte[] weave() {
+    while (true) {
+      ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
+      ClassNode node = copyUnchosen(writer);
+      MethodReferences.expose(node, hierarchy);
+      if (weaveAll(node)) {
+        for (MethodNode method : node.methods) {
+          method.accept(writer);
+        }
+        try {
+          return writer.toByteArray();
+        } catch (MethodTooLargeException e) {
+          tooLarge.add(e.getMethodName() + e.getDescriptor());
+        }
+      }
+    }
+  }
+
+  /** Returns a class with only the chosen methods, having given the writer all else. */
+  private ClassNode copyUnchosen(ClassWriter writer) {
+    ClassNode node = new ClassNode();
+    node.name = reader.getClassName();
+    node.access = reader.getAccess();
+    node.version = reader.readUnsignedShort(6);
+    reader.accept(
+        new ClassVisitor(ASM9, writer) {
+          private int index;
+
+          @Override
+          public MethodVisitor visitMethod(
+              int access, String name, String descriptor, String signature, String[] thrown) {
+            // A static initialiser this large fills tables, before the class has met any object.
+            boolean isTable = name.equals("<clinit>") && tooLarge.contains("<clinit>()V");
+            int need = needs[index++];
+            if (need == 0 || isTable) {
+              return writer.visitMethod(access, name, descriptor, signature, thrown);
+            }
+            MethodVisitor method = node.visitMethod(access, name, descriptor, signature, thrown);
+            chosen.put(method, need);
+            return method;
+          }
+        },
+        ClassReader.EXPAND_FRAMES);
+    return node;
+  }
+
+  /** Returns false if a method was left half woven, and another attempt is needed. */
+  private boolean weaveAll(ClassNode node) {
+    for (MethodNode method : node.methods) {
+      String key = method.name + method.desc;
+      try {
+        if (tooLarge.contains(key)) {
+          ClassWeaver.refuse(node, method, ClassWeaver.TOO_LARGE);
+        } else {
+          weave(node, method, oddlyLocking.contains(key));
+        }
+      } catch (UnweavableException e) {
+        if (!oddlyLocking.add(key)) {
+          throw e;
+        }
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void weave(ClassNode node, MethodNode method, boolean locksOddly) {
+    String where = node.name.replace('/', '.') + "." + method.name;
+    int need = chosen.getOrDefault(method, Survey.HOOKED | Survey.ARRAYS); // Or it is a new lambda.
+    if ((need & Survey.ARRAYS) != 0) {
+      weaveArrays(node, method, where);
+    }
+    if ((need & Survey.HOOKED) != 0) {
+      weaveMonitors(method, locksOddly, where);
+      ReflectionWeaver.weave(method);
+    }
+  }
+
+  private void weaveArrays(ClassNode node, MethodNode method, String where) {
+    boolean hasFrames = node.version >= V1_7;
+    StackTypes stacks = hasFrames ? new StackTypes(node.name, method) : new StackTypes();
+    ArrayWeaver.weave(method, stacks, hierarchy);
+    FieldWeaver.weaveClones(method, hierarchy);
+    if (!hasFrames) {
+      Guards.guardElements(method, where);
+    }
+  }
+
+  private static void weaveMonitors(MethodNode method, boolean locksOddly, String where) {
+    if (locksOddly) {
+      Guards.guardMonitors(method, where);
+    } else {
+      // No instance of this class is shared, nor one of a subclass if a method is synchronized.
+      int access = method.access;
+      method.access &= ~ACC_SYNCHRONIZED;
+      MonitorWeaver.weave(method);
+      method.access = access;
+    }
+  }
+}

@@ -1,0 +1,242 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.AASTORE;
+import static org.objectweb.asm.Opcodes.ANEWARRAY;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.BIPUSH;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.IALOAD;
+import static org.objectweb.asm.Opcodes.IASTORE;
+import static org.objectweb.asm.Opcodes.ICONST_0;
+import static org.objectweb.asm.Opcodes.ICONST_5;
+import static org.objectweb.asm.Opcodes.IINC;
+import static org.objectweb.asm.Opcodes.INVOKEDYNAMIC;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.MONITORENTER;
+import static org.objectweb.asm.Opcodes.MULTIANEWARRAY;
+import static org.objectweb.asm.Opcodes.NEWARRAY;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
+import static org.objectweb.asm.Opcodes.SALOAD;
+import static org.objectweb.asm.Opcodes.SASTORE;
+import static org.objectweb.asm.Opcodes.SIPUSH;
+import static org.objectweb.asm.Opcodes.TABLESWITCH;
+
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/**
+ * Finds the methods of a library class that could touch a shared object. Most cannot, and every
+ * class of the application comes through here, so this steps over the bytecode without parsing it
+ * (JVMS chapters 4 and 6). A false match only weaves more.
+ */
+final class Survey {
+  /** The length of each instruction, by opcode. Zero marks those that vary. */
+  private static final String LENGTHS =
+      "1111111111111111232332222211111111111111111111111111112222211111111111"
+          + "1111111111111111111111111111111111111111111111111111111111111131111111"
+          + "11111111111113333333333333333200111111333333355323113311043355";
+
+  private static final int WIDE = 196;
+  private static final int METHOD_HANDLE_TAG = 15;
+
+  /** The method uses a monitor or reflection. */
+  static final int HOOKED = 1;
+
+  /** It uses an array, which matters only with {@link #GETS_ARRAY}. */
+  private static final int USES_ARRAY = 2;
+
+  /** It has an array that other code could know, unlike one that it fills for varargs. */
+  private static final int GETS_ARRAY = 4;
+
+  /** Its arrays must be woven. */
+  static final int ARRAYS = USES_ARRAY | GETS_ARRAY;
+
+  private static final int KNOWN = 8;
+
+  private final ClassReader reader;
+  private final char[] buffer;
+
+  /** What each field and method in the constant pool implies, once that is {@link #KNOWN}. */
+  private final byte[] members;
+
+  private final int lambdas;
+
+  private Survey(ClassReader reader) {
+    this.reader = reader;
+    this.buffer = new char[reader.getMaxStringLength()];
+    this.members = new byte[reader.getItemCount()];
+    this.lambdas = hasHookedMethodReference() ? HOOKED : 0;
+  }
+
+  /**
+   * Returns what each method needs, in their order: {@link #HOOKED}, {@link #ARRAYS}, both or 0.
+   */
+  static int[] needsOfMethods(ClassReader reader) {
+    return new Survey(reader).needsOfMethods();
+  }
+
+  private int[] needsOfMethods() {
+    int at = reader.header + 8 + 2 * u2(reader.header + 6);
+    int fields = u2(at);
+    at += 2;
+    for (int i = 0; i < fields; i++) {
+      at = endOfMember(at);
+    }
+    int methods = u2(at);
+    at += 2;
+    int[] needs = new int[methods];
+    for (int i = 0; i < methods; i++) {
+      int found = ofMethod(at);
+      needs[i] = (found & ARRAYS) == ARRAYS ? found : found & HOOKED;
+      at = endOfMember(at);
+    }
+    return needs;
+  }
+
+  private int endOfMember(int member) {
+    int at = member + 8;
+    for (int left = u2(member + 6); left > 0; left--) {
+      at += 6 + reader.readInt(at + 2);
+    }
+    return at;
+  }
+
+  private int ofMethod(int method) {
+    int at = method + 8;
+    for (int left = u2(method + 6); left > 0; left--) {
+      if (text(at).equals("Code")) {
+        int found = ofCode(at + 14, reader.readInt(at + 10));
+        return (found & ARRAYS) == USES_ARRAY && ArrayCallees.takesArray(text(method + 4))
+            ? found | GETS_ARRAY
+            : found;
+      }
+      at += 6 + reader.readInt(at + 2);
+    }
+    return 0;
+  }
+
+  private int ofCode(int start, int length) {
+    int found = 0;
+    for (int at = start; at < start + length; at += lengthAt(at, start)) {
+      int opcode = reader.readByte(at);
+      if (opcode >= GETSTATIC && opcode <= INVOKEINTERFACE) {
+        found |= opcode == PUTSTATIC || opcode == PUTFIELD ? 0 : ofMember(u2(at + 1));
+      } else if (opcode >= IALOAD && opcode <= SALOAD) {
+        found |= USES_ARRAY;
+      } else if (opcode >= IASTORE && opcode <= SASTORE) {
+        found |= USES_ARRAY | ofNewArrayBefore(at + 1);
+      } else if (opcode == NEWARRAY || opcode == ANEWARRAY || opcode == MULTIANEWARRAY) {
+        found |= ofNewArrayBefore(at + lengthAt(at, start));
+      } else if (opcode == CHECKCAST) {
+        found |= reader.readClass(at + 1, buffer).startsWith("[") ? GETS_ARRAY : 0;
+      } else if (opcode == INVOKEDYNAMIC) {
+        found |= lambdas | ofResult(text(nameAndType(u2(at + 1)) + 2));
+      } else if (opcode == MONITORENTER) {
+        found |= HOOKED;
+      }
+    }
+    return found;
+  }
+
+  /** A new array is the method's alone while it is filled on the stack, and gone once passed on. */
+  private int ofNewArrayBefore(int next) {
+    int opcode = reader.readByte(next);
+    boolean filled = opcode == DUP && pushesIndex(reader.readByte(next + 1));
+    boolean gone =
+        opcode == ARETURN || opcode == AASTORE || (opcode >= PUTSTATIC && opcode <= INVOKEDYNAMIC);
+    return filled || gone ? 0 : GETS_ARRAY;
+  }
+
+  /** Tells whether an instruction is how a compiler gives the index in an array's initialiser. */
+  static boolean pushesIndex(int opcode) {
+    return (opcode >= ICONST_0 && opcode <= ICONST_5) || opcode == BIPUSH || opcode == SIPUSH;
+  }
+
+  private int lengthAt(int at, int start) {
+    int opcode = reader.readByte(at);
+    int length = LENGTHS.charAt(opcode) - '0';
+    if (length > 0) {
+      return length;
+    } else if (opcode == WIDE) {
+      return reader.readByte(at + 1) == IINC ? 6 : 4;
+    }
+    int table = at + 4 - (at - start) % 4;
+    return opcode == TABLESWITCH
+        ? table - at + 12 + 4 * (reader.readInt(table + 8) - reader.readInt(table + 4) + 1)
+        : table - at + 8 + 8 * reader.readInt(table + 4);
+  }
+
+  private int ofMember(int index) {
+    if (members[index] == 0) {
+      String name = text(nameAndType(index));
+      String descriptor = text(nameAndType(index) + 2);
+      // Compilers keep an enum's constants and its switch tables in arrays of their own.
+      int found = name.startsWith("$") ? 0 : ofResult(descriptor);
+      if (descriptor.startsWith("(")) {
+        String owner = reader.readClass(reader.getItem(index), buffer);
+        found |= ofCall(owner, name, descriptor);
+      }
+      members[index] = (byte) (found | KNOWN);
+    }
+    return members[index] & ~KNOWN;
+  }
+
+  private static int ofResult(String descriptor) {
+    return descriptor.charAt(descriptor.lastIndexOf(')') + 1) == '[' ? GETS_ARRAY : 0;
+  }
+
+  private static int ofCall(String owner, String name, String descriptor) {
+    if (owner.startsWith("[")) {
+      return USES_ARRAY;
+    }
+    int arrays = ArrayCallees.mayBeUnwoven(owner, name, descriptor) ? USES_ARRAY : 0;
+    if ((name.equals("clone") && owner.equals("java/lang/Object"))
+        || ArrayCallees.takesArrayAsObject(owner, name)) {
+      arrays = ARRAYS;
+    }
+    // Object's own methods are the only ones that are hooked whatever their owner.
+    if (owner.startsWith("java/")
+        || owner.startsWith("sun/")
+        || name.equals("wait")
+        || name.startsWith("notify")) {
+      MethodInsnNode virtual = new MethodInsnNode(INVOKEVIRTUAL, owner, name, descriptor);
+      if (ReflectionWeaver.hooks(virtual)
+          || MonitorWeaver.hooks(virtual)
+          || MonitorWeaver.hooks(new MethodInsnNode(INVOKESTATIC, owner, name, descriptor))) {
+        return HOOKED | arrays;
+      }
+    }
+    return arrays;
+  }
+
+  private boolean hasHookedMethodReference() {
+    for (int i = 1; i < members.length; i++) {
+      int item = reader.getItem(i);
+      if (item > 0 && reader.readByte(item - 1) == METHOD_HANDLE_TAG) {
+        int target = u2(item + 1);
+        boolean isBootstrap = text(nameAndType(target) + 2).startsWith("(Ljava/lang/invoke/");
+        if (!isBootstrap && (ofMember(target) & (HOOKED | USES_ARRAY)) != 0) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private int nameAndType(int member) {
+    return reader.getItem(u2(reader.getItem(member) + 2));
+  }
+
+  private String text(int at) {
+    return reader.readUTF8(at, buffer);
+  }
+
+  private int u2(int at) {
+    return reader.readUnsignedShort(at);
+  }
+}

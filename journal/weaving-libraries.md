@@ -1,0 +1,53 @@
+# Weaving libraries
+
+## The problem
+
+The first weaver left libraries alone, apart from their reflection. Three faults followed from
+reading the code. A library that kept a shared array read old elements and lost its writes. A
+library's `synchronized` took the local monitor of a shared object. And a write could land in a real
+field just after another thread had shared the object.
+
+## Arrays and monitors
+
+| Option | Verdict |
+|---|---|
+| Throw when an array leaves woven code | A getter cannot tell what its caller will do, and a library may hold the array before it is shared |
+| Retransform libraries when the first array is shared | Free until then, but running methods keep their old code, and the JVM allows no new method for a method reference. Not tried |
+| Keep woven classes on disk | No help to a container's first start. Not tried |
+| **Weave every library as it loads, after a survey of its bytes** | Chosen |
+
+The survey steps over the bytecode and picks the methods that lock, reflect, or use an array which
+other code could know. Only those are parsed. For a Spring Boot 4.2 web application that starts and
+serves one request, it surveyed 4,093 classes and chose 5,422 methods in 1,068 of them.
+
+A library's `synchronized` methods are left as they are, since changing the modifier changes the
+default `serialVersionUID`. Their `this` could be shared only through a subclass, and that is refused.
+
+Never sharing arrays of `Class`, `Method` and the like looked like a way to skip much of a framework.
+It left 5,188 methods of the 5,422, and was taken out again.
+
+## A write that races the sharing
+
+The sharer sets the handle and then compares the real fields with its image. A setter now writes the
+real field and then reads the handle again. With a fence on each side, one of them sees the other.
+A fence on every write would slow all programs, so a class has it only once an instance has been
+shared. Setting that flag stops every thread once, which covers a write that was already under way.
+
+The first version repeated a late write through the shared path. The new test caught it throwing
+"nothing changed" for a write that the image had included. It now repeats only a write that is missing.
+
+Array elements have no such check. It would keep the JIT from optimising every array loop in every
+library, so that race is still reported only in part.
+
+## Other tools
+
+Running beside Mockito found one fault. A spy is filled by code that Mockito adds to the constructor
+after the weaving, so it gets the original's handle, and a write to the spy went to the shared
+object. A setter now checks that its instance is the handle's own. Reflection reads the handle as null.
+
+## Renames
+
+An annotation on the new class was the first idea. But a node meets the old name in the heap before
+it has loaded the new class, so it could not find the annotation. An agent option would have to change
+in step with the code. A resource travels with the version that needs it. The heap keeps the first
+name, which makes a rollback free and leaves the place of an enum key in a concurrent map unchanged.
