@@ -26,6 +26,7 @@
     <module>chaos</module>
     <module>cli</module>
     <module>system-tests</module>
+    <module>compatibility-tests</module>
   </modules>
 
   <properties>

@@ -1,0 +1,2 @@
+/** Runs the shop as separate programs that take turns on one heap. */
+package io.oneheap.compatibility;
