@@ -26,6 +26,26 @@ default `serialVersionUID`. Their `this` could be shared only through a subclass
 Never sharing arrays of `Class`, `Method` and the like looked like a way to skip much of a framework.
 It left 5,188 methods of the 5,422, and was taken out again.
 
+## What it costs
+
+Measured on JDK 17, on 32 cores with a load average near 55. Wall times varied twofold between
+sessions, so these are the main thread's CPU times, with the three variants running side by side.
+
+| | No agent | Libraries not woven | Libraries woven |
+|---|---|---|---|
+| Start of that Spring Boot jar, median of 7 | 4.20 s | 4.56 s (+9%) | 5.78 s (+38%) |
+| Gson round trips of 20,000 unshared orders, median (best) of 15 | 142 (130) ms | 177 (133) ms | 168 (126) ms |
+| ecj compiling four modules, median (best) of 40 | 161 (108) ms | 174 (90) ms | 184 (97) ms |
+
+**The start misses its target of 20%**, which it met while it lost writes. In one timed start, the
+weaver took 1.9 s: 0.3 s to survey, 0.2 s to parse, 0.7 s in the passes, and most of the rest to
+write classes. Running only the passes that a method needs, and concatenating strings inline, made no
+difference that showed through the noise. The next thing to try is to patch the bytes of array
+accesses with no tree and no frame analysis.
+
+The two unshared programs have a target of 5%. Their medians miss it and their best rounds meet it,
+so they need a quiet machine before anything is concluded.
+
 ## A write that races the sharing
 
 The sharer sets the handle and then compares the real fields with its image. A setter now writes the
