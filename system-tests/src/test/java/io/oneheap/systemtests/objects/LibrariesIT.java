@@ -7,6 +7,8 @@ import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.systemtests.harness.Pending;
 import io.oneheap.unwoven.Library;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -59,6 +61,18 @@ class LibrariesIT extends TwoNodes {
             .toList();
     counters.forEach(Pending::get);
     new Root<Box>(name).locked(bob, box -> assertThat(box.count).isEqualTo(100));
+  }
+
+  @Test
+  void theJdksSynchronizedWrapperNeverPassesForASharedLock() {
+    share(() -> new Box(new ArrayList<String>()))
+        .on(
+            bob,
+            box -> {
+              List<String> wrapper = Collections.synchronizedList(box.get());
+              assertThatThrownBy(() -> wrapper.add("a")).isInstanceOf(UnlockedWriteException.class);
+              assertThatThrownBy(() -> box.set(wrapper)).isInstanceOf(UnshareableException.class);
+            });
   }
 
   static class Heir extends Library.Locking {}
