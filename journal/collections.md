@@ -31,7 +31,7 @@ read different versions at once. The options, weighed but not timed:
 Comparing versions slot by slot misses a key that was removed, changed and put back in the same slot. Each
 entry therefore carries a mark of its insertion. At first that was a count. But `heap.atomically` can undo an
 insertion that is already indexed, and the next one then has the same number: a test lost a key that way. The
-mark is now 64 random bits.
+mark is now 64 random bits, which took an insertion from 39 bytes to 46.
 
 ## ConcurrentHashMap: a failure midway through sharing
 
@@ -64,6 +64,17 @@ The window is now one object for each 16 KB cached, and the test counts faults. 
 
 A bulk write holds many buckets' locks. Taking them in id order would not stop a deadlock with a `compute`
 function that takes another lock, so it waits only for the first and adds those that are free.
+
+## What a subclass cannot do
+
+`PriorityQueue` was written, as a sorted list, and then withdrawn. Its `spliterator()` is final and reads the
+private array, so any caller would have seen a shared queue as empty. Rewriting woven call sites would not
+reach libraries. `EnumMap` and `BitSet` read the private state of their arguments in the same way, and
+`EnumSet` cannot be extended. All four are refused, with a remedy.
+
+The JDK's synchronized wrappers lock a real monitor in code that is not woven, so woven code gets a proxy
+that takes the shared lock. One handler serves all eight interfaces and their views, on any JDK. The price is a
+reflective call on each use, shared or not, which has not been timed.
 
 ## Measurements
 

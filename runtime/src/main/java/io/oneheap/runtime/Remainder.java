@@ -49,8 +49,9 @@ final class Remainder implements Runnable {
     }
     lock.lock();
     try {
+      Monitors.awaitSharing();
       while (!unsaved.isEmpty()) {
-        Member next = awaitHandles();
+        Member next = unsaved.element();
         next.kind.saveRemainder(next.instance);
         unsaved.remove();
       }
@@ -61,15 +62,6 @@ final class Remainder implements Runnable {
       throw node.fail(node.strand(), e);
     } finally {
       lock.unlock();
-    }
-  }
-
-  /**
-   * Returns the next to save. The thread that shares the graph may still be handing out handles.
-   */
-  private Member awaitHandles() {
-    synchronized (Sharing.LOCK) {
-      return unsaved.element();
     }
   }
 }

@@ -3,10 +3,14 @@ package io.oneheap.runtime.collections;
 import io.oneheap.runtime.Catalog;
 import io.oneheap.runtime.Kind;
 import io.oneheap.runtime.ValueKind;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -17,14 +21,27 @@ public final class CollectionCatalog implements Catalog {
           .<CollectionValue>flatMap(List::stream)
           .toList();
 
+  private static final Map<Class<?>, String> ALTERNATIVES =
+      Map.of(
+          EnumMap.class, "a TreeMap, which keeps the same order",
+          EnumSet.class, "a TreeSet, which keeps the same order",
+          BitSet.class, "a boolean[], a long[] or a TreeSet<Integer>",
+          PriorityQueue.class, "a PriorityBlockingQueue");
+
   @Override
   public @Nullable Kind kindOf(Class<?> type) {
-    return Shell.class.isAssignableFrom(type) ? kindNamed(type.getSuperclass().getName()) : null;
+    return Shell.class.isAssignableFrom(type)
+        ? kindNamed(type.getSuperclass().getName())
+        : Synchronized.kindOf(type);
   }
 
   @Override
   public @Nullable Kind kindNamed(String name) {
-    return Substitute.named(name);
+    return Synchronized.ALL.stream()
+        .<Kind>map(kind -> kind)
+        .filter(kind -> kind.name().equals(name))
+        .findAny()
+        .orElse(Substitute.named(name));
   }
 
   @Override
@@ -42,6 +59,13 @@ public final class CollectionCatalog implements Catalog {
     if (type == LinkedHashMap.class) {
       return "It keeps access order, in which every read is a write, or was created outside the"
           + " woven packages. Store a copy in insertion order: new LinkedHashMap<>(it).";
+    }
+    String alternative =
+        ALTERNATIVES.get(EnumSet.class.isAssignableFrom(type) ? EnumSet.class : type);
+    if (alternative != null) {
+      return "The JDK reads its private state directly, so changes to it cannot be tracked. Use "
+          + alternative
+          + ".";
     }
     for (Class<?> base = type; base != null; base = base.getSuperclass()) {
       if (Substitute.named(base.getName()) != null) {

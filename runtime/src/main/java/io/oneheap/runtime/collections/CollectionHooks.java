@@ -1,12 +1,17 @@
 package io.oneheap.runtime.collections;
 
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
@@ -44,6 +49,38 @@ public final class CollectionHooks {
 
   public static <E> LinkedHashSet<E> newLinkedHashSet(int expected) {
     return Substitute.LINKED_SET.createFor(expected);
+  }
+
+  public static <E> Collection<E> synchronizedCollection(Collection<E> wrapped) {
+    return Synchronized.wrap(Collection.class, wrapped);
+  }
+
+  public static <E> List<E> synchronizedList(List<E> wrapped) {
+    return Synchronized.wrap(List.class, wrapped);
+  }
+
+  public static <E> Set<E> synchronizedSet(Set<E> wrapped) {
+    return Synchronized.wrap(Set.class, wrapped);
+  }
+
+  public static <E> SortedSet<E> synchronizedSortedSet(SortedSet<E> wrapped) {
+    return Synchronized.wrap(SortedSet.class, wrapped);
+  }
+
+  public static <E> NavigableSet<E> synchronizedNavigableSet(NavigableSet<E> wrapped) {
+    return Synchronized.wrap(NavigableSet.class, wrapped);
+  }
+
+  public static <K, V> Map<K, V> synchronizedMap(Map<K, V> wrapped) {
+    return Synchronized.wrap(Map.class, wrapped);
+  }
+
+  public static <K, V> SortedMap<K, V> synchronizedSortedMap(SortedMap<K, V> wrapped) {
+    return Synchronized.wrap(SortedMap.class, wrapped);
+  }
+
+  public static <K, V> NavigableMap<K, V> synchronizedNavigableMap(NavigableMap<K, V> wrapped) {
+    return Synchronized.wrap(NavigableMap.class, wrapped);
   }
 
   public static <T> Collector<T, ?, List<T>> toList() {

@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,7 +30,9 @@ final class Early {
   /** Returns the name of the method here that guards the result of a JDK method, if one does. */
   static @Nullable String guardFor(Method call) {
     Class<?> result = call.getReturnType();
-    if (result == Iterator.class) {
+    if (call.getDeclaringClass() == CopyOnWriteArrayList.class) {
+      return null; // Its iterators keep the array that they began with.
+    } else if (result == Iterator.class) {
       return "iterator";
     } else if (result == Enumeration.class) {
       return "enumeration";

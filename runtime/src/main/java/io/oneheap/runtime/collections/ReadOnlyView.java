@@ -3,6 +3,7 @@ package io.oneheap.runtime.collections;
 import static io.oneheap.runtime.collections.Contents.cast;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.Shareable;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -42,10 +43,10 @@ record ReadOnlyView(Class<?> type, Function<Object, Object> wrap) implements Col
    */
   static final class Probe
       implements Consumer<@Nullable Object>, BiConsumer<@Nullable Object, @Nullable Object> {
-    private @Nullable Shell shell;
+    private @Nullable Shareable wrapped;
 
-    void found(Shell wrapped) {
-      shell = wrapped;
+    void found(Shareable collection) {
+      wrapped = collection;
     }
 
     @Override
@@ -73,12 +74,12 @@ record ReadOnlyView(Class<?> type, Function<Object, Object> wrap) implements Col
     } else {
       ((Collection<?>) view).forEach(probe);
     }
-    if (probe.shell == null) {
+    if (probe.wrapped == null) {
       throw new UnshareableException(
           "An unmodifiable view can be shared only if it wraps a whole collection that woven code"
               + " created with `new`. Store a copy, as List.copyOf makes.");
     }
-    return new Object[] {probe.shell};
+    return new Object[] {probe.wrapped};
   }
 
   @Override

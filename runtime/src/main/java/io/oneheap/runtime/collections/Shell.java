@@ -20,6 +20,9 @@ public interface Shell extends Shareable {
 
   void oneheapClearPlain();
 
+  /** Returns a copy in the JDK's class, which is what serialization writes. */
+  Object writeReplace();
+
   /** Returns whether the collection has given out a view that could not notice it being shared. */
   boolean oneheapHasUnguardedView();
 

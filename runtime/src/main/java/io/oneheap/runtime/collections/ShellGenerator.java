@@ -14,6 +14,7 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.V17;
 
+import io.oneheap.runtime.Shareable;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
@@ -59,7 +60,15 @@ final class ShellGenerator {
 
   /** The calls on a concurrent collection that are safe to make again. */
   private static final Set<String> LOOKUPS =
-      Set.of("get", "getOrDefault", "contains", "containsKey", "size", "isEmpty", "mappingCount");
+      Set.of(
+          "get",
+          "getOrDefault",
+          "contains",
+          "containsKey",
+          "size",
+          "isEmpty",
+          "iterator",
+          "mappingCount");
 
   private final Substitute substitute;
   private final Class<?> plainType;
@@ -118,12 +127,13 @@ final class ShellGenerator {
   }
 
   private boolean needsOverride(Method method) {
-    // The reverse of a list or a deque is a view that calls only its public methods.
+    // The reverse of a list or a deque is a view that calls only its public methods. That of a
+    // concurrent list does so under a lock that other nodes do not know.
     boolean sequence =
         List.class.isAssignableFrom(plainType) || Deque.class.isAssignableFrom(plainType);
     return !Modifier.isStatic(method.getModifiers())
         && method.getDeclaringClass() != Object.class
-        && !(sequence && method.getName().equals("reversed"));
+        && !(sequence && !substitute.isConcurrent() && method.getName().equals("reversed"));
   }
 
   private void implementShell() {
@@ -190,7 +200,8 @@ final class ShellGenerator {
     code.loadArg(0);
     code.checkCast(PROBE);
     code.loadThis();
-    call(code, INVOKEVIRTUAL, PROBE, "found", Type.getMethodDescriptor(Type.VOID_TYPE, SHELL));
+    String descriptor = Type.getMethodDescriptor(Type.VOID_TYPE, Type.getType(Shareable.class));
+    call(code, INVOKEVIRTUAL, PROBE, "found", descriptor);
     code.returnValue();
     code.mark(ordinary);
   }

@@ -213,7 +213,7 @@ class SlotList<E extends @Nullable Object> extends AbstractList<E>
   }
 
   @Override
-  public List<E> subList(int from, int to) {
+  public SlotList<E> subList(int from, int to) {
     Slots version = contents.read();
     Objects.checkFromToIndex(Math.min(from, Math.max(to, 0)), to, size(version));
     if (from > to) {

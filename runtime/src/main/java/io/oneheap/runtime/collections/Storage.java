@@ -32,6 +32,7 @@ record Storage(
   static final Storage LINKED_LIST =
       sequence(SlotDeque.class, slots -> new SlotDeque<>(slots, true));
   static final Storage DEQUE = sequence(SlotDeque.class, slots -> new SlotDeque<>(slots, false));
+  static final Storage LOCKING_LIST = sequence(LockingList.class, LockingList::new);
 
   static final Storage HASHED =
       new Storage(HashedMap.class, HashedMap::new, Storage::pairs, HashedMap::image);

@@ -23,6 +23,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -49,6 +50,7 @@ public final class Substitute implements Kind {
           CONCURRENT_SET,
           new Substitute(LinkedList.class, Storage.LINKED_LIST),
           new Substitute(ArrayDeque.class, Storage.DEQUE),
+          new Substitute(CopyOnWriteArrayList.class, Storage.LOCKING_LIST),
           new Substitute(TreeMap.class, Storage.SORTED),
           new Substitute(TreeSet.class, Storage.SORTED_SET));
 
@@ -107,7 +109,7 @@ public final class Substitute implements Kind {
 
   /** Returns whether threads may use a plain one with no lock, and so race with its sharing. */
   boolean isConcurrent() {
-    return hasRemainder();
+    return hasRemainder() || plainType == CopyOnWriteArrayList.class;
   }
 
   /** Returns a new, empty and unshared collection. */

@@ -11,6 +11,7 @@ import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import junit.framework.Test;
 import junit.framework.TestResult;
@@ -23,24 +24,35 @@ import org.junit.jupiter.params.provider.EnumSource;
 class ConformanceIT {
   private static final int TESTS_PER_BATCH = 200;
 
+  /** A suite whose every write waits for the disks runs on this many threads, which share waits. */
+  private static final int WAITING_THREADS = 12;
+
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
   private static final Map<Species, Pending<Void>> UNSHARED = new EnumMap<>(Species.class);
-  private static final Map<Species, Pending<Void>> SHARED = new EnumMap<>(Species.class);
+  private static final Map<Species, List<Pending<Void>>> SHARED = new EnumMap<>(Species.class);
 
   /** They run side by side, since the concurrent collections' suites mostly wait for disks. */
   @BeforeAll
   static void startSuites() {
     TestNode node = CLUSTER.node("-Xmx1g");
     for (Species species : Species.values()) {
-      UNSHARED.put(species, node.start(heap -> passSuite(species, new Object(), plain -> {})));
+      UNSHARED.put(
+          species, node.start(heap -> passSlice(species, 0, 1, new Object(), plain -> {})));
+      int slices = species.savesEachWrite() ? WAITING_THREADS : 1;
       SHARED.put(
           species,
-          node.start(
-              heap -> {
-                Shelf shelf = Shelf.of(heap, species.name());
-                passSuite(species, shelf, shelf::share);
-              }));
+          IntStream.range(0, slices)
+              .mapToObj(slice -> startShared(node, species, slice, slices))
+              .toList());
     }
+  }
+
+  private static Pending<Void> startShared(TestNode node, Species species, int slice, int slices) {
+    return node.start(
+        heap -> {
+          Shelf shelf = Shelf.of(heap, species + " " + slice);
+          passSlice(species, slice, slices, shelf, shelf::share);
+        });
   }
 
   @ParameterizedTest
@@ -52,19 +64,22 @@ class ConformanceIT {
   @ParameterizedTest
   @EnumSource
   void suitePassesOnceShared(Species species) {
-    SHARED.get(species).get();
+    SHARED.get(species).forEach(Pending::get);
   }
 
-  private static void passSuite(Species species, Object lock, Consumer<Object> whenFilled) {
+  private static void passSlice(
+      Species species, int slice, int slices, Object lock, Consumer<Object> whenFilled) {
+    List<Test> all = new GuavaSuites(species, whenFilled).tests();
+    assertThat(all.size()).isGreaterThan(100);
+    List<Test> tests = all.subList(all.size() * slice / slices, all.size() * (slice + 1) / slices);
     TestResult result = new TestResult();
-    for (List<Test> batch :
-        Lists.partition(new GuavaSuites(species, whenFilled).tests(), TESTS_PER_BATCH)) {
+    for (List<Test> batch : Lists.partition(tests, TESTS_PER_BATCH)) {
       synchronized (lock) {
         batch.forEach(test -> test.run(result));
       }
     }
     System.err.println(species + " ran " + result.runCount() + " of guava-testlib's tests");
-    assertThat(result.runCount()).isGreaterThan(100);
+    assertThat(result.runCount()).isEqualTo(tests.size());
     assertThat(
             Stream.of(result.errors(), result.failures())
                 .flatMap(failures -> Collections.list(failures).stream())

@@ -47,7 +47,9 @@ class EveryMethodIT {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "KEY_SET")
+  @EnumSource(
+      mode = EnumSource.Mode.MATCH_NONE,
+      names = {"KEY_SET", "SYNCHRONIZED_.*"})
   void eachDoesWhatTheJdksDoesOrIsKnownToRefuse(Species species) {
     node.run(
         heap -> {
@@ -77,6 +79,7 @@ class EveryMethodIT {
               .isSubsetOf(
                   switch (species) {
                     case LINKED_HASH_MAP, LINKED_HASH_SET -> LINKED_VIEWS;
+                    case COPY_ON_WRITE_LIST -> Set.of("reversed");
                     case CONCURRENT_HASH_MAP -> Set.of("keySet");
                     default -> Set.<String>of();
                   });

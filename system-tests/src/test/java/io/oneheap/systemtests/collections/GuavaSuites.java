@@ -21,6 +21,9 @@ import com.google.common.collect.testing.features.ListFeature;
 import com.google.common.collect.testing.features.MapFeature;
 import com.google.common.collect.testing.testers.CollectionAddAllTester;
 import com.google.common.collect.testing.testers.CollectionAddTester;
+import com.google.common.collect.testing.testers.CollectionSpliteratorTester;
+import com.google.common.collect.testing.testers.ListListIteratorTester;
+import com.google.common.collect.testing.testers.ListSubListTester;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -43,6 +46,23 @@ final class GuavaSuites {
           CollectionAddTester.getAddUnsupportedNotPresentMethod(),
           CollectionAddAllTester.getAddAllUnsupportedNonePresentMethod(),
           CollectionAddAllTester.getAddAllUnsupportedSomePresentMethod());
+
+  private static final List<Feature<?>> COPY_ON_WRITE =
+      List.of(
+          ListFeature.SUPPORTS_ADD_WITH_INDEX,
+          ListFeature.SUPPORTS_REMOVE_WITH_INDEX,
+          ListFeature.SUPPORTS_SET,
+          CollectionFeature.ALLOWS_NULL_VALUES);
+
+  /** What guava-testlib leaves out for the JDK's own CopyOnWriteArrayList. */
+  private static final List<Method> ITERATES_A_SNAPSHOT =
+      List.of(
+          ListSubListTester.getSubListOriginalListSetAffectsSubListMethod(),
+          ListSubListTester.getSubListOriginalListSetAffectsSubListLargeListMethod(),
+          ListSubListTester.getSubListSubListRemoveAffectsOriginalLargeListMethod(),
+          ListListIteratorTester.getListIteratorFullyModifiableMethod(),
+          CollectionSpliteratorTester.getSpliteratorNotImmutableCollectionAllowsAddMethod(),
+          CollectionSpliteratorTester.getSpliteratorNotImmutableCollectionAllowsRemoveMethod());
 
   private final Species species;
   private final Consumer<Object> whenFilled;
@@ -71,6 +91,10 @@ final class GuavaSuites {
     boolean isMap = species.create() instanceof Map;
     features.add(CollectionSize.ANY);
     features.add(CollectionFeature.SERIALIZABLE);
+    if (species == Species.COPY_ON_WRITE_LIST) {
+      features.addAll(COPY_ON_WRITE);
+      return features;
+    }
     features.add(CollectionFeature.SUPPORTS_ITERATOR_REMOVE);
     features.add(isMap ? MapFeature.GENERAL_PURPOSE : CollectionFeature.GENERAL_PURPOSE);
     if (species.create() instanceof List) {
@@ -95,11 +119,13 @@ final class GuavaSuites {
 
   private FeatureSpecificTestSuiteBuilder<?, ?> builder() {
     return switch (species) {
-      case ARRAY_LIST, LINKED_LIST -> ListTestSuiteBuilder.using(new Lists());
+      case COPY_ON_WRITE_LIST ->
+          ListTestSuiteBuilder.using(new Lists()).suppressing(ITERATES_A_SNAPSHOT);
+      case ARRAY_LIST, LINKED_LIST, SYNCHRONIZED_LIST -> ListTestSuiteBuilder.using(new Lists());
       case ARRAY_DEQUE -> QueueTestSuiteBuilder.using(new Queues());
       case HASH_SET, LINKED_HASH_SET, KEY_SET -> SetTestSuiteBuilder.using(new Sets());
-      case TREE_SET -> NavigableSetTestSuiteBuilder.using(new SortedSets());
-      case HASH_MAP, LINKED_HASH_MAP -> MapTestSuiteBuilder.using(new Maps());
+      case TREE_SET, SYNCHRONIZED_TREE_SET -> NavigableSetTestSuiteBuilder.using(new SortedSets());
+      case HASH_MAP, LINKED_HASH_MAP, SYNCHRONIZED_MAP -> MapTestSuiteBuilder.using(new Maps());
       case TREE_MAP -> NavigableMapTestSuiteBuilder.using(new SortedMaps());
       case CONCURRENT_HASH_MAP ->
           ConcurrentMapTestSuiteBuilder.using(new Maps()).suppressing(ENTRY_SET_CANNOT_ADD);

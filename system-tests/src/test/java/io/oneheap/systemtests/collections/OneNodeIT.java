@@ -13,16 +13,20 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.ConcurrentModificationException;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -73,7 +77,7 @@ class OneNodeIT {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = "SYNCHRONIZED_.*")
   void noPublicMethodFallsThroughToTheEmptySuperclass(Species species) {
     node.run(
         heap -> {
@@ -230,7 +234,7 @@ class OneNodeIT {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "COPY_ON_WRITE_LIST")
   void iteratorsFromBeforeSharingThrow(Species species) {
     node.run(
         heap -> {
@@ -257,8 +261,8 @@ class OneNodeIT {
 
   @ParameterizedTest
   @EnumSource(
-      mode = EnumSource.Mode.EXCLUDE,
-      names = {"KEY_SET", "CONCURRENT_HASH_MAP"})
+      mode = EnumSource.Mode.MATCH_NONE,
+      names = {"KEY_SET", "CONCURRENT_HASH_MAP", "COPY_ON_WRITE_LIST", "SYNCHRONIZED_.*"})
   void writeWithNoLockThrows(Species species) {
     node.run(
         heap -> {
@@ -341,6 +345,13 @@ class OneNodeIT {
           assertRefused(
               () -> share(heap, new TreeMap<>(Comparator.comparing(String::valueOf))),
               "comparator");
+          assertRefused(() -> share(heap, new EnumMap<>(Species.class)), "Use a TreeMap");
+          assertRefused(() -> share(heap, EnumSet.allOf(Species.class)), "Use a TreeSet");
+          assertRefused(() -> share(heap, new PriorityQueue<>()), "PriorityBlockingQueue");
+          assertRefused(() -> share(heap, new BitSet()), "long[]");
+          assertRefused(
+              () -> share(heap, Collections.synchronizedMap(new HashMap<>()).keySet()),
+              "Store a copy");
           Map<Object, Object> map = share(heap, new ConcurrentHashMap<>());
           assertRefused(() -> map.put(new Caseless("a"), 1), "Caseless cannot be");
           assertRefused(() -> map.put(List.of(new ArrayList<>()), 1), "HashMap under a lock");

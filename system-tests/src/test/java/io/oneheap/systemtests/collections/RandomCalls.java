@@ -1,5 +1,7 @@
 package io.oneheap.systemtests.collections;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -12,6 +14,7 @@ import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Random;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -44,6 +47,8 @@ final class RandomCalls {
     }
     if (target instanceof Deque<?> deque) {
       addDequeCalls(menu, (Deque<Object>) deque);
+    } else if (target instanceof CopyOnWriteArrayList<?> list) {
+      addCopyOnWriteCalls(menu, (CopyOnWriteArrayList<Object>) list);
     }
     if (target instanceof NavigableMap<?, ?> map) {
       addRangeCalls(menu, ((NavigableMap<Object, Object>) map).navigableKeySet());
@@ -55,7 +60,14 @@ final class RandomCalls {
       int choice = random.nextInt(menu.size());
       try {
         outcomes.add(choice + " gave " + menu.get(choice).get());
-      } catch (IndexOutOfBoundsException | NullPointerException | IllegalArgumentException e) {
+      } catch (ArrayIndexOutOfBoundsException e) {
+        // The JDK's copy-on-write list throws a subclass of what it promises.
+        assertThat(species).isEqualTo(Species.COPY_ON_WRITE_LIST);
+        outcomes.add(choice + " threw " + IndexOutOfBoundsException.class);
+      } catch (IndexOutOfBoundsException
+          | NullPointerException
+          | IllegalArgumentException
+          | UnsupportedOperationException e) {
         outcomes.add(choice + " threw " + e.getClass());
       }
     }
@@ -124,6 +136,14 @@ final class RandomCalls {
           positions.set(key());
           return added;
         });
+  }
+
+  private void addCopyOnWriteCalls(List<Supplier<Object>> menu, CopyOnWriteArrayList<Object> list) {
+    menu.add(() -> list.addIfAbsent(key()));
+    menu.add(() -> list.addAllAbsent(List.of(element(), element(), element())));
+    menu.add(() -> list.indexOf(element(), random.nextInt(list.size() + 3) - 1));
+    menu.add(() -> list.lastIndexOf(element(), random.nextInt(list.size() + 3) - 2));
+    menu.add(() -> list.removeIf(element -> isMarked(element, 20, 0)));
   }
 
   private void addDequeCalls(List<Supplier<Object>> menu, Deque<Object> deque) {

@@ -2,6 +2,7 @@ package io.oneheap.systemtests.collections;
 
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -10,6 +11,7 @@ import java.util.LinkedList;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Supplier;
 
 /** Each collection that can be shared. On a node these make substitutes, and here the JDK's own. */
@@ -24,7 +26,11 @@ enum Species {
   HASH_MAP(HashMap::new),
   LINKED_HASH_MAP(LinkedHashMap::new),
   TREE_MAP(TreeMap::new),
-  CONCURRENT_HASH_MAP(ConcurrentHashMap::new);
+  CONCURRENT_HASH_MAP(ConcurrentHashMap::new),
+  COPY_ON_WRITE_LIST(CopyOnWriteArrayList::new),
+  SYNCHRONIZED_LIST(() -> Collections.synchronizedList(new ArrayList<>())),
+  SYNCHRONIZED_MAP(() -> Collections.synchronizedMap(new LinkedHashMap<>())),
+  SYNCHRONIZED_TREE_SET(() -> Collections.synchronizedNavigableSet(new TreeSet<>()));
 
   private final Supplier<Object> maker;
 
@@ -41,8 +47,13 @@ enum Species {
     return this == KEY_SET || this == CONCURRENT_HASH_MAP;
   }
 
+  /** Tells whether a write waits to be saved even while the thread holds some other lock. */
+  boolean savesEachWrite() {
+    return isConcurrent() || this == COPY_ON_WRITE_LIST || name().startsWith("SYNCHRONIZED");
+  }
+
   boolean isSorted() {
-    return this == TREE_SET || this == TREE_MAP;
+    return name().contains("TREE");
   }
 
   boolean isOrdered() {

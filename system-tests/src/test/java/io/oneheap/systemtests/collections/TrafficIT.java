@@ -62,7 +62,7 @@ class TrafficIT {
   }
 
   private static List<Runnable> fillCollection(Collection<Integer> elements) {
-    IntStream.range(0, LARGE).forEach(elements::add);
+    elements.addAll(IntStream.range(0, LARGE).boxed().toList());
     return elements instanceof List<Integer> list
         ? List.of(() -> list.add(3, -1), () -> list.remove(5), () -> list.set(LARGE / 2, 0))
         : List.of(() -> elements.add(-1), () -> elements.remove(5));

@@ -55,6 +55,13 @@ class TwoNodesIT {
     }
   }
 
+  record ByLength(int sign) implements Comparator<String> {
+    @Override
+    public int compare(String one, String other) {
+      return sign * Integer.compare(one.length(), other.length());
+    }
+  }
+
   record Trip(DayOfWeek day, Shelf train) {}
 
   @BeforeAll
@@ -72,7 +79,9 @@ class TwoNodesIT {
     long seed = Long.getLong("seed", 1);
     Random random = new Random(seed);
     Object model = species.create();
-    for (int turn = 0; turn < (species.isConcurrent() ? 12 : 60); turn++) {
+    for (int turn = 0;
+        turn < (species.isConcurrent() || species == Species.COPY_ON_WRITE_LIST ? 12 : 60);
+        turn++) {
       long turnSeed = random.nextLong();
       int calls = 1 + random.nextInt(50);
       List<String> outcomes =
@@ -290,6 +299,24 @@ class TwoNodesIT {
           assertThat(((TreeSet<?>) all.get(2)).comparator()).isSameAs(Comparator.reverseOrder());
           assertThatThrownBy(((List<?>) all.get(0))::clear)
               .isInstanceOf(UnsupportedOperationException.class);
+        });
+  }
+
+  @Test
+  void sortedSetKeepsAWovenComparator() {
+    first.run(
+        heap -> {
+          Set<String> stops = new TreeSet<>(new ByLength(1).reversed());
+          stops.addAll(List.of("Ely", "Durham", "York"));
+          Shelf.of(heap, "longest first").share(stops);
+        });
+    second.run(
+        heap -> {
+          Set<String> stops = Shelf.of(heap, "longest first").item();
+          synchronized (stops) {
+            stops.addAll(List.of("Leeds", "Hull"));
+          }
+          assertThat(stops).containsExactly("Durham", "Leeds", "York", "Ely");
         });
   }
 
