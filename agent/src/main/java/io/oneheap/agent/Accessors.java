@@ -131,6 +131,12 @@ final class Accessors {
     loadHandle(code);
     code.push(number);
     Type[] parameters = {HANDLE, Type.INT_TYPE};
+    if ((field.access & ACC_VOLATILE) != 0) {
+      code.invokeStatic(RUNTIME, new Method("getVolatile", Code.OBJECT, parameters));
+      code.unbox(type);
+      code.returnValue();
+      return;
+    }
     String suffix = type.equals(Type.getType(String.class)) ? "String" : Code.suffix(type);
     code.invokeStatic(RUNTIME, new Method("get" + suffix, Code.erased(type), parameters));
     if (Code.isReference(type)) {

@@ -3,6 +3,7 @@ package io.oneheap.agent;
 import io.oneheap.HeapSetupException;
 import io.oneheap.runtime.Installation;
 import io.oneheap.runtime.Packages;
+import io.oneheap.runtime.atomics.Diversion;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandles.Lookup;
@@ -20,8 +21,9 @@ public final class Agent {
   public static void premain(@Nullable String options, Instrumentation instrumentation)
       throws IOException, ReflectiveOperationException {
     try {
-      Installation installation =
-          Installation.install(Packages.fromAgentOptions(options), insider(instrumentation));
+      Lookup insider = insider(instrumentation);
+      Installation installation = Installation.install(Packages.fromAgentOptions(options), insider);
+      Diversion.useWeaver(new JdkWeaver(instrumentation, insider));
       installation.leaveAtExit();
       instrumentation.addTransformer(new Transformer(installation, instrumentation));
     } catch (HeapSetupException e) {

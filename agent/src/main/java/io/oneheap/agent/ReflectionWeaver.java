@@ -4,6 +4,7 @@ import static io.oneheap.agent.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
 import io.oneheap.agent.Code.Temporary;
@@ -47,8 +48,12 @@ final class ReflectionWeaver {
       case "java/lang/reflect/Field", ARRAY -> ACCESS.matcher(call.name).matches();
       case LOOKUP -> LOOKUP_METHODS.contains(call.name);
       case "sun/misc/Unsafe" -> call.name.equals("objectFieldOffset");
-      default -> false;
+      default -> makesUpdater(call);
     };
+  }
+
+  private static boolean makesUpdater(MethodInsnNode call) {
+    return call.name.equals("newUpdater") && call.owner.startsWith("java/util/concurrent/atomic/");
   }
 
   static void weave(MethodNode method) {
@@ -69,6 +74,8 @@ final class ReflectionWeaver {
       }
     } else if (call.owner.equals(ARRAY)) {
       weaveArrayAccess(method, call, reads);
+    } else if (makesUpdater(call)) {
+      weaveUpdater(method, call);
     } else if (call.owner.equals(LOOKUP)) {
       call.setOpcode(INVOKESTATIC);
       call.desc = "(L" + LOOKUP + ";" + call.desc.substring(1);
@@ -79,6 +86,24 @@ final class ReflectionWeaver {
           Code.listOf(
               new InsnNode(DUP), Code.hook(Lookups.class, "reachDirectly", VOID_TYPE, FIELD)));
     }
+  }
+
+  /** The class is the first argument and the field's name the last, with at most one between. */
+  private static void weaveUpdater(MethodNode method, MethodInsnNode call) {
+    Type[] types = Type.getArgumentTypes(call.desc);
+    Temporary name = Temporary.in(method, types[types.length - 1]);
+    method.instructions.insertBefore(call, name.store());
+    method.instructions.insertBefore(
+        call,
+        types.length == 2
+            ? Code.listOf(new InsnNode(DUP))
+            : Code.listOf(new InsnNode(DUP2), new InsnNode(POP)));
+    method.instructions.insertBefore(
+        call,
+        Code.listOf(
+            name.load(),
+            Code.hook(Lookups.class, "updating", VOID_TYPE, types[0], name.type()),
+            name.load()));
   }
 
   private static void weaveFieldGet(MethodNode method, MethodInsnNode call) {

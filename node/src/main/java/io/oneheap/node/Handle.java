@@ -52,6 +52,9 @@ public final class Handle extends Ref {
   int drafts;
   @Nullable Lock lock;
 
+  /** The object whose guard this is, and whose copy should therefore come with the grant. */
+  @Nullable Handle guarded;
+
   /** Counts the drafts, unacknowledged batches and fetches that forbid eviction. */
   int pins;
 

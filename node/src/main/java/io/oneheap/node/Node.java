@@ -66,6 +66,11 @@ public final class Node implements AutoCloseable {
     return runner.call(() -> core.handle(id));
   }
 
+  /** See {@link NodeCore#guardOf}. */
+  public Handle guardOf(Handle object) {
+    return runner.call(() -> core.guardOf(object));
+  }
+
   /** Returns the handle that a slot refers to. Only the first call for a slot takes the mutex. */
   public Handle resolve(Slots slots, int slot) {
     Ref ref = (Ref) Objects.requireNonNull(slots.get(slot));
@@ -225,6 +230,11 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#release}. */
   public void release(Strand strand, Handle handle) {
     runner.blockUntil(() -> core.release(strand, handle));
+  }
+
+  /** See {@link NodeCore#releaseUnchanged}. */
+  public void releaseUnchanged(Strand strand, Handle handle) {
+    runner.blockUntil(() -> core.releaseUnchanged(strand, handle));
   }
 
   /** Returns up to {@code limit} of a concurrent map's buckets with ids above {@code after}. */

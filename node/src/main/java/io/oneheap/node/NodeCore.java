@@ -39,6 +39,13 @@ public final class NodeCore {
     return node.cache.handle(id);
   }
 
+  /** Returns the lock for an object's volatile state, which is apart from its monitor. */
+  public Handle guardOf(Handle object) {
+    Handle guard = handle(Ids.guard(object.id()));
+    guard.guarded = object;
+    return guard;
+  }
+
   /** Makes a new object, which the first batch that refers to it will create. */
   public Handle create(long id, int type, Slots image) {
     Handle handle = Handle.create(id, type);
@@ -122,7 +129,12 @@ public final class NodeCore {
    * this throws.
    */
   public boolean release(Strand strand, Handle handle) {
-    return strand.isInSnapshot() || sections.release(strand, handle);
+    return strand.isInSnapshot() || sections.release(strand, handle, true);
+  }
+
+  /** Leaves a lock under which the strand wrote nothing, as if it had only been a read lock. */
+  public boolean releaseUnchanged(Strand strand, Handle handle) {
+    return strand.isInSnapshot() || sections.release(strand, handle, false);
   }
 
   /**

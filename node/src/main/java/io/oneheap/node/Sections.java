@@ -26,21 +26,22 @@ final class Sections {
   }
 
   /** See {@link NodeCore#release}. */
-  boolean release(Strand strand, Handle handle) {
+  boolean release(Strand strand, Handle handle, boolean mayHaveWritten) {
     if (!strand.awaitingResult) {
       Strand.Hold hold = strand.requireHoldOn(handle);
       if (hold.depth > 1) {
         hold.depth--;
         return true;
       }
-      if (hold.mode == Mode.WRITE && strand.isAtomic()) {
+      Mode used = mayHaveWritten ? hold.mode : Mode.READ;
+      if (used == Mode.WRITE && strand.isAtomic()) {
         strand.keptLocks.add(handle);
         return true;
       }
       // An enclosing lock's release vouches for what was read under a read lock.
-      boolean vouches = hold.mode == Mode.WRITE || strand.holdCount() == 1;
+      boolean vouches = used == Mode.WRITE || strand.holdCount() == 1;
       try {
-        if (vouches && !finish(strand, mayGoOn(strand) && publish(strand, hold.mode))) {
+        if (vouches && !finish(strand, mayGoOn(strand) && publish(strand, used))) {
           return false;
         }
       } catch (HeapException e) {

@@ -17,7 +17,8 @@ final class Wants {
   private Wants() {}
 
   /** The lock's object, and neighbours that are stale or that its holder may change meanwhile. */
-  static List<Want> withGrant(Handle locked, Cache cache) {
+  static List<Want> withGrant(Handle lock, Cache cache) {
+    Handle locked = lock.guarded == null ? lock : lock.guarded;
     List<Want> wants = new ArrayList<>();
     for (Handle handle : around(locked, cache)) {
       if (handle.creation == Handle.Creation.SAVED

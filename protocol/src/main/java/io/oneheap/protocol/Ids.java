@@ -25,6 +25,11 @@ public final class Ids {
     return (hash | BUCKET) & Long.MAX_VALUE;
   }
 
+  /** Returns the id of an object's second lock: a bucket in its partition that stays empty. */
+  public static long guard(long id) {
+    return bucket(id | 1L << 62);
+  }
+
   public static boolean isBucket(long id) {
     return (id & BUCKET) != 0;
   }

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A family of built-in kinds. Each lookup answers null for what is not in the family. */
 public interface Catalog {
-  /** Finds the kind for exactly this class. Its instances are {@link Shareable}. */
+  /** Finds the kind for exactly this class. */
   default @Nullable Kind kindOf(Class<?> type) {
     return null;
   }

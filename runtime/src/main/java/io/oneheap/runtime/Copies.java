@@ -19,7 +19,7 @@ public final class Copies {
       Elements.of(copy).load(Shared.read(handle), 0, Array.getLength(copy), copy);
     } else if (Objects.equals(handle, Shared.handleOf(copy))
         && Kinds.of(copy.getClass()) instanceof Layout layout) {
-      layout.detach(copy, Shared.read(handle));
+      layout.detach(copy, layout.versionToCopy(handle));
     }
     return copy;
   }
@@ -31,7 +31,7 @@ public final class Copies {
       return object;
     }
     Handle handle = Shared.handleOf(object);
-    Object written = handle == null ? object : layout.copyOf(object, Shared.read(handle));
+    Object written = handle == null ? object : layout.copyOf(object, layout.versionToCopy(handle));
     for (Object value : layout.realValues(written)) {
       Showing.show(value);
     }

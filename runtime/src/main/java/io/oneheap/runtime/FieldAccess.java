@@ -4,6 +4,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.atomics.Guard;
 import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Objects;
@@ -62,6 +63,10 @@ public final class FieldAccess {
 
   public static void set(Handle handle, int number, @Nullable Object value) {
     Layout layout = layoutOf(handle);
+    if (layout.isVolatile(number)) {
+      Guard.set(handle, layout.slot(number), value, layout.label(number));
+      return;
+    }
     Strand strand = Shared.writer(layout.label(number));
     Object encoded = Shared.encode(value, Ids.partition(handle.id()), layout.label(number));
     Shared.node().set(strand, handle, layout.slot(number), encoded);
@@ -74,6 +79,11 @@ public final class FieldAccess {
     if (!Shared.isSame(value, layoutOf(handle).value(Shared.read(handle), number))) {
       set(handle, number, value);
     }
+  }
+
+  /** Returns the latest value of a volatile field, boxed. */
+  public static @Nullable Object getVolatile(Handle handle, int number) {
+    return layoutOf(handle).value(Guard.read(handle), number);
   }
 
   public static @Nullable Object getObject(Handle handle, int number) {

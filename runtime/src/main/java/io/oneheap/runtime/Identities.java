@@ -3,6 +3,7 @@ package io.oneheap.runtime;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Slots;
+import io.oneheap.runtime.atomics.AtomicCatalog;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.lang.reflect.Array;
@@ -12,7 +13,7 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The handles of shared arrays and plain objects, which have no field to hold one.
+ * The handles of shared arrays, atomics and plain objects, which have no field to hold one.
  *
  * <p>This table holds an instance weakly and its handle strongly. If the handle held the instance
  * too, neither could ever be collected. So it holds an {@link Anchor}, which is strong only while
@@ -88,7 +89,9 @@ final class Identities {
     } else if (object.getClass().isArray()) {
       return mayHave(Elements.of(object).sort(), Array.getLength(object)) ? lookUp(object) : null;
     }
-    return anyPlainObjects && object.getClass() == Object.class ? lookUp(object) : null;
+    Class<?> type = object.getClass();
+    boolean possible = anyPlainObjects && (type == Object.class || AtomicCatalog.covers(type));
+    return possible ? lookUp(object) : null;
   }
 
   static boolean isEmpty() {

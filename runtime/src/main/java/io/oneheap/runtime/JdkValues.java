@@ -78,8 +78,6 @@ final class JdkValues implements Catalog {
       return "It can change in ways that OneHeap cannot track. Store a java.time.Instant instead.";
     } else if (type == StringBuilder.class || type == StringBuffer.class) {
       return "It can change in ways that OneHeap cannot track. Store a String instead.";
-    } else if (type.getPackageName().equals("java.util.concurrent.atomic")) {
-      return "Use a plain field, and guard it with synchronized.";
     } else if (type.getPackageName().equals("java.util.concurrent.locks")) {
       return "Lock a shared object with synchronized instead.";
     }

@@ -20,6 +20,14 @@ public interface Kind {
    */
   @Nullable Object[] contents(Object instance);
 
+  /**
+   * Tells whether a write that races the sharing lands in real fields. If so, {@link #contents} is
+   * called again once the instance has its handle, to find such a write.
+   */
+  default boolean keepsContentsInFields() {
+    return false;
+  }
+
   /** Returns the step of a path that leads to one of the contents, such as {@code [3]}. */
   default String step(int index) {
     return "[" + index + "]";

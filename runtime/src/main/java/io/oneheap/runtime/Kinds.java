@@ -1,6 +1,7 @@
 package io.oneheap.runtime;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.atomics.AtomicCatalog;
 import io.oneheap.runtime.collections.CollectionCatalog;
 import io.oneheap.runtime.coordination.CoordinationCatalog;
 import java.util.List;
@@ -18,7 +19,8 @@ import org.jspecify.annotations.Nullable;
  */
 final class Kinds {
   private static final List<Catalog> CATALOGS =
-      List.of(new JdkValues(), new CoordinationCatalog(), new CollectionCatalog());
+      List.of(
+          new JdkValues(), new CoordinationCatalog(), new CollectionCatalog(), new AtomicCatalog());
 
   private static final Map<String, Integer> TYPES_BY_NAME = new ConcurrentHashMap<>();
   private static final Map<Integer, Object> KINDS_BY_TYPE = new ConcurrentHashMap<>();

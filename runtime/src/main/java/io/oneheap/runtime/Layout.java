@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Slots;
+import io.oneheap.runtime.atomics.Guard;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -14,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -71,11 +73,6 @@ final class Layout implements Kind {
               + label
               + ", which the agent has not woven. Add that class's package to the agent's"
               + " packages= option or, for a JDK class, keep one in a field instead of extending it.";
-        } else if (Modifier.isVolatile(modifiers)) {
-          return "Its field "
-              + label
-              + " is volatile, which OneHeap cannot honour across nodes. Remove volatile and guard"
-              + " the field with synchronized, or mark it transient so that it stays on this node.";
         }
       }
       String locking = woven ? null : synchronizedMethodOf(each);
@@ -139,6 +136,21 @@ final class Layout implements Kind {
 
   int slot(int number) {
     return slots[number];
+  }
+
+  boolean isVolatile(int number) {
+    return Modifier.isVolatile(fields[number].getModifiers());
+  }
+
+  /** Returns a version in which no volatile field is stale. */
+  Slots versionToCopy(Handle handle) {
+    boolean guarded = IntStream.range(0, fields.length).anyMatch(this::isVolatile);
+    return guarded ? Guard.read(handle) : Shared.read(handle);
+  }
+
+  @Override
+  public boolean keepsContentsInFields() {
+    return true;
   }
 
   String label(int number) {

@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
 
@@ -62,7 +63,16 @@ public final class Lookups {
     return real;
   }
 
-  /** Notes that a field has a {@link VarHandle} or an offset. */
+  /** Precedes the making of a field updater. The JDK reports a wrong name. */
+  public static void updating(Class<?> owner, String name) {
+    if (isWoven(owner)) {
+      Arrays.stream(owner.getDeclaredFields())
+          .filter(field -> field.getName().equals(name))
+          .forEach(Lookups::reachDirectly);
+    }
+  }
+
+  /** Notes that a field has a {@link VarHandle}, an updater or an offset. */
   public static synchronized void reachDirectly(Field field) {
     if (Layout.numberOf(field) < 0) {
       return;
@@ -86,8 +96,9 @@ public final class Lookups {
     return new UnshareableException(
         "The field "
             + nameOf(field)
-            + " cannot be both shared and reached through a VarHandle or Unsafe. Use it as a plain"
-            + " field under synchronized, or mark it transient.");
+            + " cannot be both shared and reached through a VarHandle or Unsafe, as a field"
+            + " updater does. Use an AtomicLong or its kin, or a plain field under synchronized, or"
+            + " mark it transient.");
   }
 
   private static boolean isWoven(Class<?> owner) {

@@ -91,7 +91,11 @@ public final class ReflectiveAccess {
   }
 
   private static @Nullable Object value(Handle handle, Field field) {
-    return Layout.of(handle).value(Shared.read(handle), Layout.numberOf(field));
+    int number = Layout.numberOf(field);
+    Layout layout = Layout.of(handle);
+    return layout.isVolatile(number)
+        ? FieldAccess.getVolatile(handle, number)
+        : layout.value(Shared.read(handle), number);
   }
 
   private static Number number(Handle handle, Field field) {

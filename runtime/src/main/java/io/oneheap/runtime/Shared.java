@@ -32,6 +32,12 @@ public final class Shared {
     return entry == null ? null : entry.handle();
   }
 
+  /** Does {@link #handleOf} faster for an atomic. It takes no lock, and uses no atomic scalar. */
+  public static @Nullable Handle handleOfAtomic(Object atomic) {
+    Identities.Entry entry = Identities.lookUp(atomic);
+    return entry == null ? null : entry.handle();
+  }
+
   /** Returns one version of an object. It may wait for a copy. */
   public static Slots read(Handle handle) {
     Slots clean = handle.clean();
@@ -142,7 +148,7 @@ public final class Shared {
   }
 
   /** Tells whether a Java value goes into a slot as it is. */
-  static boolean isSlotValue(@Nullable Object value) {
+  public static boolean isSlotValue(@Nullable Object value) {
     return value == null || value instanceof String || isBox(value);
   }
 

@@ -68,7 +68,7 @@ final class Sharing {
       for (int i = 0; i < members.size(); i++) {
         Member member = members.get(i);
         // A thread that is still inside a monitor checks the real fields as it leaves.
-        if (!(lockedElsewhere && member.kind instanceof Layout)) {
+        if (!(lockedElsewhere && member.kind.keepsContentsInFields())) {
           member.kind.shared(member.instance, member.handle(), values.get(i));
         }
       }
@@ -98,7 +98,7 @@ final class Sharing {
   }
 
   private static boolean hasChanged(Member member, Slots image) {
-    if (member.kind instanceof Layout) {
+    if (member.kind.keepsContentsInFields()) {
       return contentsDiffer(member);
     }
     Identities.Entry entry = Identities.find(member.instance);

@@ -68,10 +68,6 @@ class ErrorsIT extends TwoNodes {
     root.locked(bob, box -> assertThat(box.value).isEqualTo("old"));
   }
 
-  static class Flagged {
-    volatile boolean done;
-  }
-
   static class Heir extends Neighbour {}
 
   private static void assertRefused(Box box, Object value, String... words) {
@@ -88,7 +84,6 @@ class ErrorsIT extends TwoNodes {
             box -> {
               assertRefused(box, new Neighbour(), "Add io.oneheap.unwoven to");
               assertRefused(box, new Heir(), "Neighbour.own", "not woven");
-              assertRefused(box, new Flagged(), "Flagged.done is volatile");
               assertRefused(box, new Date(), "java.time.Instant");
               assertRefused(box, (Runnable) () -> {}, "named class");
               assertRefused(box, new long[5 << 20], "Split the array");

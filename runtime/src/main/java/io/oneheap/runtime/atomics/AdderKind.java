@@ -1,0 +1,156 @@
+package io.oneheap.runtime.atomics;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.Shared;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.UUID;
+import java.util.concurrent.atomic.LongAdder;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link LongAdder}: a base, and a cell for each node that adds. A cell is an object with its own
+ * lock, so nodes that only add never recall a grant.
+ *
+ * <p>A cell's owner is only a hint, as any node may add to any cell. Once there are {@link #CELLS},
+ * a new node takes over the one that was claimed longest ago, so nodes that have left leak nothing.
+ */
+final class AdderKind extends AtomicKind<LongAdder> {
+  private static final int CELLS = 32;
+
+  /** The slot of a count, in the adder and in each cell. */
+  private static final int COUNT = 0;
+
+  private static final int CLAIMS = 1;
+
+  /** From here on, the slots are pairs of an owner and its cell. */
+  private static final int FIRST_OWNER = 2;
+
+  /** Drawn on first use, since seeding the generator is slow. */
+  private static final class ThisNode {
+    static final Long NAME = UUID.randomUUID().getLeastSignificantBits();
+  }
+
+  AdderKind() {
+    super(LongAdder.class, LongAdder::sum, AdderKind::unshared);
+  }
+
+  private static LongAdder unshared(@Nullable Object value) {
+    LongAdder adder = new LongAdder();
+    adder.add(value instanceof Long sum ? sum : 0);
+    return adder;
+  }
+
+  @Override
+  boolean onlyReads(String method) {
+    return method.equals("sum");
+  }
+
+  @Override
+  @Nullable Object call(
+      Handle adder, String method, @Nullable Object first, @Nullable Object second) {
+    return switch (method) {
+      case "add" -> {
+        add(adder, (Long) requireNonNull(first));
+        yield null;
+      }
+      case "sum" -> sum(adder);
+      case "reset", "sumThenReset" -> sumThenReset(adder);
+      default -> throw unknown(method);
+    };
+  }
+
+  private void add(Handle adder, long amount) {
+    // An atomic body keeps its locks. If two kept a cell each and then summed, they would deadlock.
+    boolean mayUseCell = !Shared.node().strand().isAtomic();
+    Handle cell = mayUseCell ? ownCell(Shared.read(adder)) : null;
+    try (Guard guard = cell == null ? Guard.take(adder, name()) : new Guard(cell, cell, name())) {
+      Slots version = guard.version();
+      guard.set(COUNT, number(version, COUNT) + amount);
+      if (cell == null && mayUseCell && ownCell(version) == null) {
+        claimCell(adder, guard, version);
+      }
+    }
+  }
+
+  private static @Nullable Handle ownCell(Slots adder) {
+    for (int owner = FIRST_OWNER; owner < adder.length(); owner += 2) {
+      if (ThisNode.NAME.equals(adder.get(owner))) {
+        return Shared.node().resolve(adder, owner + 1);
+      }
+    }
+    return null;
+  }
+
+  private static void claimCell(Handle adder, Guard guard, Slots version) {
+    long claims = number(version, CLAIMS);
+    int owner = FIRST_OWNER + 2 * (int) (claims % CELLS);
+    if (claims < CELLS) {
+      Node node = Shared.node();
+      Handle cell = node.create(node.newId(Ids.partition(adder.id())), adder.type());
+      node.define(cell, Slots.of(0L));
+      guard.setEncoded(owner + 1, cell);
+    }
+    guard.setEncoded(owner, ThisNode.NAME);
+    guard.setEncoded(CLAIMS, claims + 1);
+  }
+
+  private static long sum(Handle adder) {
+    Node node = Shared.node();
+    Strand strand = node.strand();
+    Handle guard = node.guardOf(adder);
+    node.acquire(strand, guard, Mode.READ);
+    try {
+      Slots version = node.read(strand, adder);
+      return number(version, COUNT) + sumOfCells(version);
+    } finally {
+      node.release(strand, guard);
+    }
+  }
+
+  /** Makes the base cancel the cells, so that they need no write. */
+  private long sumThenReset(Handle adder) {
+    try (Guard guard = Guard.take(adder, name())) {
+      Slots version = guard.version();
+      long cells = sumOfCells(version);
+      guard.set(COUNT, -cells);
+      return number(version, COUNT) + cells;
+    }
+  }
+
+  /** Holds all the cells at once, so the sum is of one moment. The caller holds the guard. */
+  private static long sumOfCells(Slots adder) {
+    Node node = Shared.node();
+    Strand strand = node.strand();
+    List<Handle> cells = new ArrayList<>();
+    for (int owner = FIRST_OWNER; owner < adder.length(); owner += 2) {
+      cells.add(node.resolve(adder, owner + 1));
+    }
+    if (!strand.isInSnapshot()) {
+      cells.forEach(cell -> node.request(cell, Mode.READ));
+    }
+    int held = 0;
+    try {
+      long sum = 0;
+      for (Handle cell : cells) {
+        node.acquire(strand, cell, Mode.READ);
+        held++;
+        sum += number(node.read(strand, cell), COUNT);
+      }
+      return sum;
+    } finally {
+      node.releaseAll(strand, cells.subList(0, held));
+    }
+  }
+
+  private static long number(Slots version, int slot) {
+    return version.get(slot) instanceof Long number ? number : 0;
+  }
+}

@@ -1,0 +1,84 @@
+package io.oneheap.runtime.atomics;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.HeapSetupException;
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.runtime.Shared;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the JDK's atomic classes call once the agent has rewritten them. Not for programs. */
+public final class Diversion {
+  private static final Set<Class<?>> STARTED = ConcurrentHashMap.newKeySet();
+
+  /** Set while the runtime itself uses the real fields of a shared atomic. */
+  private static final ThreadLocal<@Nullable Boolean> BYPASSING = new ThreadLocal<>();
+
+  private static volatile @Nullable Consumer<Class<?>> weaver;
+
+  private Diversion() {}
+
+  /** Takes the means to rewrite a class. It throws if it cannot, and is thread-safe. */
+  public static void useWeaver(Consumer<Class<?>> jdkWeaver) {
+    weaver = jdkWeaver;
+  }
+
+  /** Precedes the first shared instance of a class. Until then the JDK's code is untouched. */
+  static void start(Class<?> type) {
+    if (!STARTED.contains(type)) {
+      Consumer<Class<?>> known = weaver;
+      if (known == null) {
+        throw HeapSetupException.missingAgent();
+      }
+      known.accept(type);
+      STARTED.add(type);
+    }
+  }
+
+  static <T> T bypass(Supplier<T> action) {
+    BYPASSING.set(true);
+    try {
+      return action.get();
+    } finally {
+      BYPASSING.remove();
+    }
+  }
+
+  /** Every atomic in the JVM asks this, also in the JDK's schedulers, so it never waits. */
+  public static boolean diverts(Object atomic) {
+    return Shared.handleOfAtomic(atomic) != null && BYPASSING.get() == null;
+  }
+
+  /**
+   * Runs a method of a shared atomic.
+   *
+   * @param call the atomic, whether the method has already run on the real fields, its name, and
+   *     two arguments
+   */
+  public static @Nullable Object call(@Nullable Object[] call) {
+    Object atomic = requireNonNull(call[0]);
+    boolean ranLocally = (Boolean) requireNonNull(call[1]);
+    String method = (String) requireNonNull(call[2]);
+    AtomicKind<?> kind = AtomicCatalog.kindOfInstance(atomic);
+    if (ranLocally && !kind.onlyReads(method)) {
+      throw new UnshareableException(
+          ("This thread called %s on a %s while another was sharing it, and the change may be"
+                  + " lost. Share an object before other threads use it.")
+              .formatted(method, kind.name()));
+    }
+    Handle handle = requireNonNull(Shared.handleOfAtomic(atomic));
+    return kind.call(handle, method, call[3], call[4]);
+  }
+
+  /** Returns the object whose real fields serialization should write for this one. */
+  public static Object forSerialization(Object object) {
+    return AtomicCatalog.covers(object.getClass()) && diverts(object)
+        ? AtomicCatalog.kindOfInstance(object).copyOf(object)
+        : object;
+  }
+}

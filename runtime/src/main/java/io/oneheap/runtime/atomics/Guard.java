@@ -1,0 +1,84 @@
+package io.oneheap.runtime.atomics;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.Shared;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lock on an object's volatile state. It is not the object's monitor, so a read never waits for
+ * a {@code synchronized} block. An instance is one hold of a write lock. Not for programs.
+ */
+public final class Guard implements AutoCloseable {
+  private final Node node = Shared.node();
+  private final Strand strand = node.strand();
+  private final Handle object;
+  private final Handle lock;
+  private final String what;
+  private boolean written;
+
+  /**
+   * Takes {@code lock} in order to change {@code object}.
+   *
+   * @param what the field or class, for errors
+   */
+  Guard(Handle object, Handle lock, String what) {
+    this.object = object;
+    this.lock = lock;
+    this.what = what;
+    node.acquire(strand, lock, Mode.WRITE);
+  }
+
+  static Guard take(Handle object, String what) {
+    return new Guard(object, Shared.node().guardOf(object), what);
+  }
+
+  /** Returns an object's latest version. While the grant is here, that sends nothing. */
+  public static Slots read(Handle object) {
+    Node node = Shared.node();
+    Strand strand = node.strand();
+    Handle lock = node.guardOf(object);
+    node.acquire(strand, lock, Mode.READ);
+    try {
+      return node.read(strand, object);
+    } finally {
+      node.release(strand, lock);
+    }
+  }
+
+  /** Writes one slot, and returns when that and the thread's earlier writes are saved. */
+  public static void set(Handle object, int slot, @Nullable Object value, String what) {
+    try (Guard guard = take(object, what)) {
+      guard.set(slot, value);
+    }
+  }
+
+  Slots version() {
+    return node.read(strand, object);
+  }
+
+  /** Shares a Java value, and drafts it. */
+  void set(int slot, @Nullable Object value) {
+    Shared.writer(what); // It throws in a snapshot, before the value becomes shared.
+    setEncoded(slot, Shared.encode(value, Ids.partition(object.id()), what));
+  }
+
+  void setEncoded(int slot, @Nullable Object slotValue) {
+    node.set(strand, object, slot, slotValue);
+    written = true;
+  }
+
+  /** Lets go. Only a hold that wrote counts as a release, so a failed attempt splits no batch. */
+  @Override
+  public void close() {
+    if (written) {
+      node.release(strand, lock);
+    } else {
+      node.releaseUnchanged(strand, lock);
+    }
+  }
+}

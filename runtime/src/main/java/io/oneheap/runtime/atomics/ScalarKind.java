@@ -1,0 +1,145 @@
+package io.oneheap.runtime.atomics;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Slots;
+import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.Shared;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An atomic int, long, boolean or reference. Every memory ordering gets the strongest. The methods
+ * that take a function stay the JDK's loops over these, so no function runs under the guard.
+ */
+final class ScalarKind<T> extends AtomicKind<T> {
+  private static final int VALUE = 0;
+  private static final Set<String> READS = Set.of("get", "getPlain", "getOpaque", "getAcquire");
+
+  /** What a compare-and-set found, and whether that was what it expected. */
+  private record Witness(Slots version, boolean matched) {}
+
+  ScalarKind(
+      Class<T> type, Function<T, @Nullable Object> getter, Function<@Nullable Object, T> maker) {
+    super(type, getter, maker);
+  }
+
+  @Override
+  boolean onlyReads(String method) {
+    return READS.contains(method);
+  }
+
+  @Override
+  @Nullable Object call(
+      Handle handle, String method, @Nullable Object first, @Nullable Object second) {
+    if (onlyReads(method)) {
+      return Shared.get(Guard.read(handle), VALUE);
+    }
+    return switch (method) {
+      case "set", "lazySet", "setPlain", "setOpaque", "setRelease" -> {
+        Guard.set(handle, VALUE, first, name());
+        yield null;
+      }
+      case "getAndSet" -> getAndSet(handle, first);
+      case "compareAndSet",
+          "weakCompareAndSet",
+          "weakCompareAndSetPlain",
+          "weakCompareAndSetVolatile",
+          "weakCompareAndSetAcquire",
+          "weakCompareAndSetRelease" ->
+          compareAndSet(handle, first, second).matched();
+      case "compareAndExchange", "compareAndExchangeAcquire", "compareAndExchangeRelease" -> {
+        // Callers test for success with ==, so an equal copy will not do.
+        Witness witness = compareAndSet(handle, first, second);
+        yield witness.matched() ? first : Shared.get(witness.version(), VALUE);
+      }
+      case "getAndIncrement" -> getAndAdd(handle, 1);
+      case "getAndDecrement" -> getAndAdd(handle, -1);
+      case "getAndAdd" -> getAndAdd(handle, longOf(first));
+      case "incrementAndGet" -> plus(getAndAdd(handle, 1), 1);
+      case "decrementAndGet" -> plus(getAndAdd(handle, -1), -1);
+      case "addAndGet" -> plus(getAndAdd(handle, longOf(first)), longOf(first));
+      default -> throw unknown(method);
+    };
+  }
+
+  private @Nullable Object getAndSet(Handle handle, @Nullable Object value) {
+    try (Guard guard = Guard.take(handle, name())) {
+      Object old = Shared.get(guard.version(), VALUE);
+      guard.set(VALUE, value);
+      return old;
+    }
+  }
+
+  private Object getAndAdd(Handle handle, long delta) {
+    try (Guard guard = Guard.take(handle, name())) {
+      Object old = requireNonNull(guard.version().get(VALUE));
+      guard.setEncoded(VALUE, plus(old, delta));
+      return old;
+    }
+  }
+
+  /** Shares {@code value} only on success, since a retry loop goes on changing it. */
+  private Witness compareAndSet(Handle handle, @Nullable Object expected, @Nullable Object value) {
+    // A likely failure needs only the read lock, so nodes that spin do not pass the grant around.
+    Slots cached = handle.clean();
+    if (cached != null && !holds(cached, expected)) {
+      Slots latest = Guard.read(handle);
+      if (!holds(latest, expected)) {
+        return new Witness(latest, false);
+      }
+    }
+    try (Guard guard = Guard.take(handle, name())) {
+      Slots latest = guard.version();
+      boolean matched = holds(latest, expected);
+      if (matched) {
+        guard.set(VALUE, value);
+      }
+      return new Witness(latest, matched);
+    }
+  }
+
+  private static boolean holds(Slots version, @Nullable Object expected) {
+    if (version.get(VALUE) instanceof Ref ref) {
+      Handle handle = Shared.handleOf(expected);
+      return handle != null && handle.id() == ref.id();
+    }
+    return isSame(Shared.get(version, VALUE), expected);
+  }
+
+  /** Compares objects by identity and values by content, since the wire keeps only that. */
+  private static boolean isSame(@Nullable Object held, @Nullable Object expected) {
+    if (held == expected || held == null || expected == null) {
+      return held == expected;
+    } else if (Shared.isSlotValue(held)) {
+      return held.equals(expected);
+    }
+    @Nullable Object[] ours = Shared.partsOfValue(held);
+    @Nullable Object[] theirs = Shared.partsOfValue(expected);
+    if (ours == null || theirs == null || !held.equals(expected)) {
+      return false;
+    } else if (held instanceof Map<?, ?> map) {
+      return map.keySet().stream()
+          .allMatch(key -> isSame(map.get(key), ((Map<?, ?>) expected).get(key)));
+    }
+    // Equal sets need not list their elements in one order.
+    return held instanceof Set
+        || (ours.length == theirs.length
+            && IntStream.range(0, ours.length).allMatch(i -> isSame(ours[i], theirs[i])));
+  }
+
+  private static Object plus(Object number, long delta) {
+    if (number instanceof Integer narrow) {
+      return narrow + (int) delta;
+    }
+    return (Long) number + delta;
+  }
+
+  private static long longOf(@Nullable Object number) {
+    return ((Number) requireNonNull(number)).longValue();
+  }
+}
