@@ -28,3 +28,8 @@ that a thread is inside.
 The first sketch answered "busy" whenever another node was ahead in the queue. But a failed
 `tryLock` leaves its request queued, so after a few failures the next one would fail on a lock that
 nobody holds. The probe now waits in its place, and each new holder is asked in turn.
+
+Leaving the failed request queued was a wrong guess too. A test of read-write locks hung: one failed
+`writeLock().tryLock()` kept the readers' grants recalled, so no new reader could enter on any node
+until the old ones left. A node now withdraws a write request that no thread waits for, and the
+stripe calls off the recalls.

@@ -11,12 +11,15 @@ import java.util.function.Supplier;
 
 /** Why a section fails. Each is a supplier, so that every throw has its own thread's trace. */
 final class Failures {
+  private static final String DROPPED =
+      " The thread's changes since its last release are dropped: take the lock again and repeat those. What an inner release has saved stays saved.";
+
   static final Supplier<HeapException> EXPIRED =
       () ->
           new LeaseExpiredException(
               "This node's lease expired while the thread held a shared lock, because the node was"
-                  + " paused or cut off. The thread's unsaved changes are dropped. The node rejoins"
-                  + " by itself: take the lock again and repeat the work.");
+                  + " paused or cut off. The node rejoins by itself."
+                  + DROPPED);
 
   static final Supplier<HeapException> FORGOTTEN =
       () ->
@@ -50,9 +53,7 @@ final class Failures {
   }
 
   static Supplier<HeapException> unavailable(String cause) {
-    return () ->
-        new HeapUnavailableException(
-            cause + " The thread's unpublished changes are dropped, so the work can be repeated.");
+    return () -> new HeapUnavailableException(cause + DROPPED);
   }
 
   static Supplier<HeapException> outcomeUnknown(String cause) {

@@ -77,6 +77,10 @@ final class Lock {
     return isHeld() && (mode == Mode.WRITE || holders < 0 || isRecalled());
   }
 
+  boolean isAwaitedForWriting() {
+    return queue != null && queue.stream().anyMatch(waiter -> waiter.queuedFor == Mode.WRITE);
+  }
+
   void enqueue(Strand strand, Mode mode) {
     if (strand.queuedFor == Mode.NONE) {
       if (queue == null) {
@@ -146,7 +150,7 @@ final class Lock {
     if (!isRecalled()) {
       startTurn(nowNanos);
     }
-    if (!mode.covers(granted) && keep.covers(mode)) {
+    if (mode == Mode.WRITE || (!mode.covers(granted) && keep.covers(mode))) {
       keep = mode;
     }
   }

@@ -92,6 +92,11 @@ final class Locks {
     Lock lock = handle.lock;
     if (lock != null) {
       lock.dequeue(strand);
+      if (lock.requested == Mode.WRITE && !lock.isAwaitedForWriting()) {
+        // Left in the stripe's queue, the request would hold up readers on every node.
+        lock.requested = Mode.NONE;
+        link.send(stripe -> stripe.withdraw(handle.id()));
+      }
       advance(lock);
     }
   }
@@ -153,10 +158,11 @@ final class Locks {
     }
   }
 
-  /** Asks again for what threads wait for, since requests die with their connection. */
+  /** Asks again for what threads wait for, since requests and recalls die with their connection. */
   void requestAgain() {
     for (Lock lock : all.stream().filter(Lock::isInUse).toList()) {
       lock.requested = Mode.NONE;
+      lock.recall(Mode.WRITE, clock.getAsLong());
       advance(lock);
     }
   }

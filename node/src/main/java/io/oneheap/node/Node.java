@@ -202,14 +202,20 @@ public final class Node implements AutoCloseable {
             + " changing. Read less in one snapshot.");
   }
 
-  /** Releases every lock, whatever is thrown, and then throws the first failure. */
+  /**
+   * Releases every lock, whatever is thrown. The first release publishes, so its outcome is the
+   * outcome: a lease that is lost after it must not make saved work look dropped.
+   */
   public void releaseAll(Strand strand, List<Handle> locks) {
     RuntimeException failure = null;
+    boolean saved = false;
     for (Handle lock : locks) {
       try {
+        int holds = strand.holdCount();
         release(strand, lock);
+        saved |= strand.holdCount() < holds; // Leaving a re-entered lock publishes nothing.
       } catch (RuntimeException e) {
-        failure = failure == null ? e : failure;
+        failure = failure == null && !saved ? e : failure;
       }
     }
     if (failure != null) {

@@ -48,7 +48,7 @@ public interface ToNode {
   /** The token rises with every grant, across views too. */
   void grant(long lock, Mode mode, long token);
 
-  /** Asks for a grant back, down to {@code keep}. */
+  /** Asks for a grant back, down to {@code keep}. With WRITE it calls off earlier recalls. */
   void recall(long lock, Mode keep);
 
   /** Asks, after a recall, whether a thread is the reason that the grant has not come back. */

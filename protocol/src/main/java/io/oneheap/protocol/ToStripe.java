@@ -42,6 +42,9 @@ public interface ToStripe {
    */
   void acquire(long lock, Mode mode, List<Want> wants);
 
+  /** Takes the node out of a lock's queue. A grant may cross this. */
+  void withdraw(long lock);
+
   /**
    * Gives up a grant down to {@code keep}, unless the stripe has since granted another token.
    *

@@ -12,6 +12,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   private static final int CHECKED_IN = 4;
   private static final int BATCH = 5;
   private static final int ACQUIRE = 6;
+  private static final int WITHDRAW = 20;
   private static final int GIVE_BACK = 7;
   private static final int FETCH = 8;
   private static final int DROP = 9;
@@ -50,6 +51,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
         to.batch(number, number - in.readVar(), in.readVar(), in.readSized());
       }
       case ACQUIRE -> to.acquire(Ids.read(in), Mode.read(in), readWants(in));
+      case WITHDRAW -> to.withdraw(Ids.read(in));
       case GIVE_BACK -> to.giveBack(Ids.read(in), in.readVar(), Mode.read(in), in.readVar());
       case FETCH -> to.fetch(readWants(in));
       case DROP -> to.drop(readIds(in));
@@ -111,6 +113,11 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   @Override
   public void acquire(long lock, Mode mode, List<Want> wants) {
     writeWants(begin(ACQUIRE).writeVar(lock).writeChoice(mode), wants);
+  }
+
+  @Override
+  public void withdraw(long lock) {
+    begin(WITHDRAW).writeVar(lock);
   }
 
   @Override

@@ -104,6 +104,7 @@ final class Samples {
     to.checkedIn();
     to.batch(900, 5, 6, new Input(changes()));
     to.acquire(ID, Mode.READ, List.of(new Want(7, Want.NO_COPY), new Want(8, 9)));
+    to.withdraw(ID);
     to.giveBack(ID, 10, Mode.NONE, 11);
     to.fetch(List.of(new Want(12, Long.MAX_VALUE)));
     to.drop(new long[] {13, Long.MAX_VALUE});

@@ -185,10 +185,31 @@ final class Locks {
   void forgetRequests(Member member) {
     long[] locks = member.requests.keySet().toLongArray();
     for (long lock : locks) {
-      Objects.requireNonNull(queues.get(lock)).remove(member.requests.remove(lock));
+      dequeue(member, lock);
     }
     for (long lock : locks) {
       serve(lock);
+    }
+  }
+
+  void withdraw(Member member, long lock) {
+    if (member.requests.containsKey(lock)) {
+      dequeue(member, lock);
+      serve(lock);
+    }
+  }
+
+  /** A recalled grant admits no new reader, so a recall must not outlive its cause. */
+  private void dequeue(Member member, long lock) {
+    Request request = member.requests.remove(lock);
+    Objects.requireNonNull(queues.get(lock)).remove(request);
+    for (int number : request.recallsSent ? holders.numbers(lock) : new int[0]) {
+      Member holder = holder(number);
+      long grant = holder.grants.get(lock);
+      if (holder.feed != null && Grant.keep(grant) == Mode.NONE) {
+        holder.grants.put(lock, Grant.keeping(grant, Grant.mode(grant)));
+        holder.feed.recall(lock, Mode.WRITE);
+      }
     }
   }
 

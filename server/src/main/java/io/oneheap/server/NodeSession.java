@@ -208,6 +208,12 @@ final class NodeSession implements ToStripe {
   }
 
   @Override
+  public void withdraw(long lock) {
+    Member waiter = welcomedMember();
+    active().locks.withdraw(waiter, lock);
+  }
+
+  @Override
   public void giveBack(long lock, long token, Mode keep, long afterBatch) {
     Member holder = welcomedMember();
     active().locks.giveBack(holder, lock, token, keep, afterBatch);

@@ -1,6 +1,7 @@
 package io.oneheap.server;
 
 import static io.oneheap.protocol.Mode.NONE;
+import static io.oneheap.protocol.Mode.READ;
 import static io.oneheap.protocol.Mode.WRITE;
 import static io.oneheap.server.Edits.id;
 
@@ -22,6 +23,20 @@ class ProbesTest {
     asker.hears("busy #1");
     holder.giveBack(1, NONE);
     asker.hears("grant #1 WRITE");
+  }
+
+  @Test
+  void aWithdrawnWriterNoLongerHoldsUpReaders() {
+    TestNode reader = stripe.node();
+    holder.take(1, READ);
+    asker.acquire(1, WRITE);
+    reader.acquire(1, READ);
+    reader.hearsNothing();
+
+    asker.say(s -> s.withdraw(id(1)));
+    holder.hears("recall #1 NONE", "recall #1 WRITE");
+    reader.hears("grant #1 READ");
+    asker.hearsNothing();
   }
 
   @Test

@@ -171,6 +171,7 @@ abstract class LockCases {
     scene.run(
         bob,
         room -> {
+          assertThat(room.readWrite.writeLock().tryLock()).isFalse(); // It must leave no trace.
           room.readWrite.readLock().lock();
           assertThat(room.readWrite.getReadHoldCount()).isOne();
           assertThatThrownBy(() -> room.count++).isInstanceOf(UnlockedWriteException.class);

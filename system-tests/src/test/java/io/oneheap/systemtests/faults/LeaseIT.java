@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.Heap;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.cluster.Await;
+import io.oneheap.cluster.LocalServer;
 import io.oneheap.server.ServerStatus;
 import io.oneheap.systemtests.harness.Pending;
 import io.oneheap.systemtests.harness.TestCluster;
@@ -22,6 +23,7 @@ class LeaseIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster();
 
   private static final Duration TWO_LEASES = Duration.ofSeconds(6);
+  private static final Duration PATIENCE = Duration.ofMinutes(1);
   private static TestNode first;
   private static TestNode second;
 
@@ -76,6 +78,42 @@ class LeaseIT {
     assertThat(waiter.get()).isEqualTo(100);
   }
 
+  /** The batch is saved while its node is frozen, and the lease is gone before the node hears. */
+  @Test
+  void anAtomicBodyThrowsOnlyIfItsBatchWasNotSaved() {
+    Pending<Boolean> returned =
+        first.submit(
+            heap -> {
+              Tally tally = Tally.of(heap, "atomic");
+              try {
+                return heap.atomically(
+                    List.of(tally, Tally.of(heap, "second lock")),
+                    () -> {
+                      tally.add(1);
+                      Cue.give("written");
+                      return Await.within(PATIENCE, () -> Cue.isGiven("publish"));
+                    });
+              } catch (LeaseExpiredException e) {
+                return false;
+              }
+            });
+    Cue.awaitFrom(first, returned, "written");
+    LocalServer active = cluster.servers().active();
+    active.freeze();
+    first.run(
+        heap -> {
+          long batches = heap.statistics().batches();
+          Cue.give("publish");
+          Await.within(PATIENCE, () -> heap.statistics().batches() > batches);
+        });
+    first.process().freeze();
+    active.thaw();
+    long saved = second.call(heap -> Tally.of(heap, "atomic").read());
+    first.process().thaw();
+
+    assertThat(returned.get()).isEqualTo(saved == 1);
+  }
+
   /** A node that is killed stays a member until its lease runs out. */
   @Test
   void aCleanShutdownFreesLocksWithoutWaitingForTheLease() {
@@ -91,7 +129,7 @@ class LeaseIT {
   }
 
   private static ServerStatus active() {
-    return Await.value(Duration.ofMinutes(1), cluster.servers().active()::status).orElseThrow();
+    return Await.value(PATIENCE, cluster.servers().active()::status).orElseThrow();
   }
 
   private static long token(Heap heap, String name) {
