@@ -7,10 +7,12 @@ import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.systemtests.harness.Pending;
 import io.oneheap.unwoven.Library;
+import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.FutureTask;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -69,7 +71,13 @@ class LibrariesIT extends TwoNodes {
         .on(
             bob,
             box -> {
-              List<String> wrapper = Collections.synchronizedList(box.get());
+              List<String> unshared = Collections.synchronizedList(box.get());
+              assertThatThrownBy(() -> unshared.add("a"))
+                  .isInstanceOf(UnlockedWriteException.class);
+              // A serializable reference is not woven, so it gives the JDK's own class.
+              UnaryOperator<List<String>> jdk =
+                  (UnaryOperator<List<String>> & Serializable) Collections::synchronizedList;
+              List<String> wrapper = jdk.apply(box.get());
               assertThatThrownBy(() -> wrapper.add("a")).isInstanceOf(UnlockedWriteException.class);
               assertThatThrownBy(() -> box.set(wrapper)).isInstanceOf(UnshareableException.class);
             });
