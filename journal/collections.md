@@ -113,3 +113,9 @@ A removal and an insertion under a lock, on 100,000 elements, before the release
 | 10 µs | 21 µs | 41 µs | 382 µs | 611 µs |
 
 The last two are the cost of moving the later slots.
+
+## How long the conformance suites take
+
+`ConformanceIT` took 50 s for 11 collections. With 15, and the suites that wait for disks cut into 12 slices, it
+took 44, 63 and 68 s as the machine's load varied. A second node for those suites gave 42 s, which is within that
+noise, so it was not kept. The node used over two minutes of CPU time; `TreeMap` alone has 59,124 tests, run twice.
