@@ -70,8 +70,8 @@ The last row was a surprise: the guess was that one lock would lose under conten
 
 ## Names used once
 
-One node with a 16 MiB cache locked TOTAL names from 64 threads in 690 s. That is short of the 50
-million that were the aim. After a collection, the node's heap stayed between LOW and HIGH MB from the first
+One node with a 16 MiB cache locked 13,353,727 names from 64 threads in 690 s. That is short of the 50
+million that were the aim. After a collection, the node's heap stayed between 33 and 60 MB from the first
 million on. The active held about 80,700 grants and 19 objects, and its live heap was 15.4 MB at
-7 million names and 15.5 MB at 9 million. Its resident size had passed 1.4 GB, with the JVM's default
-heap limit.
+7 million names and 15.5 MB at 9 million. Its resident size rose to 1.4 GB under the JVM's default
+heap limit, and fell to 0.27 GB after the collections that those counts forced.

@@ -63,10 +63,11 @@ final class Guard implements Assembly {
 
   /** Returns the result of {@code change}, or null if it was not {@code possible}. */
   <T> @Nullable T changeIf(BooleanSupplier possible, Supplier<T> change) {
-    // A read lock splits no batch, and nodes that keep finding nothing to do can all keep theirs.
+    // Nodes that keep finding nothing to do can all keep a read grant, and atomically would hold
+    // on to a write lock.
     Handle shared = handle;
     if (shared != null
-        && (Shared.node().strand().holdsWriteLock() || shared.clean() != null)
+        && (Shared.node().strand().isAtomic() || shared.clean() != null)
         && !read(possible::getAsBoolean)) {
       return null;
     }
@@ -74,6 +75,7 @@ final class Guard implements Assembly {
         Mode.WRITE, () -> possible.getAsBoolean() ? change.get() : null);
   }
 
+  /** A body that changes something returns a result. */
   private <T extends @Nullable Object> T locked(Mode mode, Supplier<T> body) {
     if (attached == null) {
       local.lock();
@@ -89,10 +91,17 @@ final class Guard implements Assembly {
     Node node = Shared.node();
     Strand strand = node.strand();
     node.acquire(strand, shared, mode);
+    boolean unchanged = false;
     try {
-      return body.get();
+      T result = body.get();
+      unchanged = result == null;
+      return result;
     } finally {
-      node.release(strand, shared);
+      if (unchanged) {
+        node.releaseUnchanged(strand, shared);
+      } else {
+        node.release(strand, shared);
+      }
     }
   }
 

@@ -4,7 +4,6 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Strand;
-import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.Shared;
 import java.util.ArrayList;
@@ -20,8 +19,6 @@ import org.jspecify.annotations.Nullable;
  * downgrades, by releasing the lock itself and taking it again to read.
  */
 public final class HeapLock {
-  private static final long GATE_SALT = 0x4741_5445_0000_0000L;
-
   /** One way to ask the node for a lock. */
   interface Attempt<E extends Exception> {
     boolean take(Node node, Strand strand, Handle handle, Mode mode) throws E;
@@ -39,7 +36,7 @@ public final class HeapLock {
 
   HeapLock(Handle handle, boolean hasReaders) {
     this.handle = handle;
-    this.gate = hasReaders ? node.handle(Ids.bucket(handle.id() ^ GATE_SALT)) : null;
+    this.gate = hasReaders ? node.guardOf(handle) : null;
   }
 
   public static HeapLock monitorOf(Handle object) {
