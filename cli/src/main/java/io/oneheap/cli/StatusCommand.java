@@ -62,6 +62,15 @@ final class StatusCommand extends Subcommand {
             contents.objects(),
             contents.storeBytes() >> 20,
             contents.capacityBytes() >> 20));
+    ServerStatus.Counters counters = status.counters();
+    if (counters.garbageCycles() > 0 || counters.freedObjects() > 0) {
+      print(
+          String.format(
+              Locale.ROOT,
+              "  garbage: %,d cycles, %,d objects freed",
+              counters.garbageCycles(),
+              counters.freedObjects()));
+    }
     if (!status.log().catchUp().isEmpty()) {
       print("  catching up: " + status.log().catchUp());
     }

@@ -22,7 +22,7 @@ final class Cache {
   private static final int FRESH_SHARE = 50;
   private static final int PROBATION_SHARE = 10;
 
-  private final Handles handles = new Handles();
+  final Handles handles;
   private final ArrayDeque<Handle> fresh = new ArrayDeque<>();
   private final ArrayDeque<Handle> probation = new ArrayDeque<>();
   private final ArrayDeque<Handle> main = new ArrayDeque<>();
@@ -34,7 +34,8 @@ final class Cache {
   private long bytes;
   private long evictions;
 
-  Cache(long capacityBytes) {
+  Cache(long capacityBytes, LocalCollector collector) {
+    this.handles = new Handles(collector);
     this.capacityBytes = capacityBytes;
   }
 
@@ -92,6 +93,36 @@ final class Cache {
       } else {
         watch(handle, main);
       }
+    }
+  }
+
+  /** Returns a pass over the handles that are cached now. */
+  Pass pass() {
+    return new Pass();
+  }
+
+  /** Goes once round each queue, a few handles at a time, and so leaves them in their order. */
+  final class Pass {
+    private final List<ArrayDeque<Handle>> queues = List.of(fresh, probation, main);
+    private int queue;
+    private int left = fresh.size();
+
+    /** Evicts each handle whose state {@code letGo} frees. Returns whether the pass has ended. */
+    boolean advance(int steps, Predicate<Handle> letGo) {
+      for (int step = 0; step < steps; step++) {
+        Handle handle = left-- > 0 ? queues.get(queue).poll() : null;
+        if (handle == null && ++queue == queues.size()) {
+          return true;
+        } else if (handle == null) {
+          left = queues.get(queue).size();
+        } else if (handle.pins == 0 && letGo.test(handle)) {
+          handle.clean = null;
+          evict(handle, 0);
+        } else {
+          queues.get(queue).add(handle);
+        }
+      }
+      return false;
     }
   }
 

@@ -1,5 +1,6 @@
 package io.oneheap.node;
 
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.ToStripe;
@@ -121,7 +122,8 @@ final class Copies {
   }
 
   void onCopy(long id, long stamp, int type, Input body) {
-    Slots slots = Slots.read(body);
+    Slots slots =
+        stamp == 0 && Ids.isMortal(id) ? Slots.COLLECTED : Slots.read(body, cache.handles::refer);
     Handle handle = cache.handle(id);
     handle.type = type;
     handle.creation = Handle.Creation.SAVED;
@@ -186,6 +188,7 @@ final class Copies {
   void refresh(Handle handle) {
     boolean same =
         handle.drafts == 0
+            && handle.copy != Slots.COLLECTED
             && handle.overlays == null
             && (ceilingStamp == Long.MAX_VALUE || handle.isAsOldAs(ceilingStamp));
     Slots clean = same && !handle.watched && !lease.isSuspended() ? handle.goodCopy() : null;
@@ -247,6 +250,8 @@ final class Copies {
   }
 
   private static Slots withOverlays(Strand strand, Handle handle, Slots copy) {
-    return handle.overlays == null ? copy : handle.overlays.over(copy, strand.dependencies);
+    return handle.overlays == null || copy == Slots.COLLECTED
+        ? copy
+        : handle.overlays.over(copy, strand.dependencies);
   }
 }

@@ -36,7 +36,9 @@ final class CoreRunner {
 
   CoreRunner(NodeSettings settings) {
     core =
-        new NodeCore(settings, new Environment(Socket::new, System::nanoTime, new SecureRandom()));
+        new NodeCore(
+            settings,
+            new Environment(Socket::new, System::nanoTime, new SecureRandom(), new JvmCollector()));
   }
 
   NodeCore core() {

@@ -10,4 +10,5 @@ import java.util.random.RandomGenerator;
  * @param network must call its listeners as it would call the core: one call at a time
  * @param clock monotonic, in nanoseconds
  */
-public record Environment(Network network, LongSupplier clock, RandomGenerator random) {}
+public record Environment(
+    Network network, LongSupplier clock, RandomGenerator random, LocalCollector collector) {}

@@ -1,6 +1,7 @@
 package io.oneheap.node;
 
 import io.oneheap.BatchRefusedException;
+import io.oneheap.CollectedException;
 import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
@@ -27,6 +28,13 @@ final class Failures {
               "This node's lease expired so long ago that the stripe no longer knows whether the"
                   + " batch was saved. Take the lock again and look before repeating the work.");
 
+  private static final String WHY_COLLECTED =
+      " No root reached it while this node's lease had expired, so it was collected as garbage; or"
+          + " it belongs to another heap. Drop the reference, and start again from a root.";
+
+  static final Supplier<HeapException> COLLECTED =
+      () -> new CollectedException("This shared object is not in the heap." + WHY_COLLECTED);
+
   static final Supplier<HeapException> TOO_LARGE =
       refusal(
           "One release would publish more than "
@@ -46,6 +54,8 @@ final class Failures {
               "An object, array or collection would pass "
                   + (Limits.OBJECT_BYTES >> 20)
                   + " MiB. Split it, or use a ConcurrentHashMap, which has no such limit.";
+          case COLLECTED ->
+              "It stores or changes an object that is not in the heap." + WHY_COLLECTED;
           case DEPENDS_ON_REFUSED ->
               "The thread may have seen another thread's changes, which were then refused. Take the"
                   + " lock again and repeat the work.";

@@ -64,6 +64,9 @@ public final class Handle extends Ref {
   /** Set by the cache and cleared by the next use, which is how the cache hears of one. */
   boolean watched;
 
+  /** The last of this node's reports in answer to which the stripe called it unreachable. */
+  int unreachableIn;
+
   Handle(long id, Creation creation) {
     super(id);
     this.creation = creation;

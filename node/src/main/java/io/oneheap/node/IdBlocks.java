@@ -10,7 +10,7 @@ import java.util.concurrent.locks.ReentrantLock;
  * heap itself, so the stripe needs no message for it. Thread-safe.
  */
 final class IdBlocks {
-  private static final long BLOCK = 1 << 18;
+  private static final long BLOCK = Ids.WELL_KNOWN_SERIALS;
 
   /** The counter is the one entry of a map of its own. Serial numbers below a block are fixed. */
   private static final Ref COUNTERS = new Ref(Ids.of(2, 0));
@@ -46,7 +46,7 @@ final class IdBlocks {
     node.acquire(strand, bucket, Mode.WRITE);
     try {
       long first = node.read(strand, bucket).get(2) instanceof Long free ? free : BLOCK;
-      node.set(strand, bucket, 0, COUNTERS);
+      node.set(strand, bucket, 0, node.handle(COUNTERS.id()));
       node.set(strand, bucket, 1, "serial");
       node.set(strand, bucket, 2, first + BLOCK);
       return first;

@@ -26,6 +26,7 @@ final class Incarnation implements ToNode {
   final Batches batches;
   final Scans scans;
   final Moments moments;
+  private final Holdings holdings;
 
   private long id;
   private boolean joined;
@@ -42,12 +43,13 @@ final class Incarnation implements ToNode {
     link = new StripeLink(settings.servers(), environment);
     lease = new Lease(environment.clock());
     stalls = new Stalls(lease, environment.clock(), settings.timeLimit().toNanos());
-    cache = new Cache(settings.cacheBytes());
+    cache = new Cache(settings.cacheBytes(), environment.collector());
     copies = new Copies(link, cache, lease);
     locks = new Locks(link, cache, environment.clock());
     batches = new Batches(link, cache, copies, locks);
     scans = new Scans(link, cache);
     moments = new Moments(link, cache, copies);
+    holdings = new Holdings(link, cache, environment.collector(), this::letGo);
     id = environment.random().nextLong();
     link.deliverTo(this);
   }
@@ -76,6 +78,16 @@ final class Incarnation implements ToNode {
       copies.hideAll();
     }
     stalls.wakeOverdue();
+    holdings.tick();
+  }
+
+  /** Frees a handle's grant and copy for its eviction, unless its lock is in use. */
+  boolean letGo(Handle handle) {
+    boolean idle = locks.letGo(handle);
+    if (idle) {
+      copies.letGo(handle);
+    }
+    return idle;
   }
 
   /** The request goes behind the unacknowledged batches, so they still get their results. */
@@ -239,6 +251,18 @@ final class Incarnation implements ToNode {
   public void momentLost(long moment) {
     link.expectActive();
     moments.onLost(moment);
+  }
+
+  @Override
+  public void report(int pieceIds, long gainBytes) {
+    link.expectActive();
+    holdings.onReport(pieceIds, gainBytes);
+  }
+
+  @Override
+  public void unreachable(long[] ids) {
+    link.expectActive();
+    holdings.onUnreachable(ids);
   }
 
   private void shown(long stamp) {

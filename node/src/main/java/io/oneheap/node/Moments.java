@@ -109,7 +109,7 @@ final class Moments {
     } else {
       Handle handle = cache.handle(id);
       handle.type = type;
-      moment.keep(handle, Slots.read(body));
+      moment.keep(handle, Slots.read(body, cache.handles::refer));
     }
     moment.strand.wake();
   }
@@ -124,7 +124,9 @@ final class Moments {
 
   private static @Nullable Slots known(Moment moment, Handle handle) {
     Slots copy = handle.goodCopy();
-    return copy != null && handle.isAsOldAs(moment.stamp) ? copy : moment.versions.get(handle);
+    return copy == Slots.COLLECTED || (copy != null && handle.isAsOldAs(moment.stamp))
+        ? copy
+        : moment.versions.get(handle);
   }
 
   private void askToOpen(Moment moment) {

@@ -4,8 +4,8 @@ import io.oneheap.HeapException;
 import io.oneheap.HeapSetupException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.NodeStatistics;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
-import io.oneheap.protocol.Ref;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -71,15 +71,19 @@ public final class Node implements AutoCloseable {
     return runner.call(() -> core.guardOf(object));
   }
 
-  /** Returns the handle that a slot refers to. Only the first call for a slot takes the mutex. */
+  /** Returns the handle that a slot refers to. */
   public Handle resolve(Slots slots, int slot) {
-    Ref ref = (Ref) Objects.requireNonNull(slots.get(slot));
-    if (ref instanceof Handle known) {
-      return known;
+    return (Handle) Objects.requireNonNull(slots.get(slot));
+  }
+
+  /**
+   * Throws if a map has been collected. Call it after reading the map's buckets, which would seem
+   * to be merely empty.
+   */
+  public void requireUncollected(Strand strand, Handle map) {
+    if (Ids.isMortal(map.id())) {
+      read(strand, map);
     }
-    Handle handle = handle(ref.id());
-    slots.remember(slot, handle);
-    return handle;
   }
 
   /** Returns an id for a new object. Rarely, it waits for the stripe. */
@@ -246,7 +250,9 @@ public final class Node implements AutoCloseable {
   /** Returns up to {@code limit} of a concurrent map's buckets with ids above {@code after}. */
   public Page scan(Handle map, long after, int limit) {
     Strand strand = strand();
-    return runner.block(() -> core.scan(strand, map, after, limit));
+    Page page = runner.block(() -> core.scan(strand, map, after, limit));
+    requireUncollected(strand, map);
+    return page;
   }
 
   /** See {@link NodeCore#draftedBuckets}. */

@@ -282,7 +282,7 @@ public final class NodeCore {
 
   /** Brings the cache within its bound, and sends what has gathered. */
   public void flush() {
-    node.cache.trim(this::letGo);
+    node.cache.trim(node::letGo);
     node.copies.sendDrops();
     node.link.flush();
   }
@@ -310,6 +310,9 @@ public final class NodeCore {
         version =
             moment == null ? node.copies.read(strand, handle) : node.moments.read(moment, handle);
       }
+      if (version == Slots.COLLECTED) {
+        throw sections.fail(strand, Failures.COLLECTED);
+      }
       if (!sections.finish(strand, version != null)) {
         strand.fetched = null; // After a lapse it could be any age.
       }
@@ -333,13 +336,5 @@ public final class NodeCore {
     }
     Slots base = readBeneathDraft(strand, handle);
     return base == null ? null : node.batches.draft(strand, handle, base);
-  }
-
-  private boolean letGo(Handle handle) {
-    boolean idle = node.locks.letGo(handle);
-    if (idle) {
-      node.copies.letGo(handle);
-    }
-    return idle;
   }
 }

@@ -14,6 +14,7 @@ import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
 import java.util.function.IntToLongFunction;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +32,9 @@ public final class Slots {
   private static final VarHandle SHORTS = view(short[].class);
   private static final VarHandle INTS = view(int[].class);
   private static final VarHandle LONGS = view(long[].class);
+
+  /** Stands for the copy of an object that the stripe does not have. No thread is shown it. */
+  static final Slots COLLECTED = of();
 
   private final Object root;
 
@@ -88,11 +92,11 @@ public final class Slots {
     return new Slots(root, length, width, 0);
   }
 
-  static Slots read(Input in) {
+  static Slots read(Input in, LongFunction<Handle> handles) {
     int width = Body.readWidth(in);
     int length = Body.readLength(in);
     if (width == Body.VALUES) {
-      return values(length, slot -> Values.read(in));
+      return values(length, slot -> Values.read(in, handles));
     }
     Object root =
         build(
@@ -175,11 +179,6 @@ public final class Slots {
   /** Estimates the heap that this keeps alive. */
   long weightBytes() {
     return 48 + (long) length * (width == Body.VALUES ? 4 : width) + weight;
-  }
-
-  /** Swaps a reference for the equal handle. Racing readers see one or the other. */
-  void remember(int slot, Handle handle) {
-    ((Object[]) node(0, slot))[slot & MASK] = handle;
   }
 
   /** Applies {@link io.oneheap.protocol.Changes.Visitor#set}. */
@@ -288,7 +287,7 @@ public final class Slots {
     }
   }
 
-  /** A reference counts for the handle that it may come to keep alive. */
+  /** A reference counts for the handle that it keeps alive. */
   private static long weigh(@Nullable Object value) {
     if (value instanceof String text) {
       return 44L + text.length();

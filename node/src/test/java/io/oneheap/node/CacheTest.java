@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 class CacheTest {
   private static final long CAPACITY = 1_000L * Handle.WEIGHT_BYTES;
 
-  private final Cache cache = new Cache(CAPACITY);
+  private final Cache cache = new Cache(CAPACITY, new JvmCollector());
 
   @Test
   void aScanTenTimesTheCacheLeavesTheHotSetInPlace() {

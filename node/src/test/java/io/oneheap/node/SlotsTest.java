@@ -48,7 +48,7 @@ class SlotsTest {
       }
       Output out = new Output();
       slots.write(out);
-      Slots decoded = Slots.read(out.toInput());
+      Slots decoded = Slots.read(out.toInput(), id -> Handle.create(id, 1));
       assertThat(contents(decoded)).isEqualTo(twin);
       assertThat(decoded.weightBytes()).isEqualTo(slots.weightBytes());
     }

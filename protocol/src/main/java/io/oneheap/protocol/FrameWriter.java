@@ -35,20 +35,4 @@ public abstract class FrameWriter {
     }
     return frame.writeByte(tag);
   }
-
-  static Output writeIds(Output out, long[] ids) {
-    out.writeVar(ids.length);
-    for (long id : ids) {
-      out.writeVar(id);
-    }
-    return out;
-  }
-
-  static long[] readIds(Input in) {
-    long[] ids = new long[in.readCount(Limits.IDS_PER_MESSAGE)];
-    for (int i = 0; i < ids.length; i++) {
-      ids[i] = Ids.read(in);
-    }
-    return ids;
-  }
 }

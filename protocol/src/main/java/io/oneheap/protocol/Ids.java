@@ -9,6 +9,11 @@ public final class Ids {
   public static final int PARTITIONS = 1 << PARTITION_BITS;
   private static final long BUCKET = PARTITIONS;
 
+  /**
+   * Serial numbers below this are fixed by convention. They are where garbage collection starts.
+   */
+  public static final long WELL_KNOWN_SERIALS = 1 << 18;
+
   private Ids() {}
 
   /** Returns the id of an ordinary object. Serial numbers start at 1. */
@@ -34,6 +39,15 @@ public final class Ids {
     return (id & BUCKET) != 0;
   }
 
+  public static boolean isWellKnown(long id) {
+    return !isBucket(id) && id < of(WELL_KNOWN_SERIALS, 0);
+  }
+
+  /** Returns whether an id is of no use unless its object has been created and not collected. */
+  public static boolean isMortal(long id) {
+    return !isBucket(id) && !isWellKnown(id);
+  }
+
   public static int partition(long id) {
     return (int) (id & (PARTITIONS - 1));
   }
@@ -45,5 +59,21 @@ public final class Ids {
       throw new MalformedException(id + " is not an id");
     }
     return id;
+  }
+
+  public static Output writeAll(Output out, long[] ids) {
+    out.writeVar(ids.length);
+    for (long id : ids) {
+      out.writeVar(id);
+    }
+    return out;
+  }
+
+  public static long[] readAll(Input in) {
+    long[] ids = new long[in.readCount(Limits.IDS_PER_MESSAGE)];
+    for (int i = 0; i < ids.length; i++) {
+      ids[i] = read(in);
+    }
+    return ids;
   }
 }

@@ -7,7 +7,9 @@ public enum Refusal {
   /** An object would pass {@link Limits#OBJECT_BYTES}. */
   OBJECT_TOO_LARGE,
   /** The batch may depend on one that was refused. */
-  DEPENDS_ON_REFUSED;
+  DEPENDS_ON_REFUSED,
+  /** The batch stores or changes an object that was collected, or never was in this heap. */
+  COLLECTED;
 
   private static final Refusal[] ALL = values();
 

@@ -59,7 +59,7 @@ public interface ToNode {
 
   /**
    * Gives an object, asked for or not, and follows it. One that does not exist, such as an empty
-   * bucket, has stamp 0, type 0 and no slots.
+   * bucket or a collected object, has stamp 0, type 0 and no slots.
    */
   void copy(long id, long stamp, int type, Input body);
 
@@ -85,4 +85,16 @@ public interface ToNode {
 
   /** Answers a request for a moment that the stripe had no more room to keep. */
   void momentLost(long moment);
+
+  /**
+   * Asks for every {@linkplain Ids#isMortal mortal} id that the node could use at this point in the
+   * stream. It answers with {@link ToStripe#holds}.
+   *
+   * @param pieceIds the most ids in one answer
+   * @param gainBytes what the stripe hopes to gain if nodes let go of what no root reaches
+   */
+  void report(int pieceIds, long gainBytes);
+
+  /** Answers each piece of a report with those of its ids that no root reached. It is a hint. */
+  void unreachable(long[] ids);
 }

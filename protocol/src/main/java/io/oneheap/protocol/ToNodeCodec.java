@@ -25,6 +25,8 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   private static final int MOMENT_OPENED = 16;
   private static final int PAST_COPY = 17;
   private static final int MOMENT_LOST = 18;
+  private static final int REPORT = 19;
+  private static final int UNREACHABLE = 20;
   private static final int MAX_SERVERS = 3;
 
   public ToNodeCodec(Connection connection) {
@@ -48,7 +50,7 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
           to.copy(Ids.read(in), in.readVar(), in.readInt(Integer.MAX_VALUE), in.readSized());
       case UNCHANGED -> to.unchanged(Ids.read(in), in.readVar());
       case INVALIDATE -> to.invalidate(Ids.read(in));
-      case PAGE -> to.page(in.readVar(), in.readVar(), readIds(in), in.readBoolean());
+      case PAGE -> to.page(in.readVar(), in.readVar(), Ids.readAll(in), in.readBoolean());
       case PROBE -> to.probe(Ids.read(in), in.readVar());
       case BUSY -> to.busy(Ids.read(in), in.readInt(Integer.MAX_VALUE));
       case MOMENT_OPENED -> to.momentOpened(in.readVar(), in.readVar());
@@ -60,6 +62,8 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
               in.readInt(Integer.MAX_VALUE),
               in.readSized());
       case MOMENT_LOST -> to.momentLost(in.readVar());
+      case REPORT -> to.report(in.readInt(Limits.IDS_PER_MESSAGE), in.readVar());
+      case UNREACHABLE -> to.unreachable(Ids.readAll(in));
       default -> throw new MalformedException("unknown message " + tag);
     }
   }
@@ -144,7 +148,7 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
 
   @Override
   public void page(long request, long entries, long[] buckets, boolean more) {
-    writeIds(begin(PAGE).writeVar(request).writeVar(entries), buckets).writeBoolean(more);
+    Ids.writeAll(begin(PAGE).writeVar(request).writeVar(entries), buckets).writeBoolean(more);
   }
 
   @Override
@@ -170,5 +174,15 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   @Override
   public void momentLost(long moment) {
     begin(MOMENT_LOST).writeVar(moment);
+  }
+
+  @Override
+  public void report(int pieceIds, long gainBytes) {
+    begin(REPORT).writeVar(pieceIds).writeVar(gainBytes);
+  }
+
+  @Override
+  public void unreachable(long[] ids) {
+    Ids.writeAll(begin(UNREACHABLE), ids);
   }
 }

@@ -86,6 +86,9 @@ public interface ToStripe {
 
   void closeMoment(long moment);
 
+  /** Gives a piece of a {@link ToNode#report}. The next waits for {@link ToNode#unreachable}. */
+  void holds(long[] ids, boolean more);
+
   /** Asks to extend the lease. The stripe echoes {@code sentAt} and never reads it. */
   void renew(long sentAt);
 

@@ -25,6 +25,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   private static final int FETCH_AT = 16;
   private static final int SCAN_AT = 17;
   private static final int CLOSE_MOMENT = 18;
+  private static final int HOLDS = 19;
 
   public ToStripeCodec(Connection connection) {
     super(connection);
@@ -54,7 +55,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
       case WITHDRAW -> to.withdraw(Ids.read(in));
       case GIVE_BACK -> to.giveBack(Ids.read(in), in.readVar(), Mode.read(in), in.readVar());
       case FETCH -> to.fetch(readWants(in));
-      case DROP -> to.drop(readIds(in));
+      case DROP -> to.drop(Ids.readAll(in));
       case SCAN ->
           to.scan(in.readVar(), Ids.read(in), in.readVar(), in.readInt(Limits.IDS_PER_MESSAGE));
       case RENEW -> to.renew(in.readFixed());
@@ -62,7 +63,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
       case PROBE -> to.probe(Ids.read(in), in.readInt(Integer.MAX_VALUE));
       case BUSY -> to.busy(Ids.read(in), in.readVar());
       case OPEN_MOMENT -> to.openMoment(in.readVar());
-      case FETCH_AT -> to.fetchAt(in.readVar(), readIds(in));
+      case FETCH_AT -> to.fetchAt(in.readVar(), Ids.readAll(in));
       case SCAN_AT ->
           to.scanAt(
               in.readVar(),
@@ -71,6 +72,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
               in.readVar(),
               in.readInt(Limits.IDS_PER_MESSAGE));
       case CLOSE_MOMENT -> to.closeMoment(in.readVar());
+      case HOLDS -> to.holds(Ids.readAll(in), in.readBoolean());
       default -> throw new MalformedException("unknown message " + tag);
     }
   }
@@ -132,7 +134,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
 
   @Override
   public void drop(long[] ids) {
-    writeIds(begin(DROP), ids);
+    Ids.writeAll(begin(DROP), ids);
   }
 
   @Override
@@ -167,7 +169,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
 
   @Override
   public void fetchAt(long moment, long[] ids) {
-    writeIds(begin(FETCH_AT).writeVar(moment), ids);
+    Ids.writeAll(begin(FETCH_AT).writeVar(moment), ids);
   }
 
   @Override
@@ -183,6 +185,11 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   @Override
   public void closeMoment(long moment) {
     begin(CLOSE_MOMENT).writeVar(moment);
+  }
+
+  @Override
+  public void holds(long[] ids, boolean more) {
+    Ids.writeAll(begin(HOLDS), ids).writeBoolean(more);
   }
 
   private static void writeWants(Output out, List<Want> wants) {

@@ -4,6 +4,7 @@ import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.LongConsumer;
+import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -63,10 +64,15 @@ public final class Values {
   }
 
   public static @Nullable Object read(Input in) {
-    return read(in, 0);
+    return read(in, Ref::new);
   }
 
-  private static @Nullable Object read(Input in, int depth) {
+  /** Reads a value, with whatever {@code refs} gives for each id in it. */
+  public static @Nullable Object read(Input in, LongFunction<? extends Ref> refs) {
+    return read(in, refs, 0);
+  }
+
+  private static @Nullable Object read(Input in, LongFunction<? extends Ref> refs, int depth) {
     int tag = in.readByte();
     return switch (tag) {
       case NULL -> null;
@@ -82,8 +88,8 @@ public final class Values {
       case DOUBLE -> Double.valueOf(Double.longBitsToDouble(in.readFixed()));
       case LATIN1 -> readLatin1(in);
       case UTF16 -> readUtf16(in);
-      case REF -> new Ref(Ids.read(in));
-      case COMPOSITE -> readComposite(in, depth);
+      case REF -> refs.apply(Ids.read(in));
+      case COMPOSITE -> readComposite(in, refs, depth);
       default -> throw unknown(tag);
     };
   }
@@ -163,12 +169,12 @@ public final class Values {
     return new String(chars);
   }
 
-  private static Composite readComposite(Input in, int depth) {
+  private static Composite readComposite(Input in, LongFunction<? extends Ref> refs, int depth) {
     int type = in.readInt(Integer.MAX_VALUE);
     // Grows as parts arrive, since each level of nesting could claim all the input that is left.
     List<@Nullable Object> parts = new ArrayList<>();
     for (int left = readPartCount(in, depth); left > 0; left--) {
-      parts.add(read(in, depth + 1));
+      parts.add(read(in, refs, depth + 1));
     }
     return new Composite(type, parts.toArray());
   }

@@ -117,6 +117,7 @@ final class Samples {
     to.fetchAt(18, new long[] {19, 20});
     to.scanAt(21, 22, ID, Ids.bucket(23), 24);
     to.closeMoment(25);
+    to.holds(new long[] {26, 27}, true);
   }
 
   static void messages(ToNode to) {
@@ -140,6 +141,8 @@ final class Samples {
     to.momentOpened(17, 18);
     to.pastCopy(19, ID, 20, 21, new Input(body()));
     to.momentLost(22);
+    to.report(23, 24);
+    to.unreachable(new long[] {25, 26});
   }
 
   static byte[] toStripeFrame() {

@@ -6,6 +6,7 @@ import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.ToNode;
 import io.oneheap.store.ObjectStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -22,6 +23,7 @@ final class Active implements SavedState.Observer {
   final Locks locks;
   final Copies copies;
   final Moments moments;
+  final Collector collector;
 
   private final SavedState saved;
   private final ServerSettings settings;
@@ -49,6 +51,7 @@ final class Active implements SavedState.Observer {
     this.locks = new Locks(tokens::next, counters);
     this.copies = new Copies(saved.store());
     this.moments = new Moments(saved, copies);
+    this.collector = new Collector(saved, log, moments, members.values(), settings, counters);
     this.lastLoggedStamp = saved.lastStamp();
     // Each gets a full lease from now, which outlasts any that an earlier view renewed.
     for (Incarnation inherited : saved.roster().live()) {
@@ -181,6 +184,7 @@ final class Active implements SavedState.Observer {
     var batch =
         new Records.Batch(
             member.incarnation, number, confirmed, dependsFrom, ++lastLoggedStamp, full, changes);
+    collector.logging(changes);
     log.append(out -> Records.batch(out, batch));
   }
 
@@ -211,6 +215,11 @@ final class Active implements SavedState.Observer {
     tokens.eraSaved(era);
   }
 
+  @Override
+  public void freed(LongList ids) {
+    copies.changed(new ObjectStore.Outcome(null, ids, LongList.of()), null);
+  }
+
   void tick(long elapsedNanos) {
     long renewableNanos = log.isStalledAfter(elapsedNanos) ? 0 : elapsedNanos;
     for (Member member : members.values()) {
@@ -221,6 +230,7 @@ final class Active implements SavedState.Observer {
     }
     locks.tick();
     copies.tick();
+    collector.tick(elapsedNanos);
   }
 
   /** From here on the member is ignored. It keeps its locks until the record is saved. */

@@ -124,6 +124,7 @@ final class Copies {
 
   /** Returns whether the copy was not followed before. */
   private boolean follow(Feed feed, long id) {
+    store.marking().keep(id); // The node may have made its report already.
     if (!followers.add(id, feed.number)) {
       return false;
     }

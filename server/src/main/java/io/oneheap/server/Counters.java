@@ -9,6 +9,8 @@ final class Counters {
   long nodeBytesReceived;
   long peerBytesSent;
   long peerBytesReceived;
+  long garbageCycles;
+  long freedObjects;
 
   ServerStatus.Counters toStatus() {
     return new ServerStatus.Counters(
@@ -18,6 +20,8 @@ final class Counters {
         nodeBytesSent,
         nodeBytesReceived,
         peerBytesSent,
-        peerBytesReceived);
+        peerBytesReceived,
+        garbageCycles,
+        freedObjects);
   }
 }

@@ -3,6 +3,7 @@ package io.oneheap.server;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Want;
 import io.oneheap.store.ObjectStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
@@ -10,6 +11,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /**
@@ -83,11 +85,20 @@ final class Moments {
     trim();
   }
 
+  /** Reports the body of each old version that an open moment can still read. */
+  void forEachPast(Consumer<Input> action) {
+    pasts.forEach(past -> action.accept(past.version().body()));
+  }
+
   void answer(Feed feed, long moment, long id) {
     Long stamp = open.get(new Key(feed, moment));
     if (stamp == null) {
       feed.outbox.now().momentLost(moment);
       return;
+    }
+    saved.store().marking().keep(id);
+    if (Ids.isMortal(id) && saved.store().stamp(id) == 0) {
+      copies.answer(feed, new Want(id, 0)); // No later moment will have it either.
     }
     copies.sendNeighbours(feed, id); // The node can use those that have not changed since.
     ObjectStore.Version version = at(id, stamp);

@@ -279,6 +279,12 @@ final class NodeSession implements ToStripe {
     active().moments.close(feed, moment);
   }
 
+  @Override
+  public void holds(long[] ids, boolean more) {
+    Member holder = welcomedMember();
+    active().collector.reports.holds(holder, ids, more);
+  }
+
   /** One renewal waits for the log at a time. Of those that arrive meanwhile, the last is next. */
   @Override
   public void renew(long sentAt) {

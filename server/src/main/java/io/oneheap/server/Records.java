@@ -1,5 +1,6 @@
 package io.oneheap.server;
 
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 
@@ -11,6 +12,9 @@ final class Records {
   private static final int BATCH = 2;
   private static final int EXPIRY = 3;
   private static final int TOKEN_ERA = 4;
+  private static final int DOUBT = 5;
+  private static final int VERDICT = 6;
+  private static final int FREE = 7;
 
   private Records() {}
 
@@ -37,6 +41,12 @@ final class Records {
     void expiry(long incarnation);
 
     void tokenEra(long era);
+
+    void doubt(boolean doubted, long[] ids);
+
+    void verdict();
+
+    void free(long[] ids);
   }
 
   static void noOp(Output out) {
@@ -66,6 +76,18 @@ final class Records {
     begin(out, TOKEN_ERA).writeVar(era);
   }
 
+  static void doubt(Output out, boolean doubted, long[] ids) {
+    Ids.writeAll(begin(out, DOUBT).writeBoolean(doubted), ids);
+  }
+
+  static void verdict(Output out) {
+    begin(out, VERDICT);
+  }
+
+  static void free(Output out, long[] ids) {
+    Ids.writeAll(begin(out, FREE), ids);
+  }
+
   static void read(Input in, Visitor to) {
     int kind = readKind(in);
     switch (kind) {
@@ -74,6 +96,9 @@ final class Records {
       case BATCH -> to.batch(readBatch(in));
       case EXPIRY -> to.expiry(in.readFixed());
       case TOKEN_ERA -> to.tokenEra(in.readVar());
+      case DOUBT -> to.doubt(in.readBoolean(), Ids.readAll(in));
+      case VERDICT -> to.verdict();
+      case FREE -> to.free(Ids.readAll(in));
       default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
     }
   }

@@ -30,6 +30,8 @@ final class SavedState implements Records.Visitor {
     void expired(Incarnation incarnation);
 
     void tokenEra(long era);
+
+    void freed(LongList ids);
   }
 
   private final ObjectStore store;
@@ -109,6 +111,25 @@ final class SavedState implements Records.Visitor {
     tokenEra = era;
     if (observer != null) {
       observer.tokenEra(era);
+    }
+  }
+
+  @Override
+  public void doubt(boolean doubted, long[] ids) {
+    store.verdict().doubt(ids, doubted);
+  }
+
+  @Override
+  public void verdict() {
+    store.verdict().pass();
+  }
+
+  @Override
+  public void free(long[] ids) {
+    LongList freed = store.verdict().free(ids);
+    counters.freedObjects += freed.size();
+    if (observer != null) {
+      observer.freed(freed);
     }
   }
 

@@ -281,6 +281,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
     @Override
     public void deactivated() {
+      Objects.requireNonNull(active).collector.abandon();
       active = null;
       LOG.info("No longer serving view {}", role.view());
       announceRole();

@@ -129,7 +129,8 @@ public final class ServerMain implements Callable<Integer> {
           "This JVM's direct memory allows a capacity of %dm. Start it with -XX:MaxDirectMemorySize=%dm."
               .formatted(mostBytes >> 20, (capacityBytes >> 19) + 1));
     }
-    return new ServerSettings(servers, index, capacityBytes, ReplicaSettings.DEFAULTS);
+    return new ServerSettings(
+        servers, index, capacityBytes, ReplicaSettings.DEFAULTS, GarbageSettings.DEFAULTS);
   }
 
   private static long directMemoryBytes() {

@@ -15,7 +15,11 @@ import java.util.Set;
  *     grow the store are refused
  */
 public record ServerSettings(
-    List<Address> servers, int self, long capacityBytes, ReplicaSettings replica) {
+    List<Address> servers,
+    int self,
+    long capacityBytes,
+    ReplicaSettings replica,
+    GarbageSettings garbage) {
   /** Every view gives the same lease, so a new active knows how long its predecessor's can last. */
   public static final long LEASE_NANOS = 3_000_000_000L;
 

@@ -48,7 +48,7 @@ public record ServerStatus(
   public record Contents(
       long nodes, long objects, long storeBytes, long capacityBytes, long grants) {}
 
-  /** Totals since the process started. Bytes include frame headers. */
+  /** Totals since the process started. Bytes include frame headers. Only an active runs cycles. */
   public record Counters(
       long batches,
       long grants,
@@ -56,7 +56,9 @@ public record ServerStatus(
       long nodeBytesSent,
       long nodeBytesReceived,
       long peerBytesSent,
-      long peerBytesReceived) {}
+      long peerBytesReceived,
+      long garbageCycles,
+      long freedObjects) {}
 
   public boolean isActive() {
     return role.equals("active");
@@ -77,6 +79,7 @@ public record ServerStatus(
     out.writeVar(counters.batches).writeVar(counters.grants).writeVar(counters.recalls);
     out.writeVar(counters.nodeBytesSent).writeVar(counters.nodeBytesReceived);
     out.writeVar(counters.peerBytesSent).writeVar(counters.peerBytesReceived);
+    out.writeVar(counters.garbageCycles).writeVar(counters.freedObjects);
     writeTexts(out, warnings);
     return out.toArray();
   }
@@ -93,6 +96,8 @@ public record ServerStatus(
         new Log(in.readVar(), in.readVar(), in.readText()),
         new Contents(in.readVar(), in.readVar(), in.readVar(), in.readVar(), in.readVar()),
         new Counters(
+            in.readVar(),
+            in.readVar(),
             in.readVar(),
             in.readVar(),
             in.readVar(),

@@ -31,6 +31,14 @@ final class TestNode implements Connection.Listener, ToNode {
 
   final List<Role> roles = new ArrayList<>();
   final List<Long> renewals = new ArrayList<>();
+
+  /** What it reports holding, and which of that the stripe last called unreachable. */
+  final List<Long> held = new ArrayList<>();
+
+  long[] unreachable = {};
+  long gainBytes;
+  boolean withholdsReport;
+  boolean owesReport;
   Pipe pipe;
   long connections;
   long highestStamp;
@@ -54,6 +62,7 @@ final class TestNode implements Connection.Listener, ToNode {
   /** Opens a new connection, and leaves any old one as it is. */
   void connect(TestServer server) {
     checkedIn = false;
+    owesReport = false;
     pipe = stripe.dial(server, this);
     pipe.send(Greeting.NODE.frame());
     stripe.settle();
@@ -85,6 +94,13 @@ final class TestNode implements Connection.Listener, ToNode {
   void keepLease() {
     if (checkedIn && !frozen) {
       say(s -> s.renew(0));
+    }
+  }
+
+  void reportIfAsked() {
+    if (owesReport && !withholdsReport && !frozen) {
+      owesReport = false;
+      say(s -> s.holds(held.stream().mapToLong(Long::longValue).toArray(), false));
     }
   }
 
@@ -256,5 +272,16 @@ final class TestNode implements Connection.Listener, ToNode {
   @Override
   public void momentLost(long moment) {
     heard.add("lost " + moment);
+  }
+
+  @Override
+  public void report(int pieceIds, long gain) {
+    owesReport = true;
+    gainBytes = gain;
+  }
+
+  @Override
+  public void unreachable(long[] ids) {
+    unreachable = ids;
   }
 }

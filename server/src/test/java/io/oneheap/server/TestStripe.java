@@ -33,6 +33,10 @@ final class TestStripe {
   }
 
   TestStripe(int size, long capacityBytes, ReplicaSettings replica) {
+    this(size, capacityBytes, replica, GarbageSettings.DEFAULTS);
+  }
+
+  TestStripe(int size, long capacityBytes, ReplicaSettings replica, GarbageSettings garbage) {
     List<Address> addresses =
         IntStream.range(0, size).mapToObj(i -> new Address("server", i + 1)).toList();
     for (int i = 0; i < size; i++) {
@@ -42,7 +46,8 @@ final class TestStripe {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      servers.add(start(new ServerSettings(addresses, i, capacityBytes, replica), directory));
+      servers.add(
+          start(new ServerSettings(addresses, i, capacityBytes, replica, garbage), directory));
     }
     awaitServing();
   }
@@ -127,6 +132,7 @@ final class TestStripe {
     nowNanos += nanos;
     servers.forEach(server -> server.core.tick());
     settle();
+    nodes.forEach(TestNode::reportIfAsked);
     if (renewalsDue) {
       nodes.forEach(TestNode::keepLease);
     }

@@ -6,6 +6,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -71,12 +72,20 @@ final class Census {
     }
   }
 
-  private static @Nullable Object valueOf(Field field, Object object) {
+  static @Nullable Object valueOf(Field field, Object object) {
     try {
       field.setAccessible(true);
       return field.get(object);
     } catch (IllegalAccessException e) {
       throw new LinkageError("The cores are on the class path, so their fields are open.", e);
+    }
+  }
+
+  static Object valueOf(String field, Object object) {
+    try {
+      return Objects.requireNonNull(valueOf(object.getClass().getDeclaredField(field), object));
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError("The product has changed.", e);
     }
   }
 }

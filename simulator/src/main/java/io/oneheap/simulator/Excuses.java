@@ -57,7 +57,8 @@ final class Excuses {
   void checkFailure(HeapException failure, SimulatedNode node, int incarnation, long sinceNanos) {
     boolean justified;
     if (failure instanceof BatchRefusedException) {
-      justified = simulation.storeMayFill();
+      // A refusal also takes the node's later batches that depend on any earlier one.
+      justified = simulation.storeMayFill() || node.storedGarbage;
     } else if (failure instanceof LeaseExpiredException) {
       justified = node.incarnation() != incarnation;
     } else {

@@ -18,6 +18,10 @@ enum Promise {
   HONEST_FAILURES,
   NO_FAILURE_WITHOUT_CAUSE,
   NO_STALE_SERVICE,
+  /** Nothing is collected that a root reaches, or that a node with an unbroken lease holds. */
+  KEEPS_LIVE_OBJECTS,
+  /** What nothing reaches or holds is freed, though nodes had cached it. */
+  FREES_GARBAGE,
   PROGRESS,
   /** With the work over, no lock, queue or cache holds what it should have let go. */
   DRAINS;

@@ -1,5 +1,6 @@
 package io.oneheap.simulator;
 
+import io.oneheap.server.GarbageSettings;
 import io.oneheap.simulator.world.World;
 import java.util.List;
 import java.util.SortedMap;
@@ -21,6 +22,9 @@ final class RandomRun {
     for (SimulatedServer server : simulation.servers) {
       long latencyNanos = world.pick(List.of(100, 1000, 1000, 8000)) * World.MICROSECOND;
       server.disk.setLatency(latencyNanos / 10, latencyNanos);
+    }
+    if (!simulation.setup.garbage().equals(GarbageSettings.DEFAULTS)) {
+      simulation.garden.open();
     }
     Workload workload = new Workload(simulation);
     for (long count = world.between(2, 4); count > 0; count--) {
@@ -51,7 +55,13 @@ final class RandomRun {
         world.pick(List.of(200, 1500, 30_000, 30_000)) * World.MILLISECOND,
         world.oneIn(4) ? world.between(0, 1500) : Setup.ROOMY,
         Setup.replica(
-            world.pick(List.of(2 << 10, 16 << 10)),
-            world.pick(List.of(1 << 10, 8 << 10, 1 << 20))));
+            world.pick(List.of(2 << 10, 16 << 10)), world.pick(List.of(1 << 10, 8 << 10, 1 << 20))),
+        world.oneIn(2) ? GarbageSettings.DEFAULTS : drawBriskCollection(world));
+  }
+
+  /** Many cycles fit in a run with these, so it gets a garden. */
+  private static GarbageSettings drawBriskCollection(World world) {
+    long restNanos = world.pick(List.of(5, 30, 100)) * World.MILLISECOND;
+    return new GarbageSettings(world.pick(List.of(4, 32, 4096)), restNanos, 0);
   }
 }

@@ -1,6 +1,7 @@
 package io.oneheap.simulator;
 
 import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.server.GarbageSettings;
 import io.oneheap.simulator.world.World;
 
 /**
@@ -15,7 +16,8 @@ record Setup(
     double drift,
     long timeLimitNanos,
     long spareBytes,
-    ReplicaSettings replica) {
+    ReplicaSettings replica,
+    GarbageSettings garbage) {
   static final long ROOMY = 1L << 40;
 
   /** A node's clock may run a tenth slower than a server's, so each gets half of that. */
@@ -23,7 +25,8 @@ record Setup(
 
   /** The product's times, with files small enough that a short run fills and recycles them. */
   static final Setup PLAIN =
-      new Setup(3, 2, 0, 30 * World.SECOND, ROOMY, replica(16 << 10, 32 << 10));
+      new Setup(
+          3, 2, 0, 30 * World.SECOND, ROOMY, replica(16 << 10, 32 << 10), GarbageSettings.DEFAULTS);
 
   static ReplicaSettings replica(int segmentBytes, long snapshotAfterBytes) {
     ReplicaSettings defaults = ReplicaSettings.DEFAULTS;
@@ -40,18 +43,18 @@ record Setup(
   }
 
   Setup withGroups(int count) {
-    return new Setup(count, buckets, drift, timeLimitNanos, spareBytes, replica);
+    return new Setup(count, buckets, drift, timeLimitNanos, spareBytes, replica, garbage);
   }
 
   Setup withTimeLimit(long nanos) {
-    return new Setup(groups, buckets, drift, nanos, spareBytes, replica);
+    return new Setup(groups, buckets, drift, nanos, spareBytes, replica, garbage);
   }
 
   Setup withSpareBytes(long bytes) {
-    return new Setup(groups, buckets, drift, timeLimitNanos, bytes, replica);
+    return new Setup(groups, buckets, drift, timeLimitNanos, bytes, replica, garbage);
   }
 
   Setup withReplica(ReplicaSettings settings) {
-    return new Setup(groups, buckets, drift, timeLimitNanos, spareBytes, settings);
+    return new Setup(groups, buckets, drift, timeLimitNanos, spareBytes, settings, garbage);
   }
 }

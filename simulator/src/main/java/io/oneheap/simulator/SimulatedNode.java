@@ -6,6 +6,7 @@ import io.oneheap.node.NodeCore;
 import io.oneheap.node.NodeSettings;
 import io.oneheap.node.Slots;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.simulator.world.FakeProcess;
 import java.time.Duration;
@@ -25,6 +26,7 @@ final class SimulatedNode {
   private static final long BLIND_NANOS = 2 * NodeCore.TICK_NANOS;
 
   final NodeCore core;
+  final SimulatedCollector collector = new SimulatedCollector();
   final long cacheBytes;
   final List<SimulatedThread> threads = new ArrayList<>();
 
@@ -34,11 +36,13 @@ final class SimulatedNode {
   /** For each lock, the unsaved batches of this node that its next holder is ordered after. */
   final Map<Long, List<Batch>> behindLocks = new HashMap<>();
 
+  /** Whether a batch of this node's was refused for naming a collected object. */
+  boolean storedGarbage;
+
   private final Simulation simulation;
   private final FakeProcess process;
   private final Set<Wire> wires = new LinkedHashSet<>();
 
-  /** Keeps every handle, since the collector must not decide what the core remembers. */
   private final Map<Long, Handle> handles = new HashMap<>();
 
   /** The grants that the node has, going by its messages. */
@@ -67,7 +71,9 @@ final class SimulatedNode {
     core =
         new NodeCore(
             new NodeSettings(Simulation.ADDRESSES, cacheBytes, limit, limit, host),
-            new Environment(tapped, process::clockNanos, simulation.world.random().split()));
+            new Environment(
+                tapped, process::clockNanos, simulation.world.random().split(), collector));
+    collector.addRoot(core);
     process.afterEachPass(core::flush);
     process.execute(core::tick);
     process.every(NodeCore.TICK_NANOS, core::tick);
@@ -185,8 +191,7 @@ final class SimulatedNode {
 
   void hears(Wire.Message message) {
     switch (message.kind()) {
-      case "copy" -> handle(message.id());
-      case "pastCopy" -> handle((Long) message.arguments().get(1));
+      case "refused" -> storedGarbage |= message.arguments().contains(Refusal.COLLECTED);
       case "grant" -> granted(message.id(), (Mode) message.arguments().get(1));
       case "expired" -> {
         incarnation++;

@@ -9,6 +9,7 @@ import io.oneheap.server.ServerStatus;
 import io.oneheap.simulator.world.FakeDisk;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.World;
+import io.oneheap.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -26,6 +27,7 @@ final class SimulatedServer {
   private final Address address;
   private @Nullable FakeProcess process;
   private @Nullable ServerCore core;
+  private @Nullable ObjectStore store;
   private long stoppedAtNanos;
 
   SimulatedServer(Simulation simulation, int index) {
@@ -58,7 +60,11 @@ final class SimulatedServer {
     process = next;
     ServerSettings settings =
         new ServerSettings(
-            Simulation.ADDRESSES, index, simulation.capacityBytes, simulation.setup.replica());
+            Simulation.ADDRESSES,
+            index,
+            simulation.capacityBytes,
+            simulation.setup.replica(),
+            simulation.setup.garbage());
     try {
       Host machine =
           new Host(
@@ -71,6 +77,7 @@ final class SimulatedServer {
               () -> 0);
       ServerCore started = new ServerCore(settings, machine);
       core = started;
+      store = (ObjectStore) Census.valueOf("store", Census.valueOf("saved", started));
       simulation.network.listen(next, address, started);
       next.afterEachPass(started::flush);
       next.every(ServerCore.TICK_NANOS, started::tick);
@@ -103,6 +110,11 @@ final class SimulatedServer {
 
   ServerCore core() {
     return Objects.requireNonNull(core);
+  }
+
+  /** Returns the core's own store, for checks that only read it. */
+  ObjectStore store() {
+    return Objects.requireNonNull(store);
   }
 
   ServerStatus status() {

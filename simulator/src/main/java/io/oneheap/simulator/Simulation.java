@@ -30,6 +30,7 @@ final class Simulation {
   final Layout layout;
   final Excuses excuses;
   final Faults faults;
+  final Garden garden = new Garden(this);
   final Claims claims = new Claims();
   final Cues cues = new Cues();
   final Wire.Decoder decoder = new Wire.Decoder();

@@ -59,6 +59,7 @@ final class Workload {
             ? world.between(0, world.oneIn(2) ? 1500 : 6000)
             : SimulatedNode.ROOMY_CACHE_BYTES;
     SimulatedNode node = simulation.node(host, cacheBytes);
+    simulation.garden.tend(node);
     for (long count = world.between(1, 4); count > 0; count--) {
       SimulatedThread thread = node.thread();
       thread.drive(this::drawPauseNanos, () -> next(thread));

@@ -5,13 +5,16 @@ import io.oneheap.protocol.Output;
 
 /** Where one object lies: a header, then its body. Good until any cell is removed. */
 record Cell(Region region, long start) implements Source {
-  static final int HEADER_BYTES = 28;
+  static final int HEADER_BYTES = 32;
 
   private static final int ID = 0;
   private static final int STAMP = 8;
   private static final int TYPE = 16;
   private static final int EPOCH = 20;
   private static final int SIZE = 24;
+
+  /** The mark, and below it one bit for doubt. */
+  private static final int GARBAGE = 28;
 
   long id() {
     return region.getLong(start + ID);
@@ -34,6 +37,20 @@ record Cell(Region region, long start) implements Source {
   @Override
   public int size() {
     return region.getInt(start + SIZE);
+  }
+
+  /** Returns what a {@link Marking} last left here. It is this server's own, and never saved. */
+  int mark() {
+    return region.getInt(start + GARBAGE) >>> 1;
+  }
+
+  /** Returns whether the next {@link Verdict} would condemn the object. This is saved. */
+  boolean isDoubted() {
+    return (region.getInt(start + GARBAGE) & 1) != 0;
+  }
+
+  void setGarbage(int mark, boolean doubted) {
+    region.putInt(start + GARBAGE, mark << 1 | (doubted ? 1 : 0));
   }
 
   void setId(long id) {

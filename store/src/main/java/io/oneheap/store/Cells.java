@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each size class is one {@link Region} of equal cells with no gaps: the last cell moves into
  * the place of one that is removed. So memory never fragments, and a cell only ever moves towards
- * the start of its class, which {@link Snapshot} relies on.
+ * the start of its class, which {@link Snapshot} and {@link Walk} rely on.
  */
 final class Cells {
   /** Multiples of 16 up to 256, then eight sizes for each doubling. */
@@ -78,6 +78,7 @@ final class Cells {
     Cell cell = new Cell(region(sizeClass), region(sizeClass).grow(CELL_BYTES[sizeClass]));
     cell.setId(id);
     cell.setSize(bodyBytes);
+    cell.setGarbage(0, false);
     record(cell, sizeClass);
     count++;
     usedBytes += costBytes(bodyBytes);

@@ -6,7 +6,7 @@ import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.Values;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /** Knows each map's buckets, and how many entries they hold. */
@@ -14,7 +14,7 @@ final class MapIndex {
   private static final int ENTRY_SLOTS = 3;
 
   /** A tree, since it never pauses to rehash. */
-  private final Map<Long, Contents> maps = new TreeMap<>();
+  private final TreeMap<Long, Contents> maps = new TreeMap<>();
 
   private static final class Contents {
     final SortedIds buckets = new SortedIds();
@@ -68,6 +68,11 @@ final class MapIndex {
   long[] buckets(long map, long afterBucket, int limit) {
     Contents contents = maps.get(map);
     return contents == null ? new long[0] : contents.buckets.above(afterBucket, limit);
+  }
+
+  /** Returns the lowest id above {@code after} of a map that has entries, or the highest long. */
+  long next(long after) {
+    return Objects.requireNonNullElse(maps.higherKey(after), Long.MAX_VALUE);
   }
 
   void clear() {

@@ -17,12 +17,20 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Holds objects as (id, stamp, type, body), each body in its wire encoding. An object that does not
- * exist, such as an empty bucket, reads as stamp 0, type 0 and no slots.
+ * exist, such as an empty bucket or a condemned object, reads as stamp 0, type 0 and no slots.
  */
 public final class ObjectStore {
+  /**
+   * A bucket that names no map is indexed under a well-known id, so it stays until it is emptied.
+   */
+  private static final LongList NO_MAP = LongList.of(Ids.of(0, Ids.PARTITIONS - 1));
+
   private final Cells cells;
   private final Snapshot snapshot;
   private final Planner planner;
+  private final Verdict verdict;
+  private final Marking marking;
+  private final Mentions mentions;
   private final MapIndex maps = new MapIndex();
   private final Landmarks landmarks = new Landmarks();
   private final Output readBuffer = new Output();
@@ -49,6 +57,19 @@ public final class ObjectStore {
     cells = new Cells(slabs);
     snapshot = new Snapshot(cells, slabs);
     planner = new Planner(cells, landmarks);
+    verdict = new Verdict(cells, snapshot, this::remove);
+    marking = new Marking(cells, maps, slabs);
+    mentions = new Mentions(cells, verdict);
+  }
+
+  /** Returns the saved part of garbage collection, which every server changes alike. */
+  public Verdict verdict() {
+    return verdict;
+  }
+
+  /** Returns the part of garbage collection that one server does alone. */
+  public Marking marking() {
+    return marking;
   }
 
   /**
@@ -66,17 +87,22 @@ public final class ObjectStore {
    *
    * <p>The refusal is {@link Refusal#OBJECT_TOO_LARGE} if a body would pass {@link
    * Limits#OBJECT_BYTES}, or if the bodies that grow would gain more than twice {@link
-   * Limits#BATCH_BYTES} between them, which takes far more padding than data.
+   * Limits#BATCH_BYTES} between them, which takes far more padding than data. It is {@link
+   * Refusal#COLLECTED} if the batch would store or change an object that is gone.
    *
    * @param full whether to refuse the batch if it would add to {@link #usedBytes}
    */
   public Outcome apply(Input changes, long stamp, boolean full) {
+    if (!mentions.areAllThere(changes)) {
+      return new Outcome(Refusal.COLLECTED, LongList.of(), LongList.of());
+    }
     BatchPlan plan = new BatchPlan(changes, planner);
     Refusal refusal = plan.refusal(full);
     if (refusal != null) {
       return new Outcome(refusal, LongList.of(), LongList.of());
     }
     Outcome outcome = new Outcome(null, new LongArrayList(), new LongArrayList());
+    marking.keepMentioned(changes);
     plan.forEach(rewrite -> commit(rewrite, stamp, outcome));
     return outcome;
   }
@@ -89,6 +115,9 @@ public final class ObjectStore {
     }
     if (old != null) {
       snapshot.preserve(old);
+      marking.beforeChange(old, rewrite);
+      // A cell that changes its size can slip behind the walk that would have cleared it.
+      verdict.setDoubt(old, false);
     }
     LongList mapsBefore = mapsOf(id, old);
     landmarks.keepUpTo(id, rewrite.unmovedSlots());
@@ -98,6 +127,9 @@ public final class ObjectStore {
     } else {
       now = rewrite.writeOver(old, cells, writeBuffer);
       now.describe(stamp, rewrite.type(), snapshot.epoch());
+      if (old == null) {
+        marking.added(now);
+      }
     }
     maps.update(id, mapsBefore, mapsOf(id, now));
     outcome.changed.add(id);
@@ -106,24 +138,42 @@ public final class ObjectStore {
     }
   }
 
+  private void remove(Cell cell) {
+    long id = cell.id();
+    snapshot.preserve(cell);
+    maps.update(id, mapsOf(id, cell), LongList.of());
+    landmarks.keepUpTo(id, 0);
+    cells.remove(cell);
+  }
+
+  /** Finds an object for a reader, who must not see one that is condemned. */
+  private @Nullable Cell shown(long id) {
+    Cell cell = cells.find(id);
+    return cell == null || verdict.hides(cell) ? null : cell;
+  }
+
   private LongList mapsOf(long id, @Nullable Cell cell) {
-    return cell != null && Ids.isBucket(id) ? MapIndex.mapsOf(body(cell)) : LongList.of();
+    if (cell == null || !Ids.isBucket(id)) {
+      return LongList.of();
+    }
+    LongList owners = MapIndex.mapsOf(body(cell));
+    return owners.isEmpty() ? NO_MAP : owners;
   }
 
   /** Returns the stamp of an object's last change. */
   public long stamp(long id) {
-    Cell cell = cells.find(id);
+    Cell cell = shown(id);
     return cell == null ? 0 : cell.stamp();
   }
 
   /** Returns the size of an object's body without copying it, or 0 if the object does not exist. */
   public int bodyBytes(long id) {
-    Cell cell = cells.find(id);
+    Cell cell = shown(id);
     return cell == null ? 0 : cell.size();
   }
 
   public Version read(long id) {
-    Cell cell = cells.find(id);
+    Cell cell = shown(id);
     return cell == null
         ? new Version(0, 0, Source.emptyBody())
         : new Version(cell.stamp(), cell.type(), body(cell));
@@ -169,7 +219,7 @@ public final class ObjectStore {
 
   /** Starts a snapshot of the objects as they are now, and abandons any that is unfinished. */
   public void beginSnapshot() {
-    snapshot.begin();
+    snapshot.begin(verdict.isPassed());
   }
 
   /**
@@ -202,7 +252,7 @@ public final class ObjectStore {
     Snapshot.read(chunk, this::restore);
   }
 
-  private void restore(long id, Version version) {
+  private void restore(long id, Version version, Verdict.Fate fate) {
     if (cells.find(id) != null) {
       throw new MalformedException("a snapshot holds object " + id + " twice");
     }
@@ -210,6 +260,8 @@ public final class ObjectStore {
     cell.write(0, version.body);
     cell.describe(version.stamp, version.type, snapshot.epoch());
     maps.update(id, LongList.of(), mapsOf(id, cell));
+    marking.added(cell);
+    verdict.restore(cell, fate);
   }
 
   /** Forgets every object, and abandons any snapshot. The memory is kept for reuse. */
@@ -218,5 +270,7 @@ public final class ObjectStore {
     cells.clear();
     maps.clear();
     landmarks.clear();
+    verdict.clear();
+    marking.clear();
   }
 }

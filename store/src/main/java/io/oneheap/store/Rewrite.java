@@ -7,6 +7,7 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
+import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,6 +20,10 @@ final class Rewrite {
   private final Source origin;
   private final boolean stored;
   private final int oldSize;
+
+  /** Where the old body's values start. A packed body has none, so this is its end. */
+  private final int oldValuesOffset;
+
   private final int length;
   private final Output fresh = new Output();
 
@@ -39,6 +44,7 @@ final class Rewrite {
     this.origin = origin;
     this.stored = origin instanceof Cell;
     this.oldSize = origin.size();
+    this.oldValuesOffset = slots.width() == Body.VALUES ? slots.offsetOf(0) : oldSize;
     this.length = script.length();
     Body.writeHeader(fresh, slots.width(), length);
     int slot = 0;
@@ -119,6 +125,22 @@ final class Rewrite {
 
   int storeGrowthBytes() {
     return (vanishes() ? 0 : Cells.costBytes(size())) - (stored ? Cells.costBytes(oldSize) : 0);
+  }
+
+  /** Reports each id in the slots of {@code old} that the new body does not keep. */
+  void droppedReferences(Cell old, Output buffer, LongConsumer to) {
+    int from = oldValuesOffset;
+    for (int i = 0; i <= runs.size(); i += 3) {
+      int until = i < runs.size() ? runs.getInt(i + 1) : oldSize;
+      if (until > from) {
+        buffer.clear();
+        old.copy(from, until - from, buffer);
+        for (Input dropped = buffer.toInput(); dropped.hasRemaining(); ) {
+          Values.skip(dropped, to);
+        }
+      }
+      from = i < runs.size() ? Math.max(from, until + runs.getInt(i + 2)) : from;
+    }
   }
 
   /**

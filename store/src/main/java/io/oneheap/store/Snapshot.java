@@ -16,10 +16,11 @@ import io.oneheap.store.ObjectStore.Version;
  * about to change is first copied to the backlog. The cursor takes the rest, from the end of each
  * size class to its start, which is the only way that cells move, so none can slip behind it.
  *
- * <p>A chunk is a format version, then for each object its id, stamp, type and sized body.
+ * <p>A chunk is a format version, then for each object its id, stamp, type, fate and sized body.
  */
 final class Snapshot {
-  private static final int FORMAT_VERSION = 1;
+  private static final int FORMAT_VERSION = 2;
+  private static final Verdict.Fate[] FATES = Verdict.Fate.values();
   private static final int CHUNK_BYTES = 1 << 20;
 
   /** Bounds a chunk's time when the cursor meets only cells that are not owed. */
@@ -31,12 +32,13 @@ final class Snapshot {
   private final Region backlog;
 
   private boolean running;
+  private Verdict.Fate fateOfDoubted = Verdict.Fate.DOUBTED;
   private int epoch;
   private int sizeClass;
   private long cellsAhead;
 
   interface Reader {
-    void object(long id, Version version);
+    void object(long id, Version version, Verdict.Fate fate);
   }
 
   Snapshot(Cells cells, Slabs slabs) {
@@ -52,8 +54,9 @@ final class Snapshot {
     return backlog.size();
   }
 
-  void begin() {
+  void begin(boolean condemned) {
     abandon();
+    fateOfDoubted = condemned ? Verdict.Fate.CONDEMNED : Verdict.Fate.DOUBTED;
     running = true;
     epoch++;
     sizeClass = 0;
@@ -107,8 +110,9 @@ final class Snapshot {
     }
   }
 
-  private static void write(Cell cell, Output out) {
-    out.writeVar(cell.id()).writeVar(cell.stamp()).writeVar(cell.type()).writeVar(cell.size());
+  private void write(Cell cell, Output out) {
+    out.writeVar(cell.id()).writeVar(cell.stamp()).writeVar(cell.type());
+    out.writeChoice(cell.isDoubted() ? fateOfDoubted : Verdict.Fate.LIVE).writeVar(cell.size());
     cell.copy(0, cell.size(), out);
   }
 
@@ -120,15 +124,16 @@ final class Snapshot {
     }
     while (chunk.hasRemaining()) {
       long id = Ids.read(chunk);
-      Version version =
-          new Version(chunk.readVar(), chunk.readInt(Integer.MAX_VALUE), chunk.readSized());
-      Input body = version.body();
+      long stamp = chunk.readVar();
+      int type = chunk.readInt(Integer.MAX_VALUE);
+      Verdict.Fate fate = chunk.readChoice(FATES);
+      Input body = chunk.readSized();
       if (body.remaining() > Limits.OBJECT_BYTES
           || (Ids.isBucket(id) && Body.readWidth(body.duplicate()) != Body.VALUES)) {
         throw new MalformedException("object " + id + " has an impossible body");
       }
       Body.skip(body.duplicate(), ref -> {});
-      reader.object(id, version);
+      reader.object(id, new Version(stamp, type, body), fate);
     }
   }
 }

@@ -152,7 +152,7 @@ public final class BucketTable {
   Slots read(Strand strand, Handle bucket) {
     node.acquire(strand, bucket, Mode.READ);
     try {
-      return node.read(strand, bucket);
+      return readLocked(strand, bucket);
     } finally {
       node.release(strand, bucket);
     }
@@ -162,7 +162,7 @@ public final class BucketTable {
   <T extends @Nullable Object> T write(Strand strand, Handle bucket, Function<Slots, T> change) {
     node.acquire(strand, bucket, Mode.WRITE);
     try {
-      return change.apply(node.read(strand, bucket));
+      return change.apply(readLocked(strand, bucket));
     } finally {
       node.release(strand, bucket);
     }
@@ -192,7 +192,7 @@ public final class BucketTable {
           held++;
         }
         for (Handle bucket : requested.subList(0, held)) {
-          change.apply(done++, bucket, node.read(strand, bucket));
+          change.apply(done++, bucket, readLocked(strand, bucket));
         }
       } finally {
         node.releaseAll(strand, requested.subList(0, held));
@@ -204,6 +204,12 @@ public final class BucketTable {
   /** One of the changes in {@link #writeAll}, which makes them in order. */
   interface Change {
     void apply(int index, Handle bucket, Slots version);
+  }
+
+  private Slots readLocked(Strand strand, Handle bucket) {
+    Slots version = node.read(strand, bucket);
+    node.requireUncollected(strand, map);
+    return version;
   }
 
   void append(Strand strand, Handle bucket, @Nullable Object key, @Nullable Object value) {

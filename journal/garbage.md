@@ -1,0 +1,69 @@
+# Collecting garbage
+
+Sessions come and go, so without collection the store only grows. The hard parts are what nodes
+still hold, and a failover in the middle. [The manual](../docs/garbage.md) has the result.
+
+## What a node holds
+
+A thread may keep an old version, and resolve a reference in it much later.
+
+| Option | Why not, or why |
+|---|---|
+| A weakly tracked token for the ids of each decode | One unresolved slot pins every id of that decode, in a list that is edited for days. References also move from tokens to handles during a report. Not built |
+| Make every reference a handle when it is decoded | Chosen. The table of handles is then the whole report, and reading a reference takes no mutex. A handle costs memory before its first use, which the cache was counting already |
+
+Ageing out every idle copy was the first plan. It would evict live data that the cache exists to
+keep. The active instead marks from the roots first, and tells each node which of its ids were not
+reached. The simulator found a hole in that, in 6 of the first 600 seeds. The cause appeared to be
+a refused new object whose image led to garbage through another unsaved one. Once ids that the
+stripe does not have were called unreachable too, no seed failed that way again.
+
+## Condemning in one step
+
+A saved list of condemned ids would have to be copied into each snapshot at once. A bit in each
+cell goes through the snapshot's own machinery. Doubts from an abandoned cycle need no undoing: the
+next cycle logs only where the bits differ from its marks. The header grew from 28 to 32 bytes.
+
+The barrier on overwritten references reads only the slots that a batch drops, which the rewrite
+knows already. Reading the whole old body would have cost one pause per large object and cycle.
+
+## What went wrong
+
+- Wait sets are buckets that name no map, and would have been collected. Such buckets are now roots.
+- A removed map of 20,000 entries left 245 objects for over two minutes. What remained was too small
+  to be worth a run of the JVM's collector, and an array's handle needs two. A worthwhile run now has
+  two follow-ups, and the same test passes.
+- One seed in 20,000 never found the active's queue of log barriers empty, because every cycle
+  waited for the log. A cycle that finds no garbage now writes nothing.
+- A `COLLECTED` refusal fails other threads' dependent batches, as any refusal does. The simulator
+  had allowed that only with a full store, and now also allows it on a node that had such a refusal.
+
+## Numbers
+
+One store of 40,000,002 objects in 3,234 MiB, as a map of 4 million entries. These are the thread's
+CPU times for the store's calls alone, on a 32-core machine with a load of about 50.
+
+| Phase | Total | Median tick (ms) | p99 | Longest |
+|---|---|---|---|---|
+| Mark | 55.1 s | 1.35 | 2.02 | 9.52 |
+| Doubt, 4,096 a tick | 25.2 s | 2.39 | 5.04 | 13.97 |
+| Free, 4,096 a tick | 61.0 s | 6.29 | 11.18 | 56.80 |
+| Doubt, 1,366 a tick | 26.1 s | 0.79 | 1.63 | 24.91 |
+| Free, 1,366 a tick | 62.7 s | 2.22 | 3.36 | 14.18 |
+
+Freeing took longer than a tick, so the smaller size was chosen. The longest ticks are unexplained.
+
+`ChurnIT` with 108 rounds and a capacity of 24 MiB:
+
+| Seconds | Sessions made | Store (MiB) | Active's disk (MiB) | Larger node heap (MiB) |
+|---|---|---|---|---|
+| 15 | 9,000 | 8 | 27 | 39 |
+| 37 | 27,000 | 10 | 57 | 36 |
+| 68 | 54,000 | 14 | 89 | 37 |
+| 94 | 72,000 | 6 | 114 | 43 |
+| 117 | 90,000 | 16 | 114 | 40 |
+| 141 | 108,000 | 12 | 114 | 34 |
+
+After the last fix, 18,000 simulator seeds passed, about half of them with a garden. Five cut
+safeguards were each caught. Two took 16 s and 32 s to catch, so the build leaves them out: the
+refusal, and the barrier on overwritten references. Tests in `server` and `store` cover those.

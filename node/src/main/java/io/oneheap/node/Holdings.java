@@ -1,0 +1,132 @@
+package io.oneheap.node;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Ids;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's part in collecting garbage. It reports the ids that it could still use, and then stops
+ * caching those that no root reaches.
+ *
+ * <p>Every reference on a node is a handle, whether it is in a copy, an old version, a draft or a
+ * batch. So the table of handles is the whole report. A handle that is made later comes from a copy
+ * that the stripe sent later, and the stripe keeps whatever it sends.
+ */
+final class Holdings {
+  private static final long[] NONE = {};
+  private static final int HANDLES_PER_TICK = 8192;
+
+  /** A larger stale copy is dropped unread. */
+  private static final int MAX_SLOTS_SEARCHED = 64;
+
+  private final StripeLink link;
+  private final Cache cache;
+  private final LocalCollector collector;
+  private final Predicate<Handle> letGo;
+  private int report;
+  private long[] ids = NONE;
+  private int sent;
+  private int pieceIds;
+  private long gainBytes;
+  private boolean anyUnreachable;
+  private Cache.@Nullable Pass tidying;
+
+  /** {@code letGo} frees a handle's state, or refuses if it is in use. */
+  Holdings(StripeLink link, Cache cache, LocalCollector collector, Predicate<Handle> letGo) {
+    this.link = link;
+    this.cache = cache;
+    this.collector = collector;
+    this.letGo = letGo;
+  }
+
+  void onReport(int idsInPiece, long hopedBytes) {
+    if (tidying == null) {
+      report++;
+      anyUnreachable = false;
+    }
+    pieceIds = idsInPiece;
+    gainBytes = hopedBytes;
+    ids = cache.handles.ids();
+    sent = 0;
+    sendPiece();
+  }
+
+  void onUnreachable(long[] unreachable) {
+    for (long id : unreachable) {
+      Handle handle = cache.handles.existing(id);
+      if (handle != null) {
+        handle.unreachableIn = report;
+        anyUnreachable = true;
+      }
+    }
+    if (sent < ids.length) {
+      sendPiece();
+    } else {
+      ids = NONE;
+      tidying = tidying == null ? cache.pass() : tidying;
+    }
+  }
+
+  void tick() {
+    if (tidying != null && tidying.advance(HANDLES_PER_TICK, this::tidy)) {
+      tidying = null;
+      if (anyUnreachable) {
+        collector.suggestRun(gainBytes);
+      }
+    }
+  }
+
+  private void sendPiece() {
+    LongArrayList piece = new LongArrayList();
+    for (; sent < ids.length && piece.size() < pieceIds; sent++) {
+      if (Ids.isMortal(ids[sent])) {
+        piece.add(ids[sent]);
+      }
+    }
+    link.send(stripe -> stripe.holds(piece.toLongArray(), sent < ids.length));
+  }
+
+  private boolean tidy(Handle handle) {
+    return (isUnreachable(handle) || pinsGarbage(handle) || hasAgedOut(handle))
+        && letGo.test(handle);
+  }
+
+  /** A followed copy of a live object refers only to live ones. A bucket may be a dead map's. */
+  private boolean pinsGarbage(Handle handle) {
+    Slots copy = handle.copy;
+    if (!anyUnreachable
+        || copy == null
+        || copy.width() != Body.VALUES
+        || (handle.followed && !Ids.isBucket(handle.id()))) {
+      return false;
+    }
+    for (int slot = 0; slot < Math.min(copy.length(), MAX_SLOTS_SEARCHED); slot++) {
+      if (isUnreachable(copy.get(slot))) {
+        return true;
+      }
+    }
+    return copy.length() > MAX_SLOTS_SEARCHED && !handle.followed;
+  }
+
+  private boolean isUnreachable(@Nullable Object value) {
+    return value instanceof Composite composite
+        ? composite.parts().stream().anyMatch(this::isUnreachable)
+        : value instanceof Handle handle && handle.unreachableIn == report;
+  }
+
+  /**
+   * An absent key is no object, so it never becomes garbage. It goes if a cycle finds it unused.
+   */
+  private static boolean hasAgedOut(Handle handle) {
+    if (!Ids.isBucket(handle.id()) || (handle.copy != null && handle.copy.length() > 0)) {
+      return false;
+    }
+    boolean unused = handle.watched;
+    handle.watched = true;
+    handle.clean = null;
+    return unused;
+  }
+}

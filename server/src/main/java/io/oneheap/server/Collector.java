@@ -1,0 +1,223 @@
+package io.oneheap.server;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.store.Marking;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.store.Verdict;
+import io.oneheap.store.Walk;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collection;
+import java.util.function.BiConsumer;
+
+/**
+ * Collects garbage during one view, a little on each tick. A cycle marks what the roots reach and
+ * what nodes hold, logs its doubt of the rest, condemns that in one record, and frees it.
+ *
+ * <p>Once marking is complete, only a node that has rejoined can name an unmarked object. If one
+ * does so before the verdict is logged, the object is marked and the doubts are gone over again. If
+ * it does so afterwards, it is refused.
+ */
+final class Collector {
+  /** The collector adds nothing to the log while this much is unsaved. */
+  private static final long MAX_UNSAVED_BYTES = 8 << 20;
+
+  private enum Phase {
+    RESTING,
+    MARKING_ROOTED,
+    MARKING_HELD,
+    DOUBTING,
+    DECIDING,
+    FREEING,
+    AWAITING_LOG
+  }
+
+  final Reports reports;
+
+  private final SavedState saved;
+  private final ObjectStore store;
+  private final Marking marking;
+  private final Verdict verdict;
+  private final Appender log;
+  private final Moments moments;
+  private final Counters counters;
+  private final Pace pace;
+  private final int steps;
+  private final LongArrayList found = new LongArrayList();
+  private final LongArrayList cleared = new LongArrayList();
+  private Phase phase;
+  private Walk walk;
+  private boolean anyDoubt;
+
+  /** True from when the last doubt is logged until the verdict is decided on. */
+  private boolean closing;
+
+  private long markedBeforeDoubting;
+  private long bytesBeforeFreeing;
+
+  Collector(
+      SavedState saved,
+      Appender log,
+      Moments moments,
+      Collection<Member> members,
+      ServerSettings settings,
+      Counters counters) {
+    this.saved = saved;
+    this.store = saved.store();
+    this.marking = store.marking();
+    this.verdict = store.verdict();
+    this.log = log;
+    this.moments = moments;
+    this.counters = counters;
+    this.steps = settings.garbage().stepsPerTick();
+    this.pace = new Pace(settings.garbage(), settings.capacityBytes(), store.usedBytes());
+    this.reports = new Reports(members, marking, pace, steps);
+    // An earlier view's verdict is carried out first. Its marks are lost, and its doubts void.
+    this.walk = verdict.findCondemned(found::add);
+    this.phase = verdict.isPassed() ? Phase.FREEING : Phase.RESTING;
+  }
+
+  void tick(long elapsedNanos) {
+    switch (phase) {
+      case RESTING -> rest(elapsedNanos);
+      case MARKING_ROOTED -> markRooted();
+      case MARKING_HELD -> markHeld();
+      case DOUBTING -> doubt();
+      case DECIDING -> decide();
+      case FREEING -> free();
+      case AWAITING_LOG -> {}
+    }
+  }
+
+  /** A batch that is logged ahead of the verdict may be applied too late to prevent it. */
+  void logging(Input changes) {
+    if (closing) {
+      marking.keepMentioned(changes);
+    }
+  }
+
+  /** The view has ended. */
+  void abandon() {
+    marking.end();
+    verdict.expect(false);
+  }
+
+  private void rest(long elapsedNanos) {
+    if (pace.isDueAfter(elapsedNanos, store.usedBytes(), saved.lastStamp())) {
+      pace.began(saved.lastStamp());
+      marking.begin();
+      moments.forEachPast(marking::keepReferencesOf);
+      phase = Phase.MARKING_ROOTED;
+    }
+  }
+
+  private void markRooted() {
+    if (mark()) {
+      marking.endOfRooted();
+      phase = Phase.MARKING_HELD;
+    }
+  }
+
+  private void markHeld() {
+    if (mark() && haveAllReported()) {
+      markedBeforeDoubting = marking.marked();
+      walk = marking.compareDoubts(found::add, cleared::add);
+      anyDoubt = verdict.hasDoubts();
+      phase = Phase.DOUBTING;
+    }
+  }
+
+  private boolean mark() {
+    boolean done = marking.advance(steps);
+    if (!done) {
+      pace.worked();
+    }
+    return done;
+  }
+
+  private boolean haveAllReported() {
+    return reports.gather(pace.gainBytes(store.usedBytes()));
+  }
+
+  private void doubt() {
+    boolean done = advanceWalk();
+    anyDoubt |= !found.isEmpty();
+    append(found, (out, ids) -> Records.doubt(out, true, ids));
+    append(cleared, (out, ids) -> Records.doubt(out, false, ids));
+    if (done && !anyDoubt) {
+      endMarking(); // With no garbage, a cycle leaves the log alone.
+      endCycle();
+    } else if (done) {
+      closing = true;
+      afterLog(() -> phase = Phase.DECIDING);
+    }
+  }
+
+  /** Every doubt is saved, and every batch in the log has been applied or seen as it was logged. */
+  private void decide() {
+    if (marking.marked() != markedBeforeDoubting) {
+      closing = false;
+      phase = Phase.MARKING_HELD;
+    } else if (haveAllReported()) {
+      closing = false;
+      condemn();
+    }
+  }
+
+  private void endMarking() {
+    marking.end();
+    reports.forget();
+    bytesBeforeFreeing = store.usedBytes();
+  }
+
+  private void condemn() {
+    endMarking();
+    if (verdict.hasDoubts()) {
+      verdict.expect(true);
+      afterLog(this::startFreeing);
+      log.append(Records::verdict);
+    } else {
+      endCycle();
+    }
+  }
+
+  private void startFreeing() {
+    walk = verdict.findCondemned(found::add);
+    phase = Phase.FREEING;
+  }
+
+  private void free() {
+    boolean done = advanceWalk();
+    append(found, Records::free);
+    if (done) {
+      afterLog(this::endCycle);
+    }
+  }
+
+  private void endCycle() {
+    counters.garbageCycles++;
+    long usedBytes = store.usedBytes();
+    pace.ended(usedBytes, bytesBeforeFreeing - usedBytes, marking.heldBytes());
+    phase = Phase.RESTING;
+  }
+
+  private boolean advanceWalk() {
+    if (log.unsavedBytes() >= MAX_UNSAVED_BYTES) {
+      return false;
+    }
+    pace.worked();
+    return walk.advance(steps);
+  }
+
+  private void append(LongArrayList ids, BiConsumer<Output, long[]> record) {
+    if (!ids.isEmpty()) {
+      log.append(out -> record.accept(out, ids.toLongArray()));
+      ids.clear();
+    }
+  }
+
+  private void afterLog(Runnable next) {
+    phase = Phase.AWAITING_LOG;
+    log.afterConfirmation(next);
+  }
+}

@@ -1,0 +1,33 @@
+package io.oneheap.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+
+/** Switches off one safeguard of garbage collection at a time, and sees the garden suffer. */
+class GarbageSabotageTest {
+  private static final int SEEDS = 3000;
+
+  @Test
+  void withoutReportsAHeldObjectIsCollected() throws Exception {
+    assertBreaks(Promise.KEEPS_LIVE_OBJECTS, "server.Reports", "holds", "keep", Sabotage.NOTHING);
+  }
+
+  @Test
+  void withoutKeepingWhatMomentsReadASnapshotLosesItsObjects() throws Exception {
+    assertBreaks(
+        Promise.KEEPS_LIVE_OBJECTS, "server.Collector", "rest", "forEachPast", Sabotage.NOTHING);
+  }
+
+  @Test
+  void withoutTidyingACachePinsGarbage() throws Exception {
+    assertBreaks(Promise.FREES_GARBAGE, "node.Holdings", "tidy", "pinsGarbage", false);
+  }
+
+  private static void assertBreaks(
+      Promise promise, String className, String method, String callee, Object result)
+      throws Exception {
+    Sabotage sabotage = new Sabotage(new Sabotage.Cut(className, method, callee, result));
+    assertThat(sabotage.firstBreach(promise, SEEDS)).contains(promise.name());
+  }
+}

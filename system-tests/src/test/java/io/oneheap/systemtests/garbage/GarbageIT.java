@@ -1,0 +1,160 @@
+package io.oneheap.systemtests.garbage;
+
+import static java.util.Objects.requireNonNull;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.CollectedException;
+import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
+import io.oneheap.cluster.LocalServer;
+import io.oneheap.server.ServerStatus;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.harness.TestNode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class GarbageIT {
+  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final int ENTRIES = 20_000;
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+
+  /** What a node's program keeps between tasks. */
+  private static @Nullable Parcel kept;
+
+  private static @Nullable Iterator<Parcel> iterator;
+
+  static final class Parcel {
+    String label;
+    final long[] weights = {1, 2, 3};
+    final Map<String, Parcel> contents = new ConcurrentHashMap<>();
+
+    Parcel(String label) {
+      this.label = label;
+    }
+  }
+
+  static final class Item {
+    final long[] weights = new long[16];
+  }
+
+  @Test
+  void whatANodeKeepsSurvivesCollectionAndFailoverButNotTheEndOfItsLease() {
+    TestNode maker = cluster.node();
+    TestNode keeper = cluster.node();
+    TestNode sleeper = cluster.node();
+    maker.run(
+        heap -> {
+          heap.root("kept", () -> parcel("kept"));
+          heap.root("lost", () -> parcel("lost"));
+          heap.root("list", () -> new ArrayList<>(List.of(parcel("listed"))));
+        });
+    keeper.run(
+        heap -> {
+          kept = heap.root("kept", () -> parcel("another"));
+          List<Parcel> list = heap.root("list", ArrayList::new);
+          iterator = list.iterator();
+        });
+    sleeper.run(heap -> kept = heap.root("lost", () -> parcel("another")));
+    maker.run(
+        heap -> {
+          assertThat(heap.removeRoot("kept") && heap.removeRoot("lost")).isTrue();
+          assertThat(heap.removeRoot("kept")).isFalse();
+          List<Parcel> list = heap.root("list", ArrayList::new);
+          synchronized (list) {
+            list.clear();
+          }
+        });
+    maker.process().stop();
+    sleeper.process().freeze();
+    keeper.run(heap -> System.gc());
+    awaitActive(status -> status.counters().freedObjects() > 0);
+    cluster.servers().active().kill();
+    awaitActive(status -> status.counters().garbageCycles() > 0);
+    sleeper.process().thaw();
+
+    keeper.run(
+        heap -> {
+          shelf(heap).put("kept", requireNonNull(kept));
+          shelf(heap).put("listed", requireNonNull(iterator).next());
+        });
+    awaitActive(status -> status.contents().nodes() == 2);
+    sleeper.run(
+        heap -> {
+          shelf(heap).forEach((name, parcel) -> assertIntact(parcel, name));
+          assertThat(shelf(heap)).hasSize(2);
+          Parcel lost = requireNonNull(kept);
+          assertThatThrownBy(() -> lost.label.length()).isInstanceOf(CollectedException.class);
+          assertThatThrownBy(() -> shelf(heap).put("lost", lost))
+              .isInstanceOf(BatchRefusedException.class)
+              .hasMessageContaining("collected");
+        });
+  }
+
+  @Test
+  void aRemovedRootWithALargeMapIsFreedThoughIdleNodesHadCachedIt() {
+    TestNode writer = cluster.node();
+    TestNode reader = cluster.node();
+    writer.run(
+        heap -> {
+          Map<Integer, Item> items = new HashMap<>();
+          for (int key = 0; key < ENTRIES; key++) {
+            items.put(key, new Item());
+          }
+          items(heap).putAll(items);
+        });
+    reader.run(heap -> assertThat(items(heap).get(7)).isNotNull());
+    assertThat(activeStatus().contents().objects()).isGreaterThan(3L * ENTRIES);
+
+    writer.run(heap -> heap.removeRoot("items"));
+
+    for (LocalServer server : cluster.servers().servers()) {
+      assertThat(
+              Await.within(PATIENCE, () -> server.status().orElseThrow().contents().objects() < 10))
+          .as("%s", server.status())
+          .isTrue();
+    }
+    reader.run(heap -> assertThat(items(heap)).isEmpty());
+  }
+
+  private static Parcel parcel(String label) {
+    Parcel parcel = new Parcel(label);
+    parcel.contents.put("inner", new Parcel("inside " + label));
+    return parcel;
+  }
+
+  private static void assertIntact(Parcel parcel, String label) {
+    assertThat(parcel.label).isEqualTo(label);
+    assertThat(parcel.weights[2]).isEqualTo(3);
+    assertThat(requireNonNull(parcel.contents.get("inner")).label).isEqualTo("inside " + label);
+  }
+
+  private static Map<String, Parcel> shelf(Heap heap) {
+    return heap.root("shelf", ConcurrentHashMap::new);
+  }
+
+  private static Map<Integer, Item> items(Heap heap) {
+    return heap.root("items", ConcurrentHashMap::new);
+  }
+
+  private ServerStatus activeStatus() {
+    return cluster.servers().active().status().orElseThrow();
+  }
+
+  private void awaitActive(Predicate<ServerStatus> condition) {
+    assertThat(Await.within(PATIENCE, () -> condition.test(activeStatus())))
+        .as("%s", activeStatus())
+        .isTrue();
+  }
+}
