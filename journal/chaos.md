@@ -59,3 +59,11 @@ seed 1, then with seed 7 and the final load. None needed a stronger load or a ch
 
 Three of the eight runs needed a second minute, so one default run is not enough to clear a change
 to failover. Use `--seconds 180`.
+
+## One mistake, three times
+
+A call that holds two locks saves its batch with the first release. If the lease is lost before the
+second, that one throws, and the caller repeats work that was saved. Chaos found this in
+`atomically` (seeds 72 and 73). A separate checker then found it in a read-write lock's writer, which
+holds a gate as well. Reading the code showed it again for a monitor that was shared while held. All
+three now release the spent lock through one call that cannot throw.

@@ -67,3 +67,10 @@ Freeing took longer than a tick, so the smaller size was chosen. The longest tic
 After the last fix, 18,000 simulator seeds passed, about half of them with a garden. Five cut
 safeguards were each caught. Two took 16 s and 32 s to catch, so the build leaves them out: the
 refusal, and the barrier on overwritten references. Tests in `server` and `store` cover those.
+
+## Asking the JVM to collect
+
+The first version called `System.gc()` on any node, at least hourly. On G1 that is a full pause, so
+a node with a large heap could have lost its lease to housekeeping under default settings. A JVM
+that uses more than 512 MiB now does so only when the store is nearly full. The threshold is a
+cautious guess, not a measurement.

@@ -8,6 +8,9 @@ final class JvmCollector implements LocalCollector {
   /** A run must promise the stripe at least this share of what the JVM's own heap holds. */
   private static final int HEAP_SHARE = 64;
 
+  /** Stopping to collect more than this could cost the lease, so only a full store is worth it. */
+  private static final long LARGE_HEAP_BYTES = 512L << 20;
+
   /** Runs take at most this share of the time. */
   private static final int TIME_SHARE = 100;
 
@@ -30,7 +33,11 @@ final class JvmCollector implements LocalCollector {
   @Override
   public void suggestRun(long gainBytes) {
     Runtime jvm = Runtime.getRuntime();
-    if (gainBytes > (jvm.totalMemory() - jvm.freeMemory()) / HEAP_SHARE) {
+    long usedBytes = jvm.totalMemory() - jvm.freeMemory();
+    if (usedBytes > LARGE_HEAP_BYTES && gainBytes != Long.MAX_VALUE) {
+      return;
+    }
+    if (gainBytes > usedBytes / HEAP_SHARE) {
       runsWanted = 1 + FOLLOW_UPS;
     }
     long waitNanos = runsWanted > 0 ? TIME_SHARE * tookNanos : PATIENCE_NANOS;

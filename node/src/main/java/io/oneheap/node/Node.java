@@ -214,16 +214,33 @@ public final class Node implements AutoCloseable {
     RuntimeException failure = null;
     boolean saved = false;
     for (Handle lock : locks) {
+      if (saved) {
+        releaseSpent(strand, lock);
+        continue;
+      }
       try {
         int holds = strand.holdCount();
         release(strand, lock);
-        saved |= strand.holdCount() < holds; // Leaving a re-entered lock publishes nothing.
+        saved = strand.holdCount() < holds; // Leaving a re-entered lock publishes nothing.
       } catch (RuntimeException e) {
-        failure = failure == null && !saved ? e : failure;
+        failure = failure == null ? e : failure;
       }
     }
     if (failure != null) {
       throw failure;
+    }
+  }
+
+  /**
+   * Releases a lock whose work has had its outcome from another release. A lease that is lost in
+   * between fails only the locks that the strand still holds.
+   */
+  @SuppressWarnings("EmptyCatch")
+  public void releaseSpent(Strand strand, Handle handle) {
+    try {
+      release(strand, handle);
+    } catch (HeapException lost) {
+      // Throwing would make saved work look dropped.
     }
   }
 

@@ -113,6 +113,11 @@ final class Carryover {
     return checkUnchanged != null;
   }
 
+  /** Throws if the shared lock was lost with the node's lease. */
+  void requireHeld() {
+    Shared.node().fencingToken(holder, handle);
+  }
+
   /** Lets go for one thread. */
   void leave() {
     boolean last;
@@ -131,6 +136,10 @@ final class Carryover {
   }
 
   private void release() {
-    Shared.node().release(holder, handle);
+    if (isProxy()) {
+      Shared.node().releaseSpent(holder, handle); // Each thread's pass has told it the outcome.
+    } else {
+      Shared.node().release(holder, handle);
+    }
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.runtime;
 
+import io.oneheap.HeapException;
 import io.oneheap.node.Handle;
 import io.oneheap.runtime.coordination.Handover;
 import java.util.ArrayList;
@@ -152,29 +153,34 @@ final class HeldMonitors {
 
   /** Gives this thread's strand a write lock, if a proxy holds one on its behalf. */
   boolean startWriting() {
-    boolean proxied;
-    synchronized (Sharing.LOCK) {
-      proxied = carryovers.stream().anyMatch(Carryover::isProxy);
-    }
-    if (!proxied) {
+    if (proxies().isEmpty()) {
       return Handover.startWriting();
     }
     takePass();
     return true;
   }
 
+  private List<Carryover> proxies() {
+    synchronized (Sharing.LOCK) {
+      return carryovers.stream().filter(Carryover::isProxy).toList();
+    }
+  }
+
   private Handle takePass() {
     if (pass == null) {
-      pass = Monitors.takePass();
+      Handle taken = Monitors.takePass();
+      try { // A pass from after an expiry would let writes out under a lock that is lost.
+        proxies().forEach(Carryover::requireHeld);
+      } catch (HeapException e) {
+        Shared.node().releaseSpent(Shared.node().strand(), taken);
+        throw e;
+      }
+      pass = taken;
     }
     return pass;
   }
 
   void leave(Carryover carryover) {
-    synchronized (Sharing.LOCK) {
-      carryovers.remove(carryover);
-      hasCarryovers = !carryovers.isEmpty();
-    }
     try {
       if (carryover.isProxy()) {
         // This release saves the thread's writes, before the proxy lets anyone else in.
@@ -183,6 +189,10 @@ final class HeldMonitors {
         Shared.node().release(Shared.node().strand(), held);
       }
     } finally {
+      synchronized (Sharing.LOCK) {
+        carryovers.remove(carryover);
+        hasCarryovers = !carryovers.isEmpty();
+      }
       carryover.leave();
     }
   }

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.coordination;
 
+import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
@@ -101,11 +102,20 @@ public final class HeapLock {
       node.release(strand, handle);
     } else {
       int reads = holds == 1 ? holds(Mode.READ) : 0;
+      boolean[] saved = {false};
+      Runnable lettingGo =
+          () -> {
+            node.releaseAll(strand, Collections.nCopies(reads + 1, handle));
+            saved[0] = true;
+          };
       try {
-        retakeAfter(
-            () -> node.releaseAll(strand, Collections.nCopies(reads + 1, handle)), 0, reads);
+        retakeAfter(lettingGo, 0, reads);
+      } catch (HeapException e) {
+        if (!saved[0]) { // Otherwise only the read lock is lost, and unlocking that will say so.
+          throw e;
+        }
       } finally {
-        node.release(strand, gate);
+        node.releaseSpent(strand, gate);
       }
     }
   }

@@ -11,10 +11,14 @@ import io.oneheap.server.ServerStatus;
 import io.oneheap.systemtests.harness.Pending;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.systemtests.harness.TestNode;
+import java.io.Serializable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -78,37 +82,73 @@ class LeaseIT {
     assertThat(waiter.get()).isEqualTo(100);
   }
 
-  /** The batch is saved while its node is frozen, and the lease is gone before the node hears. */
   @Test
   void anAtomicBodyThrowsOnlyIfItsBatchWasNotSaved() {
+    assertTruthfulWhenTheLeaseEndsAfterTheSave(
+        "atomic",
+        heap ->
+            heap.atomically(
+                List.of(Tally.of(heap, "atomic"), Tally.of(heap, "second lock")),
+                () -> writeOnCue(heap, "atomic")));
+  }
+
+  @Test
+  void aWriteLockThrowsOnlyIfItsBatchWasNotSaved() {
+    assertTruthfulWhenTheLeaseEndsAfterTheSave(
+        "read-write",
+        heap -> {
+          Lock lock = heap.root("lock", () -> new ReentrantReadWriteLock()).writeLock();
+          lock.lock();
+          try {
+            return writeOnCue(heap, "read-write");
+          } finally {
+            lock.unlock();
+          }
+        });
+  }
+
+  private static boolean writeOnCue(Heap heap, String name) {
+    Tally tally = Tally.of(heap, name);
+    tally.increments.add(tally.count++);
+    Cue.give(name + " written");
+    return Await.within(PATIENCE, () -> Cue.isGiven(name + " publish"));
+  }
+
+  private interface Section extends Function<Heap, Boolean>, Serializable {}
+
+  /** The batch is saved while its node is frozen, and the lease is gone before the node hears. */
+  private static void assertTruthfulWhenTheLeaseEndsAfterTheSave(String name, Section section) {
     Pending<Boolean> returned =
         first.submit(
             heap -> {
-              Tally tally = Tally.of(heap, "atomic");
               try {
-                return heap.atomically(
-                    List.of(tally, Tally.of(heap, "second lock")),
-                    () -> {
-                      tally.add(1);
-                      Cue.give("written");
-                      return Await.within(PATIENCE, () -> Cue.isGiven("publish"));
-                    });
+                return section.apply(heap);
               } catch (LeaseExpiredException e) {
                 return false;
               }
             });
-    Cue.awaitFrom(first, returned, "written");
+    Cue.awaitFrom(first, returned, name + " written");
     LocalServer active = cluster.servers().active();
     active.freeze();
     first.run(
         heap -> {
           long batches = heap.statistics().batches();
-          Cue.give("publish");
+          Cue.give(name + " publish");
           Await.within(PATIENCE, () -> heap.statistics().batches() > batches);
         });
     first.process().freeze();
     active.thaw();
-    long saved = second.call(heap -> Tally.of(heap, "atomic").read());
+    long saved =
+        second.call(
+            heap -> {
+              Lock lock = heap.root("lock", () -> new ReentrantReadWriteLock()).readLock();
+              lock.lock();
+              try {
+                return Tally.of(heap, name).read();
+              } finally {
+                lock.unlock();
+              }
+            });
     first.process().thaw();
 
     assertThat(returned.get()).isEqualTo(saved == 1);
