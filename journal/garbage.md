@@ -74,3 +74,10 @@ The first version called `System.gc()` on any node, at least hourly. On G1 that 
 a node with a large heap could have lost its lease to housekeeping under default settings. A JVM
 that uses more than 512 MiB now does so only when the store is nearly full. The threshold is a
 cautious guess, not a measurement.
+
+## An expired node needs time to come back
+
+We assumed that an expired node's references could be dropped at once, since a later use throws.
+A checker that froze nodes for 4 to 7 s showed why that is a loss: a consumer's `take()` was saved
+and returned normally, and its first read of the item threw. Nobody could retry. It happened 7 times
+in 26 faults. Now no cycle ends for 30 s after an expiry, unless that node had reported in it.

@@ -104,3 +104,11 @@ These do not apply:
   stripes ask one another. One stripe decides each batch alone.
 - L-callfloor, L-calldeps, L-callreply, L-callprepared, L-callabort, L-callforget, L-calldepend and
   L-callstuck concern delegated calls, which do not exist yet.
+
+## The long run
+
+200,000 seeds on `8d17d09` took 769 s on 12 threads. Seeds 10720, 45097 and 49767 failed the drain
+check, and no seed broke a promise. In those three, garbage cycles ran in step with the node's tick,
+so a pass over the cache was under way at every sample. The pass kept a list of the cache's own three
+queues, which the census counted as a collection that never empties. The field is gone, and the
+check is unchanged.

@@ -71,7 +71,7 @@ final class Cache {
   }
 
   void forEach(Consumer<Handle> action) {
-    List.of(fresh, probation, main).forEach(queue -> queue.forEach(action));
+    queues().forEach(queue -> queue.forEach(action));
   }
 
   /** Evicts down to the capacity. {@code letGo} frees a handle's state, or refuses if in use. */
@@ -103,12 +103,12 @@ final class Cache {
 
   /** Goes once round each queue, a few handles at a time, and so leaves them in their order. */
   final class Pass {
-    private final List<ArrayDeque<Handle>> queues = List.of(fresh, probation, main);
     private int queue;
     private int left = fresh.size();
 
     /** Evicts each handle whose state {@code letGo} frees. Returns whether the pass has ended. */
     boolean advance(int steps, Predicate<Handle> letGo) {
+      List<ArrayDeque<Handle>> queues = queues();
       for (int step = 0; step < steps; step++) {
         Handle handle = left-- > 0 ? queues.get(queue).poll() : null;
         if (handle == null && ++queue == queues.size()) {
@@ -124,6 +124,10 @@ final class Cache {
       }
       return false;
     }
+  }
+
+  private List<ArrayDeque<Handle>> queues() {
+    return List.of(fresh, probation, main);
   }
 
   private void admit(Handle handle) {

@@ -226,6 +226,7 @@ final class Active implements SavedState.Observer {
       if (member.silence.extend(renewableNanos) >= ServerSettings.LEASE_NANOS
           && member.life == Member.Life.LIVE) {
         expire(member, "was silent for a whole lease, and has expired");
+        collector.reports.lapsed(member);
       }
     }
     locks.tick();

@@ -71,13 +71,17 @@ final class Collector {
     this.counters = counters;
     this.steps = settings.garbage().stepsPerTick();
     this.pace = new Pace(settings.garbage(), settings.capacityBytes(), store.usedBytes());
-    this.reports = new Reports(members, marking, pace, steps);
+    this.reports = new Reports(members, marking, pace, settings.garbage());
+    if (saved.lastStamp() > 0) {
+      reports.awaitUnknownLapse();
+    }
     // An earlier view's verdict is carried out first. Its marks are lost, and its doubts void.
     this.walk = verdict.findCondemned(found::add);
     this.phase = verdict.isPassed() ? Phase.FREEING : Phase.RESTING;
   }
 
   void tick(long elapsedNanos) {
+    reports.tick(elapsedNanos);
     switch (phase) {
       case RESTING -> rest(elapsedNanos);
       case MARKING_ROOTED -> markRooted();

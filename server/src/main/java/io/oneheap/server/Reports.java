@@ -20,16 +20,44 @@ final class Reports {
   /** The members whose reports are whole, by number. */
   private final IntSet complete = new IntOpenHashSet();
 
-  Reports(Collection<Member> members, Marking marking, Pace pace, int pieceIds) {
+  private final long graceNanos;
+
+  /** What is left of the latest expiry's grace, and the part of that which holds up this cycle. */
+  private long graceLeftNanos;
+
+  private long holdNanos;
+
+  Reports(Collection<Member> members, Marking marking, Pace pace, GarbageSettings settings) {
     this.members = members;
     this.marking = marking;
     this.pace = pace;
-    this.pieceIds = pieceIds;
+    this.pieceIds = settings.stepsPerTick();
+    this.graceNanos = settings.graceNanos();
+  }
+
+  /**
+   * An expired node may only be paused, holding the one reference to an item that it took from a
+   * queue. If it has reported, this cycle is safe, so a stream of expiries cannot stall collection.
+   */
+  void lapsed(Member member) {
+    graceLeftNanos = graceNanos;
+    holdNanos = complete.contains(member.number) ? holdNanos : graceNanos;
+  }
+
+  /** A new view does not know how long ago the last node expired. */
+  void awaitUnknownLapse() {
+    graceLeftNanos = graceNanos;
+    holdNanos = graceNanos;
+  }
+
+  void tick(long elapsedNanos) {
+    graceLeftNanos = Math.max(0, graceLeftNanos - elapsedNanos);
+    holdNanos = Math.max(0, holdNanos - elapsedNanos);
   }
 
   /** Returns whether every member has reported, after asking those that can be asked. */
   boolean gather(long gainBytes) {
-    boolean all = true;
+    boolean all = holdNanos == 0;
     for (Member member : members) {
       if (!complete.contains(member.number)) {
         all = false;
@@ -60,5 +88,6 @@ final class Reports {
   void forget() {
     asked.clear();
     complete.clear();
+    holdNanos = graceLeftNanos;
   }
 }

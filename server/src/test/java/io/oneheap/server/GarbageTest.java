@@ -23,7 +23,9 @@ class GarbageTest {
   private static final int ONLY_THE_ROOT = 1;
 
   /** So slow that a story can stop a cycle between any two steps. */
-  private static final GarbageSettings STEPWISE = new GarbageSettings(1, 20_000_000, 0);
+  private static final GarbageSettings STEPWISE = new GarbageSettings(1, 20_000_000, 0, 0);
+
+  private static final int GRACE_MILLIS = 10_000;
 
   /** Enough ticks for a rest and a whole cycle. */
   private static final int CYCLE_TICKS = 40;
@@ -84,6 +86,37 @@ class GarbageTest {
 
     silent.frozen = true;
     stripe.pass(TestStripe.LEASE_MILLIS);
+    assertThat(objectsAfterCycles()).isEqualTo(ONLY_THE_ROOT);
+  }
+
+  @Test
+  void nothingGoesWhileAnExpiredNodeMayStillComeBack() {
+    startWithGrace();
+    long objects = stripe.status().contents().objects();
+    TestNode paused = stripe.node();
+    paused.withholdsReport = true;
+    paused.frozen = true;
+    unlink();
+    stripe.pass(TestStripe.LEASE_MILLIS + GRACE_MILLIS - 500);
+    assertThat(stripe.status().contents().nodes()).isOne();
+    assertThat(stripe.status().contents().objects()).isEqualTo(objects);
+
+    stripe.pass(500);
+    assertThat(objectsAfterCycles()).isEqualTo(ONLY_THE_ROOT);
+  }
+
+  @Test
+  void aNewViewGivesAWholeGrace() {
+    startWithGrace();
+    long objects = stripe.status().contents().objects();
+    stripe.failOver();
+    node.checkIn(s -> {});
+    node.heard();
+    unlink();
+    stripe.pass(GRACE_MILLIS / 2);
+    assertThat(stripe.status().contents().objects()).isEqualTo(objects);
+
+    stripe.pass(GRACE_MILLIS / 2);
     assertThat(objectsAfterCycles()).isEqualTo(ONLY_THE_ROOT);
   }
 
@@ -196,7 +229,15 @@ class GarbageTest {
   }
 
   private void start(int servers) {
-    stripe = new TestStripe(servers, 1L << 30, ReplicaSettings.DEFAULTS, STEPWISE);
+    start(servers, STEPWISE);
+  }
+
+  private void startWithGrace() {
+    start(3, new GarbageSettings(1, 20_000_000, 0, GRACE_MILLIS * 1_000_000L));
+  }
+
+  private void start(int servers, GarbageSettings settings) {
+    stripe = new TestStripe(servers, 1L << 30, ReplicaSettings.DEFAULTS, settings);
     node = stripe.node();
     node.save(
         edits()
