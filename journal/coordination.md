@@ -75,3 +75,6 @@ million that were the aim. After a collection, the node's heap stayed between 33
 million on. The active held about 80,700 grants and 19 objects, and its live heap was 15.4 MB at
 7 million names and 15.5 MB at 9 million. Its resident size rose to 1.4 GB under the JVM's default
 heap limit, and fell to 0.27 GB after the collections that those counts forced.
+
+Requests can now be withdrawn, and the test has its first order back; see
+[snapshots-and-probes.md](snapshots-and-probes.md).

@@ -94,8 +94,8 @@ that keeps or writes such an array was a hole, until [libraries were woven too](
 `Arrays.setAll` was first lent a copy like the rest. That is wrong for a generator that reads
 earlier elements, so it now stores directly.
 
-Most of a shared element's cost is the node assembling a packed slot byte by byte. A trial with
-`byteArrayViewVarHandle` took it from 16.5 / 13.5 ns to 4.6 / 6.3.
+Most of a shared element's cost was the node assembling a packed slot byte by byte. A trial with
+`byteArrayViewVarHandle` took it from 16.5 / 13.5 ns to 4.6 / 6.3, and the node now does that.
 
 ## What to weave
 

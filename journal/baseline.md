@@ -1,0 +1,62 @@
+# The baseline
+
+Commit `982d81d6d79d`, tagged `baseline`, is the first whole slice before any tuning. Later versions
+are measured against it. (Its `EveryMethodIT` can fail on a race in the test's own recorder, which
+`1b39b73` fixes.)
+
+## Figures
+
+A 32-core AMD EPYC virtual machine, JDK 17, servers on 8 cores and nodes on 12:
+
+```
+./oneheap bench booking --plain --server-cpus=0-7 --node-cpus=8-19 --seconds 10 --warm-up 20
+./oneheap bench hot --plain --server-cpus=0-7 --node-cpus=8-19 --seconds 4
+```
+
+Each comparison ran the two commits in turn on a fresh machine. Every audit passed.
+
+| commit | `booking` requests/s | p99, ms | node CPU, µs a request | `hot` requests/s |
+|---|---|---|---|---|
+| `baseline` | 59,071 / 72,401 / 70,185 | 74 / 25 / 26 | 147 / 133 / 139 | 3,959 / 5,158 / 4,569 |
+| `548a40f`: spin for the mutex, smaller reads | 67,066 / 72,793 / 75,465 | 46 / 24 / 27 | 131 / 134 / 130 | 5,023 / 5,033 / 4,615 |
+| `baseline` again | 53,978 / 74,797 / 73,494 | 85 / 22 / 28 | 159 / 130 / 135 | 4,165 / 4,600 / 4,709 |
+| `8d17d09`: garbage collection, woven libraries | 59,299 / 64,532 / 73,165 | 64 / 62 / 39 | 141 / 137 / 132 | 4,171 / 4,937 / 5,037 |
+
+A request puts about 1,310 bytes on all links, and takes 52 to 68 µs of the three servers' CPU. The
+first run on a fresh machine is always the slowest.
+
+Neither later commit is outside the baseline's range in throughput, so neither is a gain. The median
+of `8d17d09` is 12% lower, and its p99.9 was 140 to 206 ms against 94 to 178 ms. Garbage collection
+is the suspect, and its cost has not been measured alone.
+
+## Before the baseline
+
+The first quiet runs gave 37,071 and 37,999 requests/s, below the 50,000 that we expected of a sound
+structure. They had 16 threads a node and a heap that grew during the run. With 64 threads it was
+44,857. A fixed, pre-touched 3 GB heap on huge pages made that 68,054. So the benchmark's nodes got a
+fixed heap, as the other systems had, and 32 threads.
+
+## Where the time goes
+
+From a CPU profile of `548a40f`, 36 to 48 s after the nodes started:
+
+| on the nodes | share |
+|---|---|
+| The optimising compiler, still warming up | 39% |
+| Reading the session's 360 fields | 19% |
+| Parking and unparking threads | 14% |
+| The network thread | 11% |
+
+- **Wrong guess:** that the compiler was copying the slow read into every field access, and that
+  threads slept for the mutex. Fixing both gave about 4%, within the noise. A log of compilations
+  showed no one method to blame: some 1,300 compilations, on a JVM that has one thread for them. A
+  warm-up of 20 s measures a JVM that is not warm.
+- **Tails.** Young collections took 118 to 202 ms every 3 s, copying the 45 MB of other nodes' sessions
+  that had been cached meanwhile. A session of 10 KB is about 500 Java objects.
+- **Hand-offs between threads.** Waking a thread on another core took 38 µs on this machine. One saved
+  batch crosses about 13 threads, since each server's network, core and disk have their own.
+- **`hot`** makes 200 hand-offs a second, of 23 requests each. With the servers' files on a tmpfs it was
+  no faster (3,951), so the disk is not the limit. The likely one is waking each of a turn's threads
+  only after the last has left.
+- **The store** takes 5 to 8 µs a batch once the heap outgrows the processor's cache; see
+  [object-store.md](object-store.md).
