@@ -37,9 +37,10 @@ grant.
 ## What went wrong
 
 The first readers' test hung. It tried the write lock, failed, and then asked for the read lock
-while another node was still reading. A request cannot be withdrawn from the stripe, so the
-abandoned one held the new reader back. That needs a new message, and is still so. The test now
-tries the write lock last.
+while another node was still reading. A request could not be withdrawn from the stripe, so the
+abandoned one held the new reader back. For a while the test tried the write lock last, which hid
+the fault. There is now a message to withdraw a request, and the test has its first order back; see
+[snapshots-and-probes.md](snapshots-and-probes.md).
 
 ## Timings
 
@@ -75,6 +76,3 @@ million that were the aim. After a collection, the node's heap stayed between 33
 million on. The active held about 80,700 grants and 19 objects, and its live heap was 15.4 MB at
 7 million names and 15.5 MB at 9 million. Its resident size rose to 1.4 GB under the JVM's default
 heap limit, and fell to 0.27 GB after the collections that those counts forced.
-
-Requests can now be withdrawn, and the test has its first order back; see
-[snapshots-and-probes.md](snapshots-and-probes.md).
