@@ -81,3 +81,8 @@ We assumed that an expired node's references could be dropped at once, since a l
 A checker that froze nodes for 4 to 7 s showed why that is a loss: a consumer's `take()` was saved
 and returned normally, and its first read of the item threw. Nobody could retry. It happened 7 times
 in 26 faults. Now no cycle ends for 30 s after an expiry, unless that node had reported in it.
+
+The simulator's drain check then failed at once: a cycle that waits that long kept the reports of
+nodes that had left. It now forgets them. One cost remains. A new active cannot know when the last
+expiry was, so it waits too, and failovers less than 30 s apart stop collection for as long as they
+last. The simulator's runs with brisk collection use no grace, so only two stories cover it.

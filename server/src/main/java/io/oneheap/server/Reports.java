@@ -57,6 +57,9 @@ final class Reports {
 
   /** Returns whether every member has reported, after asking those that can be asked. */
   boolean gather(long gainBytes) {
+    if (asked.size() > members.size() || complete.size() > members.size()) {
+      forgetDeparted();
+    }
     boolean all = holdNanos == 0;
     for (Member member : members) {
       if (!complete.contains(member.number)) {
@@ -67,6 +70,20 @@ final class Reports {
       }
     }
     return all;
+  }
+
+  /** A cycle that is held up may outlast many members and connections. */
+  private void forgetDeparted() {
+    IntSet numbers = new IntOpenHashSet();
+    IntSet feeds = new IntOpenHashSet();
+    for (Member member : members) {
+      numbers.add(member.number);
+      if (member.feed != null) {
+        feeds.add(member.feed.number);
+      }
+    }
+    complete.retainAll(numbers);
+    asked.retainAll(feeds);
   }
 
   void holds(Member member, long[] ids, boolean more) {

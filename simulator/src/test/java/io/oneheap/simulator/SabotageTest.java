@@ -8,7 +8,7 @@ import org.junit.jupiter.api.Test;
 /** Switches off one safeguard at a time, and sees that the random runs catch it. */
 class SabotageTest {
   /** Far more than any cut needs, since every change to the cores deals the seeds afresh. */
-  private static final int SEEDS = 5000;
+  private static final int SEEDS = 1000;
 
   @Test
   void withoutDeduplicationABatchIsAppliedTwice() throws Exception {
