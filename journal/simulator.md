@@ -112,3 +112,5 @@ check, and no seed broke a promise. In those three, garbage cycles ran in step w
 so a pass over the cache was under way at every sample. The pass kept a list of the cache's own three
 queues, which the census counted as a collection that never empties. The field is gone, and the
 check is unchanged.
+
+On `130cf81`, after the last fix, none of 200,000 seeds failed (520 s on 22 threads).
