@@ -52,6 +52,16 @@ final class TestStripe {
     awaitServing();
   }
 
+  /** Starts a lone server on files that it finds. */
+  TestStripe(MemoryDirectory directory) {
+    List<Address> address = List.of(new Address("server", 1));
+    var settings =
+        new ServerSettings(
+            address, 0, 1L << 30, ReplicaSettings.DEFAULTS, GarbageSettings.DEFAULTS);
+    servers.add(start(settings, directory));
+    awaitServing();
+  }
+
   private TestServer start(ServerSettings settings, MemoryDirectory directory) {
     return new TestServer(
         settings,
