@@ -13,9 +13,18 @@ were weighed on paper; only the chosen ones were built and timed.
 | One entry for each waiter, and `notify` removes one | The wake-up is lost if that waiter's node dies |
 | One entry for all, which a signal removes | Chosen. A `notify` with no waiter is a cached read, and an idle lock stores nothing |
 
-The entry counts its waiters, so that the last to time out can remove it. The generation is random,
-because an empty bucket remembers nothing. A waiter that is killed leaves the entry until the next
-signal.
+The entry counts its waiters, so that the last to time out can remove it. At first a killed waiter
+left it until the next signal, which for a name that is used once never comes.
+
+| Remedy | Why not, or why |
+|---|---|
+| Nodes sweep the entries, and probe a lock that live waiters hold | A timer, and a probe for each live waiter from each node |
+| The entry goes when its lock's object does | A name has no object, and a map would count the entry as its own |
+| The entry belongs to a new empty object that only its waiters hold | Chosen. The collector already frees a dead map's buckets. Each round of waiting leaves one small object for it |
+
+Wait sets, guards and names first had buckets among the maps'. A key that hashed to a wait set's bucket
+would have had two locks guard the same slots. Stored maps use every hash, so none could be set aside.
+Ordinary ids never reach the top bits, so the three moved there, and stored data needed no change.
 
 Latches, semaphores and queues do not use wait sets. Joining one is a write, so a timed `poll` that
 found nothing would have published the caller's half-done work. Each has a number that every change

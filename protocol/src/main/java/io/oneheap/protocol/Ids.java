@@ -3,11 +3,17 @@ package io.oneheap.protocol;
 /**
  * The layout of an object id, lowest bits first: a partition, a flag for buckets, then a serial
  * number that is never reused or, for a bucket, a hash. An object's lock has the object's id.
+ *
+ * <p>No serial number reaches the top three bits. They mark the buckets that coordinate threads,
+ * which lack the flag, so no key's hash can land on one.
  */
 public final class Ids {
   private static final int PARTITION_BITS = 10;
   public static final int PARTITIONS = 1 << PARTITION_BITS;
   private static final long BUCKET = PARTITIONS;
+  private static final long COORDINATES = 1L << 62;
+  private static final long WAITS = 1L << 61;
+  private static final long NAMED = 1L << 60;
 
   /**
    * Serial numbers below this are fixed by convention. They are where garbage collection starts.
@@ -32,11 +38,21 @@ public final class Ids {
 
   /** Returns the id of an object's second lock: a bucket in its partition that stays empty. */
   public static long guard(long id) {
-    return bucket(id | 1L << 62);
+    return id | COORDINATES;
+  }
+
+  /** Returns the id of a named lock, given a hash of the name: a bucket that stays empty. */
+  public static long named(long hash) {
+    return (hash & (NAMED - 1) & ~BUCKET) | NAMED | COORDINATES;
+  }
+
+  /** Returns the id of the bucket for the waiters of an object's lock, or of a named one. */
+  public static long waits(long lock) {
+    return lock | WAITS | COORDINATES;
   }
 
   public static boolean isBucket(long id) {
-    return (id & BUCKET) != 0;
+    return (id & (BUCKET | COORDINATES)) != 0;
   }
 
   public static boolean isWellKnown(long id) {

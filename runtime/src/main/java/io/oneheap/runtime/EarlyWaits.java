@@ -34,7 +34,7 @@ final class EarlyWaits {
     Waiters.requireAbleToWait();
     Carryover carryover = held.requireCarryover(object);
     Waiters waiters = Waiters.onMonitor(handle);
-    long generation = waiters.join();
+    Handle generation = waiters.join();
     held.leave(carryover);
     Thread watcher = Monitors.inBackground(() -> watch(object, waiters, generation, limitNanos));
     try {
@@ -46,7 +46,7 @@ final class EarlyWaits {
     }
   }
 
-  private static void watch(Object object, Waiters waiters, long generation, long limitNanos) {
+  private static void watch(Object object, Waiters waiters, Handle generation, long limitNanos) {
     try {
       waiters.sleep(generation, limitNanos);
       wakeAll(object);

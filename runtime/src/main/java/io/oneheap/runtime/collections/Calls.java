@@ -23,6 +23,16 @@ final class Calls {
     }
   }
 
+  /** Calls a method with no parameters that a later JDK has added to {@code type}. */
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  static <T> T invoke(Object target, Class<?> type, String name) {
+    try {
+      return Contents.cast(invoke(target, type.getMethod(name)));
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("cannot call " + name, e);
+    }
+  }
+
   /** Calls a constructor that does not throw for these arguments. */
   static Object construct(Constructor<?> constructor, Object... arguments) {
     try {

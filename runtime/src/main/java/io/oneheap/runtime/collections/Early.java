@@ -21,8 +21,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Guards what a plain {@link Shell} hands out. The JDK's views and iterators read their
  * collection's private state, which is empty once it is shared. So views and their entries move
- * over to the backing, and whatever has a position in the old state throws. A sublist needs no
- * guard: it sees the clearing as a concurrent modification.
+ * over to the backing, and whatever has a position in the old state throws. Most sublists need no
+ * guard: they see the clearing as a concurrent modification.
  */
 final class Early {
   private Early() {}
@@ -49,7 +49,7 @@ final class Early {
   static boolean needsProxy(Method call) {
     Class<?> result = call.getReturnType();
     return result.isInterface()
-        && result != List.class
+        && (result != List.class || call.getDeclaringClass() == CopyOnWriteArrayList.class)
         && (Collection.class.isAssignableFrom(result) || Map.class.isAssignableFrom(result));
   }
 
@@ -94,10 +94,14 @@ final class Early {
 
   static void requirePlain(Shell shell) {
     if (shell.oneheapBacking() != null) {
-      throw new ConcurrentModificationException(
-          "The collection has been shared since this iterator or view of it was made."
-              + " Ask the collection for a new one.");
+      throw outdated();
     }
+  }
+
+  static RuntimeException outdated() {
+    return new ConcurrentModificationException(
+        "The collection has been shared since this iterator or view of it was made."
+            + " Ask the collection for a new one.");
   }
 
   static RuntimeException sharedDuring(String call) {

@@ -6,9 +6,11 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.RandomAccess;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.TreeMap;
@@ -17,8 +19,9 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Guards a sorted or sequenced view of a plain collection, whatever interface the running JDK gives
- * it. Once the collection is shared, it asks for the same view again and forwards to that.
+ * Guards a sorted or sequenced view of a plain collection, or a copy-on-write list's sublist,
+ * whatever interface the running JDK gives it. Once the collection is shared, it asks for the same
+ * view again and forwards to that.
  */
 final class EarlyProxy implements InvocationHandler {
   /** Makes serialization ask the proxy what to write. */
@@ -31,7 +34,10 @@ final class EarlyProxy implements InvocationHandler {
       new ClassValue<>() {
         @Override
         protected Constructor<?> computeValue(Class<?> type) {
-          Class<?>[] interfaces = {type, Replaced.class};
+          Class<?>[] interfaces =
+              type == List.class
+                  ? new Class<?>[] {type, Replaced.class, RandomAccess.class}
+                  : new Class<?>[] {type, Replaced.class};
           ClassLoader loader = Replaced.class.getClassLoader();
           Object sample = Proxy.newProxyInstance(loader, interfaces, (proxy, call, given) -> null);
           return sample.getClass().getConstructors()[0];
@@ -73,7 +79,13 @@ final class EarlyProxy implements InvocationHandler {
     } else if (plain instanceof NavigableSet) {
       type = NavigableSet.class;
     }
-    return Calls.construct(PROXIES.get(type), new EarlyProxy(plain, shell, again, entries));
+    // A sublist is a pair of positions in the old state.
+    Supplier<?> onceShared = call.getName().equals("subList") ? EarlyProxy::outdated : again;
+    return Calls.construct(PROXIES.get(type), new EarlyProxy(plain, shell, onceShared, entries));
+  }
+
+  private static Object outdated() {
+    throw Early.outdated();
   }
 
   @Override
@@ -92,7 +104,9 @@ final class EarlyProxy implements InvocationHandler {
     }
     Object result = Calls.invoke(plain, call, arguments);
     Class<?> type = call.getReturnType();
-    if (result == null) {
+    if (plain instanceof List && shell.oneheapBacking() != null) {
+      throw Early.sharedDuring("CopyOnWriteArrayList." + call.getName());
+    } else if (result == null) {
       return null;
     } else if (type == Iterator.class) {
       return Early.iterator((Iterator<?>) result, shell);

@@ -22,31 +22,46 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A copy-on-write list, or a range of one: a {@link SlotList} under a lock of its own. Versions are
- * immutable already, so nothing is copied, and a read holds the lock only to pick one. As in the
- * JDK, the lock is not the list's monitor.
+ * A copy-on-write list, or a range of one in either direction: a {@link SlotList} under a lock of
+ * its own. Versions are immutable already, so nothing is copied, and a read holds the lock only to
+ * pick one. As in the JDK, the lock is not the list's monitor.
  */
 final class LockingList<E extends @Nullable Object> extends AbstractList<E>
     implements Backing, RandomAccess {
-  private final SlotList<E> slots;
+  private final SlotList<E> range;
+  private final boolean backwards;
+
+  /** The range in this view's direction. */
+  private final List<E> slots;
 
   LockingList(Contents contents) {
-    this(new SlotList<>(contents));
+    this(new SlotList<>(contents), false);
   }
 
-  private LockingList(SlotList<E> slots) {
-    this.slots = slots;
+  private LockingList(SlotList<E> range, boolean backwards) {
+    this.range = range;
+    this.backwards = backwards;
+    slots = directed(range);
+  }
+
+  /** Only Java 21 and later ask for a reverse, and they can make one of any list. */
+  private List<E> directed(List<E> list) {
+    return backwards ? Calls.invoke(list, List.class, "reversed") : list;
   }
 
   @Override
   public Contents contents() {
-    return slots.contents();
+    return range.contents();
+  }
+
+  public List<E> reversed() {
+    return new LockingList<>(range, !backwards);
   }
 
   private <T extends @Nullable Object> T locked(Mode mode, Supplier<T> call) {
     Node node = contents().node();
     Strand strand = node.strand();
-    Handle lock = new BucketTable(node, contents().handle()).bucket(KeyHash.NONE);
+    Handle lock = node.guardOf(contents().handle());
     node.acquire(strand, lock, mode);
     try {
       return call.get();
@@ -56,7 +71,7 @@ final class LockingList<E extends @Nullable Object> extends AbstractList<E>
   }
 
   private List<E> now() {
-    return Collections.unmodifiableList(locked(Mode.READ, slots::oneVersion));
+    return Collections.unmodifiableList(directed(locked(Mode.READ, range::oneVersion)));
   }
 
   private <T extends @Nullable Object> T change(Supplier<T> call) {
@@ -82,11 +97,11 @@ final class LockingList<E extends @Nullable Object> extends AbstractList<E>
   }
 
   public E getFirst() {
-    return locked(Mode.READ, slots::getFirst);
+    return locked(Mode.READ, backwards ? range::getLast : range::getFirst);
   }
 
   public E getLast() {
-    return locked(Mode.READ, slots::getLast);
+    return locked(Mode.READ, backwards ? range::getFirst : range::getLast);
   }
 
   @Override
@@ -129,8 +144,11 @@ final class LockingList<E extends @Nullable Object> extends AbstractList<E>
     return locked(
         Mode.READ,
         () -> {
-          Objects.checkFromToIndex(from, to, slots.size());
-          return new LockingList<>(slots.subList(from, to));
+          int size = range.size();
+          Objects.checkFromToIndex(from, to, size);
+          return new LockingList<>(
+              backwards ? range.subList(size - to, size - from) : range.subList(from, to),
+              backwards);
         });
   }
 
@@ -191,11 +209,11 @@ final class LockingList<E extends @Nullable Object> extends AbstractList<E>
   }
 
   public E removeFirst() {
-    return change(slots::removeFirst);
+    return change(backwards ? range::removeLast : range::removeFirst);
   }
 
   public E removeLast() {
-    return change(slots::removeLast);
+    return change(backwards ? range::removeFirst : range::removeLast);
   }
 
   @Override

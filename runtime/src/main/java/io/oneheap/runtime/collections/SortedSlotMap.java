@@ -1,8 +1,10 @@
 package io.oneheap.runtime.collections;
 
+import io.oneheap.UnshareableException;
 import io.oneheap.node.Slots;
 import io.oneheap.runtime.collections.KeyRange.Bound;
 import java.io.Serializable;
+import java.lang.ref.WeakReference;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
@@ -27,6 +29,7 @@ final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable Object
 
   private final KeyRange range;
   private final boolean descending;
+  private WeakReference<Slots> inOrder = new WeakReference<>(null);
 
   SortedSlotMap(Contents contents) {
     this(contents, KeyRange.ALL, false);
@@ -64,6 +67,9 @@ final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable Object
   /** Returns the first entry above a key, or at it if {@code orEqual}; or else the length. */
   private int above(Slots version, @Nullable Object key, boolean orEqual) {
     Comparator<@Nullable Object> order = order(version);
+    if (key instanceof Enum && version != inOrder.get()) {
+      requireInOrder(version, order);
+    }
     int low = 0;
     for (int high = super.size(version); low < high; ) {
       int middle = (low + high) >>> 1;
@@ -75,6 +81,22 @@ final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable Object
       }
     }
     return HEADER_SLOTS + low * ENTRY_SLOTS;
+  }
+
+  /** Constants are stored by name, but sort by their places in this node's version of the enum. */
+  private void requireInOrder(Slots version, Comparator<@Nullable Object> order) {
+    for (int entry = HEADER_SLOTS + ENTRY_SLOTS; entry < version.length(); entry += ENTRY_SLOTS) {
+      Object before = contents.get(version, entry - ENTRY_SLOTS);
+      Object key = contents.get(version, entry);
+      if (order.compare(before, key) >= 0) {
+        throw new UnshareableException(
+            ("This %s has %s before %s, but this node sorts them otherwise, so it cannot search it."
+                    + " Put the enum's constants back in their old order, or copy the entries one"
+                    + " by one into a new collection.")
+                .formatted(contents.name(), before, key));
+      }
+    }
+    inOrder = new WeakReference<>(version);
   }
 
   private int start(Slots version) {

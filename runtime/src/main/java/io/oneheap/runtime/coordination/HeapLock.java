@@ -169,7 +169,7 @@ public final class HeapLock {
       throw new InterruptedException();
     }
     Waiters waiters = new Waiters(handle, key);
-    long generation = waiters.join();
+    Handle generation = waiters.join();
     int writes = holds(Mode.WRITE);
     int reads = holds(Mode.READ);
     List<Handle> held = new ArrayList<>(Collections.nCopies(writes + reads, handle));

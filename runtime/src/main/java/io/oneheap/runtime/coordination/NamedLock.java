@@ -23,7 +23,7 @@ final class NamedLock implements Lock {
 
   NamedLock(String name) {
     this.name = name;
-    core.oneheapHandle(Shared.node().handle(Ids.bucket(hash(name))));
+    core.oneheapHandle(Shared.node().handle(Ids.named(hash(name))));
   }
 
   private static long hash(String name) {

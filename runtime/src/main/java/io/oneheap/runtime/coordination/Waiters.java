@@ -9,14 +9,18 @@ import io.oneheap.node.Slots;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.Shared;
-import java.util.concurrent.ThreadLocalRandom;
+import java.util.Objects;
 
 /**
  * The threads, on all nodes, that wait on one monitor or condition. Not for programs.
  *
- * <p>They are one entry in a bucket that the lock guards. The first waiter adds it, with a random
- * generation. A signal removes it, which wakes them all: waking only one would lose the signal if
- * that one died. The last waiter to give up removes it too, so an idle lock stores nothing.
+ * <p>They are one entry in a bucket that the lock guards. The first waiter adds it, with a new
+ * <i>generation</i>. A signal removes it, which wakes them all: waking only one would lose the
+ * signal if that one died. The last waiter to give up removes it too, so an idle lock stores
+ * nothing.
+ *
+ * <p>A generation is an empty object that only its waiters hold, and it stands where an entry names
+ * its map. So once their nodes have all died, the stripe collects it and the bucket with it.
  */
 public final class Waiters {
   public static final long FOREVER = Long.MAX_VALUE;
@@ -24,24 +28,19 @@ public final class Waiters {
   /** The key of a monitor's only condition. */
   static final long MONITOR = 0;
 
-  // A bucket's slots come in threes. The first of each is no reference here, so no map counts it.
-  private static final int LOCK = 0;
+  private static final int GENERATION = 0;
   private static final int KEY = 1;
-  private static final int GENERATION = 2;
-  private static final int COUNT = 4;
-  private static final int ENTRY_SLOTS = 6;
+  private static final int COUNT = 2;
+  private static final int ENTRY_SLOTS = 3;
   private static final int ABSENT = -1;
-  private static final long SALT = 0x5741_4954_0000_0000L;
 
   private final Node node = Shared.node();
-  private final Long lockId;
   private final Long key;
   private final Handle bucket;
 
   Waiters(Handle lock, long key) {
-    this.lockId = lock.id();
     this.key = key;
-    this.bucket = node.handle(Ids.bucket(lock.id() ^ SALT));
+    this.bucket = node.handle(Ids.waits(lock.id()));
   }
 
   public static Waiters onMonitor(Handle object) {
@@ -62,26 +61,26 @@ public final class Waiters {
   }
 
   /** Counts this thread in, and returns its generation. Needs the lock. */
-  public long join() {
+  public Handle join() {
     Strand strand = Shared.writer("a wait set");
     Slots version = node.read(strand, bucket);
     int entry = find(version);
     if (entry != ABSENT) {
-      node.set(strand, bucket, entry + COUNT, number(version, entry + COUNT) + 1);
-      return number(version, entry + GENERATION);
+      node.set(strand, bucket, entry + COUNT, count(version, entry) + 1);
+      return node.resolve(version, entry + GENERATION);
     }
-    long generation = ThreadLocalRandom.current().nextLong();
-    entry = version.length();
-    node.splice(strand, bucket, entry, 0, ENTRY_SLOTS);
-    node.set(strand, bucket, entry + LOCK, lockId);
-    node.set(strand, bucket, entry + KEY, key);
-    node.set(strand, bucket, entry + GENERATION, generation);
-    node.set(strand, bucket, entry + COUNT, 1L);
+    Handle generation = node.create(node.newId(Ids.partition(bucket.id())), 0);
+    node.define(generation, Slots.of());
+    // In front, which is right even if the stripe is just collecting the other entries.
+    node.splice(strand, bucket, 0, 0, ENTRY_SLOTS);
+    node.set(strand, bucket, GENERATION, generation);
+    node.set(strand, bucket, KEY, key);
+    node.set(strand, bucket, COUNT, 1L);
     return generation;
   }
 
   /** Returns when the generation has ended or the time has passed. The join must be saved. */
-  public void sleep(long generation, long limitNanos) throws InterruptedException {
+  public void sleep(Handle generation, long limitNanos) throws InterruptedException {
     long start = System.nanoTime();
     Strand watcher = node.newStrand();
     Slots version;
@@ -95,13 +94,13 @@ public final class Waiters {
   }
 
   /** Counts this thread out, and returns whether it was signalled. Needs the lock. */
-  public boolean leave(long generation) {
+  public boolean leave(Handle generation) {
     Slots version = Shared.read(bucket);
     int entry = find(version, generation);
     if (entry == ABSENT) {
       return true;
     }
-    long others = number(version, entry + COUNT) - 1;
+    long others = count(version, entry) - 1;
     if (others == 0) {
       remove(entry);
     } else {
@@ -122,21 +121,23 @@ public final class Waiters {
     node.splice(Shared.writer("a wait set"), bucket, entry, ENTRY_SLOTS, 0);
   }
 
-  private int find(Slots version, long generation) {
+  private int find(Slots version, Handle generation) {
     int entry = find(version);
-    return entry != ABSENT && number(version, entry + GENERATION) == generation ? entry : ABSENT;
+    return entry != ABSENT && Objects.equals(generation, version.get(entry + GENERATION))
+        ? entry
+        : ABSENT;
   }
 
   private int find(Slots version) {
-    for (int entry = 0; entry < version.length(); entry += ENTRY_SLOTS / 2) {
-      if (lockId.equals(version.get(entry + LOCK)) && key.equals(version.get(entry + KEY))) {
+    for (int entry = 0; entry < version.length(); entry += ENTRY_SLOTS) {
+      if (key.equals(version.get(entry + KEY))) {
         return entry;
       }
     }
     return ABSENT;
   }
 
-  private static long number(Slots version, int slot) {
-    return (Long) requireNonNull(version.get(slot));
+  private static long count(Slots version, int entry) {
+    return (Long) requireNonNull(version.get(entry + COUNT));
   }
 }

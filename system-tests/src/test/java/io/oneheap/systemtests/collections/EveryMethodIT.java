@@ -79,7 +79,6 @@ class EveryMethodIT {
               .isSubsetOf(
                   switch (species) {
                     case LINKED_HASH_MAP, LINKED_HASH_SET -> LINKED_VIEWS;
-                    case COPY_ON_WRITE_LIST -> Set.of("reversed");
                     case CONCURRENT_HASH_MAP -> Set.of("keySet");
                     default -> Set.<String>of();
                   });

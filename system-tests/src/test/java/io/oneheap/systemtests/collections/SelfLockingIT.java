@@ -1,6 +1,7 @@
 package io.oneheap.systemtests.collections;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.systemtests.harness.Pending;
 import io.oneheap.systemtests.harness.Task;
@@ -9,6 +10,7 @@ import io.oneheap.systemtests.harness.TestNode;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.ConcurrentModificationException;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -21,6 +23,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -32,6 +35,7 @@ class SelfLockingIT {
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
   private static TestNode first;
   private static TestNode second;
+  private static List<Integer> earlyView;
 
   static final class Tallies {
     final CopyOnWriteArrayList<Integer> claimed = new CopyOnWriteArrayList<>();
@@ -68,6 +72,58 @@ class SelfLockingIT {
           assertThat(tallies.claimed).isEqualTo(rounds);
           assertThat(tallies.log).containsExactlyInAnyOrderElementsOf(rounds);
           assertThat(tallies.counts.get("count")).isEqualTo(6 * ROUNDS);
+        });
+  }
+
+  /** Element 0 of the view is the list's last, so reading it takes the size and then the slot. */
+  @Test
+  void reversedCopyOnWriteListsAreAtomicWheneverTheyWereTaken() {
+    Assumptions.assumeTrue(first.call(heap -> Runtime.version().feature()) >= 21);
+    first.run(
+        heap -> {
+          List<Integer> list = new CopyOnWriteArrayList<>(List.of(0));
+          earlyView = reversed(list);
+          Shelf.of(heap, "reversed").share(list);
+        });
+    Pending<Void> early = first.start(heap -> pushAndPeek(earlyView, 1));
+    second.run(heap -> pushAndPeek(reversed(Shelf.of(heap, "reversed").item()), -1));
+    early.get();
+    first.run(
+        heap -> {
+          List<Integer> list = Shelf.of(heap, "reversed").item();
+          List<Integer> rounds = IntStream.rangeClosed(1, 5 * ROUNDS).boxed().toList();
+          assertThat(list.stream().filter(each -> each > 0)).isEqualTo(rounds);
+          assertThat(list.stream().filter(each -> each < 0).map(Math::abs)).isEqualTo(rounds);
+          List<Integer> newest = earlyView.subList(0, 2);
+          newest.add(Integer.MAX_VALUE);
+          assertThat(reversed(newest)).isEqualTo(list.subList(list.size() - 3, list.size()));
+          assertThat(earlyView.get(2)).isEqualTo(Integer.MAX_VALUE);
+        });
+  }
+
+  private static void pushAndPeek(List<Integer> view, int sign) {
+    for (int round = 1; round <= 5 * ROUNDS; round++) {
+      view.add(0, sign * round);
+      view.add(0, 0);
+      view.remove((Integer) 0);
+      assertThat(view.get(0)).isNotNull();
+      assertThat(view.toArray()).endsWith(0).contains(sign * round);
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private static List<Integer> reversed(List<Integer> list) throws ReflectiveOperationException {
+    return (List<Integer>) List.class.getMethod("reversed").invoke(list);
+  }
+
+  @Test
+  void aSublistOfAnEmptyCopyOnWriteListFailsOnceTheListIsShared() {
+    first.run(
+        heap -> {
+          List<Integer> list = new CopyOnWriteArrayList<>();
+          List<Integer> early = list.subList(0, 0);
+          Shelf.of(heap, "sublist").share(list).add(1);
+          assertThatThrownBy(early::size).isInstanceOf(ConcurrentModificationException.class);
         });
   }
 

@@ -67,7 +67,12 @@ abstract class WaitCases {
             array[0]++;
           }
         });
-    assertThat(FaultCases.contents().objects()).isLessThanOrEqualTo(objects);
+    // The waits' generations are garbage, like any object that the node has dropped.
+    Scene.until(
+        () -> {
+          bob.run(heap -> System.gc());
+          return FaultCases.contents().objects() <= objects;
+        });
   }
 
   @Test

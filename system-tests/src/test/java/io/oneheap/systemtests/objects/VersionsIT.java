@@ -101,6 +101,29 @@ class VersionsIT extends TwoNodes {
   }
 
   @Test
+  void aSortedSetOfReorderedConstantsThrowsRatherThanMissOne() throws Exception {
+    String body =
+        """
+        implements java.util.function.IntSupplier {
+          enum Fare { %s }
+          java.util.Set<Fare> sold = new java.util.TreeSet<>(java.util.List.of(Fare.values()));
+          public int getAsInt() { return sold.contains(Fare.CHILD) ? 1 : 0; }
+        }
+        """;
+    deploy(alice, "Fares", body.formatted("CHILD, ADULT, SENIOR"));
+    Root<Box> root = share(Box::new);
+    root.locked(alice, box -> box.value = deployed.getConstructor().newInstance());
+    root.locked(alice, box -> assertThat(use(box)).isEqualTo(1));
+    deploy(bob, "Fares", body.formatted("ADULT, SENIOR, CHILD"));
+    root.locked(
+        bob,
+        box ->
+            assertThatThrownBy(() -> use(box))
+                .isInstanceOf(UnshareableException.class)
+                .hasMessageContaining("CHILD before ADULT"));
+  }
+
+  @Test
   void renamedClassesFieldsAndConstantsKeepTheirObjectsInBothVersions() throws Exception {
     deploy(alice, "Order", ORDER);
     deploy(
