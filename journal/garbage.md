@@ -75,6 +75,18 @@ a node with a large heap could have lost its lease to housekeeping under default
 that uses more than 512 MiB now does so only when the store is nearly full. The threshold is a
 cautious guess, not a measurement.
 
+A nearly full store still cost a full pause. G1's periodic cycles can be turned on at run time, and
+are concurrent. One cycle was expected to do. It takes about 16, because marking treats a weak
+reference as strong until the reference itself is old, and an evicted handle's is new.
+
+| Live objects, on 4 cores | `System.gc()` | Periodic cycles |
+|---|---|---|
+| 0.5 million | One pause of 94 ms | 19 young pauses, 131 ms in all, over 1.2 s |
+| 20 million | One pause of 196 ms | 17 young pauses, 20 ms in all, over 10.9 s |
+
+The machine was busy, and JDK 17 does not count the remark pauses. The cycles cost more CPU, but no
+pause grows with the heap, so none threatens the lease.
+
 ## An expired node needs time to come back
 
 We assumed that an expired node's references could be dropped at once, since a later use throws.
@@ -83,6 +95,14 @@ and returned normally, and its first read of the item threw. Nobody could retry.
 in 26 faults. Now no cycle ends for 30 s after an expiry, unless that node had reported in it.
 
 The simulator's drain check then failed at once: a cycle that waits that long kept the reports of
-nodes that had left. It now forgets them. One cost remains. A new active cannot know when the last
-expiry was, so it waits too, and failovers less than 30 s apart stop collection for as long as they
-last. The simulator's runs with brisk collection use no grace, so only two stories cover it.
+nodes that had left. It now forgets them.
+
+At first a new active could not know when the last expiry was, so it waited a whole grace, and
+failovers less than 30 s apart stopped collection for good. The rest of the grace is now a record,
+written once a second while it runs. Mirrors could have counted on their own clocks instead, but a
+restarted server would still know nothing. Collection still waits for as long as expiries *and*
+failovers both keep coming less than 30 s apart: no cycle is safe then.
+
+A test that keeps one thing of each kind past the grace, and uses each in every way, found one fault.
+The answer "collected" wiped the handle's type, so a second read of a volatile field threw a
+`NullPointerException` that named no cause.

@@ -3,16 +3,18 @@ package io.oneheap.node;
 import java.lang.ref.ReferenceQueue;
 import java.time.Duration;
 
-/** Runs the JVM's collector when the gain is worth a pause, since a quiet JVM may never do so. */
+/** Runs the JVM's collector when the gain is worth the cost, since a quiet JVM may never do so. */
 final class JvmCollector implements LocalCollector {
   /** A run must promise the stripe at least this share of what the JVM's own heap holds. */
   private static final int HEAP_SHARE = 64;
 
-  /** Stopping to collect more than this could cost the lease, so only a full store is worth it. */
+  /** Collecting more than this takes so long that only a full store is worth it. */
   private static final long LARGE_HEAP_BYTES = 512L << 20;
 
-  /** Runs take at most this share of the time. */
-  private static final int TIME_SHARE = 100;
+  /** Runs take at most this share of the time, if they stop the program and if they do not. */
+  private static final int PAUSED_SHARE = 100;
+
+  private static final int CONCURRENT_SHARE = 5;
 
   /** With less to gain, it still runs this often. */
   private static final long PATIENCE_NANOS = Duration.ofHours(1).toNanos();
@@ -20,10 +22,11 @@ final class JvmCollector implements LocalCollector {
   /** A shared array lets go of its handle only after one run, and the handle goes in the next. */
   private static final int FOLLOW_UPS = 2;
 
+  private final ConcurrentCycles cycles = new ConcurrentCycles();
   private int runsWanted;
   private volatile boolean running;
   private volatile long ranAtNanos = System.nanoTime();
-  private volatile long tookNanos;
+  private volatile long restNanos;
 
   @Override
   public WeakHandle watch(Handle handle, ReferenceQueue<Handle> queue) {
@@ -40,7 +43,7 @@ final class JvmCollector implements LocalCollector {
     if (gainBytes > usedBytes / HEAP_SHARE) {
       runsWanted = 1 + FOLLOW_UPS;
     }
-    long waitNanos = runsWanted > 0 ? TIME_SHARE * tookNanos : PATIENCE_NANOS;
+    long waitNanos = runsWanted > 0 ? restNanos : PATIENCE_NANOS;
     if (!running && System.nanoTime() - ranAtNanos >= waitNanos) {
       runsWanted = Math.max(0, runsWanted - 1);
       running = true;
@@ -52,10 +55,15 @@ final class JvmCollector implements LocalCollector {
   }
 
   private void run() {
+    boolean concurrent = cycles.areNeeded();
     long startNanos = System.nanoTime();
-    System.gc();
+    if (concurrent) {
+      cycles.run();
+    } else {
+      System.gc();
+    }
     ranAtNanos = System.nanoTime();
-    tookNanos = ranAtNanos - startNanos;
+    restNanos = (ranAtNanos - startNanos) * (concurrent ? CONCURRENT_SHARE : PAUSED_SHARE);
     running = false;
   }
 }

@@ -225,13 +225,13 @@ final class Active implements SavedState.Observer {
     for (Member member : members.values()) {
       if (member.silence.extend(renewableNanos) >= ServerSettings.LEASE_NANOS
           && member.life == Member.Life.LIVE) {
+        collector.reports.lapsing(member);
         expire(member, "was silent for a whole lease, and has expired");
-        collector.reports.lapsed(member);
       }
     }
     locks.tick();
     copies.tick();
-    collector.tick(elapsedNanos);
+    collector.tick(renewableNanos);
   }
 
   /** From here on the member is ignored. It keeps its locks until the record is saved. */

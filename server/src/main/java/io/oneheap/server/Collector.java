@@ -42,6 +42,7 @@ final class Collector {
   private final Moments moments;
   private final Counters counters;
   private final Pace pace;
+  private final Grace grace;
   private final int steps;
   private final LongArrayList found = new LongArrayList();
   private final LongArrayList cleared = new LongArrayList();
@@ -71,17 +72,16 @@ final class Collector {
     this.counters = counters;
     this.steps = settings.garbage().stepsPerTick();
     this.pace = new Pace(settings.garbage(), settings.capacityBytes(), store.usedBytes());
-    this.reports = new Reports(members, marking, pace, settings.garbage());
-    if (saved.lastStamp() > 0) {
-      reports.awaitUnknownLapse();
-    }
+    this.grace = new Grace(log, settings.garbage().graceNanos(), saved.graceNanos());
+    this.reports = new Reports(members, marking, pace, grace, steps);
     // An earlier view's verdict is carried out first. Its marks are lost, and its doubts void.
     this.walk = verdict.findCondemned(found::add);
     this.phase = verdict.isPassed() ? Phase.FREEING : Phase.RESTING;
   }
 
+  /** Counts only time in which the log could save, since no node can rejoin otherwise. */
   void tick(long elapsedNanos) {
-    reports.tick(elapsedNanos);
+    grace.tick(elapsedNanos);
     switch (phase) {
       case RESTING -> rest(elapsedNanos);
       case MARKING_ROOTED -> markRooted();

@@ -6,7 +6,11 @@ import io.oneheap.protocol.Output;
 
 /** The records in a stripe's log. Each begins with the format's version and its kind. */
 final class Records {
-  private static final int VERSION = 1;
+  private static final int VERSION = 2;
+
+  /** Version 2 only added the grace, as a record and at the end of a snapshot's clocks. */
+  private static final int OLDEST_VERSION = 1;
+
   private static final int NO_OP = 0;
   private static final int JOIN = 1;
   private static final int BATCH = 2;
@@ -15,6 +19,7 @@ final class Records {
   private static final int DOUBT = 5;
   private static final int VERDICT = 6;
   private static final int FREE = 7;
+  private static final int GRACE = 8;
 
   private Records() {}
 
@@ -47,6 +52,8 @@ final class Records {
     void verdict();
 
     void free(long[] ids);
+
+    void grace(long leftNanos);
   }
 
   static void noOp(Output out) {
@@ -88,6 +95,10 @@ final class Records {
     Ids.writeAll(begin(out, FREE), ids);
   }
 
+  static void grace(Output out, long leftNanos) {
+    begin(out, GRACE).writeVar(leftNanos);
+  }
+
   static void read(Input in, Visitor to) {
     int kind = readKind(in);
     switch (kind) {
@@ -99,6 +110,7 @@ final class Records {
       case DOUBT -> to.doubt(in.readBoolean(), Ids.readAll(in));
       case VERDICT -> to.verdict();
       case FREE -> to.free(Ids.readAll(in));
+      case GRACE -> to.grace(in.readVar());
       default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
     }
   }
@@ -124,9 +136,9 @@ final class Records {
   /** Reads what {@link #begin} wrote. */
   static int readKind(Input in) {
     int version = in.readByte();
-    if (version != VERSION) {
+    if (version < OLDEST_VERSION || version > VERSION) {
       throw new IllegalStateException(
-          ("The heap's data has format version %d, and this server reads version %d."
+          ("The heap's data has format version %d, and this server reads up to version %d."
                   + " Run the release of OneHeap that wrote it.")
               .formatted(version, VERSION));
     }

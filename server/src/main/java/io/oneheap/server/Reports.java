@@ -12,6 +12,7 @@ final class Reports {
   private final Collection<Member> members;
   private final Marking marking;
   private final Pace pace;
+  private final Grace grace;
   private final int pieceIds;
 
   /** The connections that were asked, by number. A report that loses its own starts again. */
@@ -20,39 +21,17 @@ final class Reports {
   /** The members whose reports are whole, by number. */
   private final IntSet complete = new IntOpenHashSet();
 
-  private final long graceNanos;
-
-  /** What is left of the latest expiry's grace, and the part of that which holds up this cycle. */
-  private long graceLeftNanos;
-
-  private long holdNanos;
-
-  Reports(Collection<Member> members, Marking marking, Pace pace, GarbageSettings settings) {
+  Reports(Collection<Member> members, Marking marking, Pace pace, Grace grace, int pieceIds) {
     this.members = members;
     this.marking = marking;
     this.pace = pace;
-    this.pieceIds = settings.stepsPerTick();
-    this.graceNanos = settings.graceNanos();
+    this.grace = grace;
+    this.pieceIds = pieceIds;
   }
 
-  /**
-   * An expired node may only be paused, holding the one reference to an item that it took from a
-   * queue. If it has reported, this cycle is safe, so a stream of expiries cannot stall collection.
-   */
-  void lapsed(Member member) {
-    graceLeftNanos = graceNanos;
-    holdNanos = complete.contains(member.number) ? holdNanos : graceNanos;
-  }
-
-  /** A new view does not know how long ago the last node expired. */
-  void awaitUnknownLapse() {
-    graceLeftNanos = graceNanos;
-    holdNanos = graceNanos;
-  }
-
-  void tick(long elapsedNanos) {
-    graceLeftNanos = Math.max(0, graceLeftNanos - elapsedNanos);
-    holdNanos = Math.max(0, holdNanos - elapsedNanos);
+  /** The member is about to expire without having left, so it may come back. */
+  void lapsing(Member member) {
+    grace.restart(complete.contains(member.number));
   }
 
   /** Returns whether every member has reported, after asking those that can be asked. */
@@ -60,7 +39,7 @@ final class Reports {
     if (asked.size() > members.size() || complete.size() > members.size()) {
       forgetDeparted();
     }
-    boolean all = holdNanos == 0;
+    boolean all = !grace.holdsUpCycle();
     for (Member member : members) {
       if (!complete.contains(member.number)) {
         all = false;
@@ -105,6 +84,6 @@ final class Reports {
   void forget() {
     asked.clear();
     complete.clear();
-    holdNanos = graceLeftNanos;
+    grace.nextCycle();
   }
 }

@@ -39,6 +39,7 @@ final class SavedState implements Records.Visitor {
   private Roster roster = new Roster();
   private long lastStamp;
   private long tokenEra;
+  private long graceNanos;
   private @Nullable Observer observer;
 
   SavedState(ObjectStore store, Counters counters) {
@@ -60,6 +61,11 @@ final class SavedState implements Records.Visitor {
 
   long tokenEra() {
     return tokenEra;
+  }
+
+  /** Returns what is left of the {@link Grace}, or up to a second more. */
+  long graceNanos() {
+    return graceNanos;
   }
 
   void apply(Input record, @Nullable Observer watching) {
@@ -133,10 +139,16 @@ final class SavedState implements Records.Visitor {
     }
   }
 
+  @Override
+  public void grace(long leftNanos) {
+    graceNanos = leftNanos;
+  }
+
   /** Copies all but the objects at once, which is little. The store keeps its own part exact. */
   StateMachine.Snapshot snapshot() {
     ArrayDeque<Output> copied = new ArrayDeque<>();
     copied.add(Records.begin(new Output(), CLOCKS_CHUNK).writeVar(lastStamp).writeVar(tokenEra));
+    copied.getLast().writeVar(graceNanos);
     copied.add(Records.begin(new Output(), ROSTER_CHUNK));
     roster.write(
         () -> {
@@ -175,6 +187,7 @@ final class SavedState implements Records.Visitor {
     roster = new Roster();
     lastStamp = 0;
     tokenEra = 0;
+    graceNanos = 0;
   }
 
   void restore(Input chunk) {
@@ -183,6 +196,7 @@ final class SavedState implements Records.Visitor {
       case CLOCKS_CHUNK -> {
         lastStamp = chunk.readVar();
         tokenEra = chunk.readVar();
+        graceNanos = chunk.hasRemaining() ? chunk.readVar() : 0;
       }
       case ROSTER_CHUNK -> roster.restore(chunk);
       case OBJECTS_CHUNK -> store.restore(chunk);

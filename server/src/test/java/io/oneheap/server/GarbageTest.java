@@ -91,7 +91,7 @@ class GarbageTest {
 
   @Test
   void nothingGoesWhileAnExpiredNodeMayStillComeBack() {
-    startWithGrace();
+    startWithGrace(3);
     long objects = stripe.status().contents().objects();
     TestNode paused = stripe.node();
     paused.withholdsReport = true;
@@ -106,17 +106,46 @@ class GarbageTest {
   }
 
   @Test
-  void aNewViewGivesAWholeGrace() {
-    startWithGrace();
-    long objects = stripe.status().contents().objects();
-    stripe.failOver();
-    node.checkIn(s -> {});
-    node.heard();
-    unlink();
-    stripe.pass(GRACE_MILLIS / 2);
-    assertThat(stripe.status().contents().objects()).isEqualTo(objects);
+  void aNodeThatRejoinsWithinTheGraceKeepsWhatItHeld() {
+    expireAHolder(3);
+    stripe.pass(GRACE_MILLIS - 1000);
+    assertRejoinsInTime();
+  }
 
+  @Test
+  void theGraceStandsStillWhileNobodyCanRejoin() {
+    expireAHolder(1); // With mirrors, the stall would end the view.
+    stripe.holdDisks();
+    stripe.pass(2 * GRACE_MILLIS);
+    stripe.releaseDisks();
     stripe.pass(GRACE_MILLIS / 2);
+    assertRejoinsInTime();
+  }
+
+  @Test
+  void aNewViewGivesWhatIsLeftOfTheGrace() {
+    expireAHolder(3);
+    stripe.pass(GRACE_MILLIS / 2);
+    failOver();
+    stripe.pass(GRACE_MILLIS / 4);
+    assertRejoinsInTime();
+  }
+
+  @Test
+  void failoversInQuickSuccessionDoNotStopCollection() {
+    expireAHolder(3);
+    for (int i = 0; i < 6; i++) {
+      failOver();
+      stripe.pass(GRACE_MILLIS / 4);
+    }
+    assertThat(stripe.status().contents().objects()).isEqualTo(ONLY_THE_ROOT);
+  }
+
+  @Test
+  void aFailoverAloneStartsNoGrace() {
+    startWithGrace(3);
+    failOver();
+    unlink();
     assertThat(objectsAfterCycles()).isEqualTo(ONLY_THE_ROOT);
   }
 
@@ -228,12 +257,34 @@ class GarbageTest {
     assertThat(outcomes).containsExactlyInAnyOrder(true, false);
   }
 
+  /** Leaves the graph unlinked, and held only by a node that has just expired. */
+  private void expireAHolder(int servers) {
+    startWithGrace(servers);
+    TestNode paused = stripe.node();
+    paused.frozen = true;
+    unlink();
+    stripe.pass(TestStripe.LEASE_MILLIS + 50);
+    assertThat(stripe.status().contents().nodes()).isOne();
+  }
+
+  private void assertRejoinsInTime() {
+    stripe.node().held.add(id(PARENT));
+    stripe.pass(2 * GRACE_MILLIS);
+    assertThat(objectsAfterCycles()).isEqualTo(WHOLE);
+  }
+
+  private void failOver() {
+    stripe.failOver();
+    node.checkIn(s -> {});
+    node.heard();
+  }
+
   private void start(int servers) {
     start(servers, STEPWISE);
   }
 
-  private void startWithGrace() {
-    start(3, new GarbageSettings(1, 20_000_000, 0, GRACE_MILLIS * 1_000_000L));
+  private void startWithGrace(int servers) {
+    start(servers, new GarbageSettings(1, 20_000_000, 0, GRACE_MILLIS * 1_000_000L));
   }
 
   private void start(int servers, GarbageSettings settings) {

@@ -44,6 +44,7 @@ class SavedStateTest {
   void aSnapshotShowsNothingThatWasAppliedAfterItBegan() {
     apply(state, out -> Records.join(out, 7, "n"));
     apply(state, out -> Records.tokenEra(out, 3));
+    apply(state, out -> Records.grace(out, 5));
     var first = new Records.Batch(7, 1, 0, 0, 10, false, edits().create(1, 0).build());
     apply(state, out -> Records.batch(out, first));
 
@@ -55,6 +56,7 @@ class SavedStateTest {
     SavedState copy = restored(snapshot);
     assertThat(copy.lastStamp()).isEqualTo(10);
     assertThat(copy.tokenEra()).isEqualTo(3);
+    assertThat(copy.graceNanos()).isEqualTo(5);
     assertThat(copy.store().stamp(id(1))).isEqualTo(10);
     assertThat(copy.roster().live(7).lastBatch()).isEqualTo(1);
   }
@@ -72,8 +74,18 @@ class SavedStateTest {
   }
 
   @Test
+  void theClocksAndRecordsOfVersionOneAreRead() {
+    state.restore(new Input(new byte[] {1, 0, 10, 3}));
+    state.apply(new Input(new byte[] {1, 4, 5}), null);
+
+    assertThat(state.lastStamp()).isEqualTo(10);
+    assertThat(state.tokenEra()).isEqualTo(5);
+    assertThat(state.graceNanos()).isZero();
+  }
+
+  @Test
   void aRecordOfAnotherVersionStopsTheServer() {
-    assertThatThrownBy(() -> state.apply(new Input(new byte[] {2, 0}), null))
-        .hasMessageContaining("format version 2");
+    assertThatThrownBy(() -> state.apply(new Input(new byte[] {3, 0}), null))
+        .hasMessageContaining("format version 3");
   }
 }
