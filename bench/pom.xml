@@ -22,6 +22,13 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-larkspur</artifactId>
+      <version>${project.version}</version>
+      <type>test-jar</type>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>org.hdrhistogram</groupId>
       <artifactId>HdrHistogram</artifactId>
     </dependency>

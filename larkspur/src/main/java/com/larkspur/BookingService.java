@@ -16,21 +16,37 @@ public final class BookingService {
   private final Map<Integer, Session> sessions;
   private final Map<Integer, SeatMap> seatMaps;
   private final Map<Integer, Fare> fares;
+  private final Notice notice;
 
   public BookingService(Heap heap) {
     sessions = heap.root("sessions", ConcurrentHashMap::new);
     seatMaps = heap.root("seatMaps", ConcurrentHashMap::new);
     fares = heap.root("fares", ConcurrentHashMap::new);
+    notice = heap.root("notice", Notice::new);
   }
 
-  /** Puts a train on sale, unless it is already. */
+  /** Puts a train on sale, unless it is already. Its standard fare gets the train's number. */
   public void schedule(int train, long fareCents) {
-    fares.putIfAbsent(train, new Fare(fareCents));
+    addFare(train, fareCents);
     seatMaps.putIfAbsent(train, new SeatMap());
   }
 
-  public void changeFare(int train, long fareCents) {
-    find(fares, "train", train).change(fareCents);
+  /** Offers a fare, unless its number is taken. */
+  public void addFare(int fare, long cents) {
+    fares.putIfAbsent(fare, new Fare(cents));
+  }
+
+  /** Raises a fare, or with a negative amount lowers it. */
+  public void adjustFare(int fare, long cents) {
+    find(fares, "fare", fare).adjust(cents);
+  }
+
+  public long fareCents(int fare) {
+    return find(fares, "fare", fare).cents();
+  }
+
+  public Notice notice() {
+    return notice;
   }
 
   /** Shares a new session with every node. Returns false if the id is taken. */
@@ -39,6 +55,15 @@ public final class BookingService {
       throw new IllegalArgumentException("A session's id must be positive, not " + id);
     }
     return sessions.putIfAbsent(id, session) == null;
+  }
+
+  /** Ends a session whose customer has left. Returns false, and keeps it, if it holds a seat. */
+  public boolean close(int id) {
+    return session(id).cart().isEmpty() && sessions.remove(id) != null;
+  }
+
+  public boolean isOpen(int id) {
+    return sessions.containsKey(id);
   }
 
   public Session session(int id) {
@@ -52,6 +77,11 @@ public final class BookingService {
   /** Shows a session, and changes nothing. */
   public void view(int id, Page page) {
     session(id).show(page);
+  }
+
+  /** Shows a session without its lock, as a report does. Its fields may be a moment old. */
+  public void glance(int id, Page page) {
+    session(id).showOn(page);
   }
 
   /** Shows a session, and moves it to a step of the booking. */
@@ -108,7 +138,7 @@ public final class BookingService {
   public long quoteCents(int id) {
     long cents = 0;
     for (Seat seat : session(id).cart()) {
-      cents += find(fares, "train", seat.train()).cents();
+      cents += fareCents(seat.train());
     }
     return cents;
   }

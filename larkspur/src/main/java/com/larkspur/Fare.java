@@ -1,6 +1,6 @@
 package com.larkspur;
 
-/** The price of a seat on one train. It is read without a lock, so a quote may be a moment old. */
+/** The price of a seat. It is read without a lock, so a quote may be a moment old. */
 final class Fare {
   private long cents;
 
@@ -12,7 +12,7 @@ final class Fare {
     return cents;
   }
 
-  synchronized void change(long newCents) {
-    cents = newCents;
+  synchronized void adjust(long byCents) {
+    cents += byCents;
   }
 }

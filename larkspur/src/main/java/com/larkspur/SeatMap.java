@@ -11,7 +11,13 @@ public final class SeatMap {
   public static final int BLOCKED = -1;
 
   private final int[] holders = new int[SEATS];
+  private int freeCount = SEATS;
   private long revision;
+
+  /** How many seats anyone may take. It is read without the lock, so it may be a moment old. */
+  public int freeCount() {
+    return freeCount;
+  }
 
   /** How many times a seat has changed hands. */
   public synchronized long revision() {
@@ -43,6 +49,7 @@ public final class SeatMap {
   }
 
   void assign(int number, int holder) {
+    freeCount += (holder == FREE ? 1 : 0) - (holders[number] == FREE ? 1 : 0);
     holders[number] = holder;
     revision++;
   }

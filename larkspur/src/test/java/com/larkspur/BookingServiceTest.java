@@ -3,14 +3,8 @@ package com.larkspur;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oneheap.Heap;
-import io.oneheap.NodeStatistics;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.List;
-import java.util.concurrent.locks.Lock;
-import java.util.function.Function;
-import java.util.function.Supplier;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 
@@ -50,6 +44,7 @@ class BookingServiceTest {
     assertThat(service.takeSeat(2, 0, FIRST, page)).contains(new Seat(TRAIN, 2));
     assertThat(service.freeSeat(2, 0, FIRST, page)).isFalse();
     assertThat(service.seatMap(TRAIN).holders()).startsWith(1, SeatMap.BLOCKED, 2);
+    assertThat(service.seatMap(TRAIN).freeCount()).isEqualTo(SeatMap.SEATS - 3);
   }
 
   @Test
@@ -65,7 +60,7 @@ class BookingServiceTest {
   void quoteFollowsTheFare() {
     service.takeSeat(1, 0, FIRST, page);
     service.takeSeat(1, 0, FIRST, page);
-    service.changeFare(TRAIN, 5000);
+    service.adjustFare(TRAIN, 500);
     assertThat(service.quoteCents(1)).isEqualTo(10_000);
   }
 
@@ -75,6 +70,15 @@ class BookingServiceTest {
     assertThat(page.texts).hasSize(12 * 20);
     assertThat(page.numbers).hasSize(12 * 10);
     assertThat(service.session(1).revision()).isZero();
+  }
+
+  @Test
+  void sessionStaysOpenWhileItHoldsASeat() {
+    service.takeSeat(1, 0, FIRST, page);
+    assertThat(service.close(1)).isFalse();
+    assertThat(service.close(2)).isTrue();
+    assertThat(service.isOpen(1)).isTrue();
+    assertThat(service.isOpen(2)).isFalse();
   }
 
   @Test
@@ -100,49 +104,6 @@ class BookingServiceTest {
     @Override
     public void show(String label, long number) {
       numbers.add(label);
-    }
-  }
-
-  private static final class UnsharedHeap implements Heap {
-    @Override
-    public <T> T root(String name, Supplier<? extends T> initial) {
-      return initial.get();
-    }
-
-    @Override
-    public boolean removeRoot(String name) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public <T> T snapshot(Supplier<T> body) {
-      return body.get();
-    }
-
-    @Override
-    public <T> T atomically(Collection<?> locks, Supplier<T> body) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public Lock lock(String name) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public long fencingToken(Object shared) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public <T> void registerValue(
-        Class<T> type, Function<? super T, String> toText, Function<String, ? extends T> fromText) {
-      throw new UnsupportedOperationException();
-    }
-
-    @Override
-    public NodeStatistics statistics() {
-      throw new UnsupportedOperationException();
     }
   }
 }

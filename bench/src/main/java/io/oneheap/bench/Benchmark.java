@@ -2,10 +2,13 @@ package io.oneheap.bench;
 
 import io.oneheap.bench.node.Messages;
 import io.oneheap.bench.node.Order;
+import io.oneheap.bench.node.Phase;
 import io.oneheap.bench.workload.Findings;
+import io.oneheap.bench.workload.Ledgers;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.NodeProcess;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -16,6 +19,12 @@ public final class Benchmark {
   private static final Duration STEP_LIMIT = Duration.ofHours(1);
 
   private static final int SESSIONS_PER_AUDITOR = 12_500;
+  private static final int MOST_AUDITORS = 32;
+
+  private static final int WARM_UP_ROUND_SECONDS = 4;
+
+  /** The nodes are warm once they spend less than this share of a round compiling. */
+  private static final double QUIET_COMPILER_SHARE = 0.05;
 
   private final Settings settings;
   private final Consumer<String> progress;
@@ -32,35 +41,80 @@ public final class Benchmark {
       progress.accept("Starting an active and two mirrors in " + cluster.directory());
       cluster.awaitServing();
 
-      progress.accept("Starting " + settings.scale().nodes() + " nodes and loading the data");
-      List<NodeProcess> nodes = rig.startNodes("node", settings.scale().nodes());
-      ask(nodes, Order.LOAD);
-
-      if (settings.warmUpSeconds() > 0) {
-        progress.accept("Warming up for " + settings.warmUpSeconds() + " s");
-        new Measurement(rig, nodes, settings.warmUpSeconds(), line -> {}).run(0, Map.of());
-      }
-      progress.accept("Running " + settings.workload() + " for " + settings.seconds() + " s");
-      Measurement measurement = new Measurement(rig, nodes, settings.seconds(), progress);
-      measurement.run(settings.ratePerSecond(), settings.faults());
+      List<NodeProcess> nodes = load(rig);
+      int warmUpSeconds = warmUp(rig, nodes);
+      List<Figures> phases = measure(rig, nodes);
 
       progress.accept("Auditing from new nodes, which know only what the servers saved");
       NodeProcess.stopAll(nodes);
-      return Result.of(settings, measurement, audit(rig));
+      return Result.of(settings, warmUpSeconds, phases, audit(rig, nodes));
     }
   }
 
-  private Findings audit(Rig rig) {
-    int wanted = Math.max(1, settings.scale().sessions() / SESSIONS_PER_AUDITOR);
+  private List<NodeProcess> load(Rig rig) {
+    int count = settings.scale().nodes();
+    progress.accept("Starting " + count + " nodes and loading the data");
+    boolean replaced = settings.workload().startsCold();
+    List<NodeProcess> nodes = rig.startNodes(replaced ? "loader" : "node", count);
+    ask(nodes, new Order.Load());
+    if (replaced) {
+      NodeProcess.stopAll(nodes);
+      nodes = rig.startNodes("node", count);
+    }
+    ask(nodes, new Order.Prepare());
+    return nodes;
+  }
+
+  /** Runs the first phase as a closed loop, and returns for how many seconds. */
+  private int warmUp(Rig rig, List<NodeProcess> nodes) {
+    Settings.WarmUp limits = settings.warmUp();
+    Phase first = settings.plan().phases().get(0);
+    int seconds = 0;
+    for (boolean quiet = false; !quiet && seconds < limits.mostSeconds(); ) {
+      int round = Math.max(limits.leastSeconds() - seconds, WARM_UP_ROUND_SECONDS);
+      round = Math.min(round, limits.mostSeconds() - seconds);
+      Phase phase = new Phase("warm-up", round, first.threads(), 0, first.choresPerSecond());
+      Figures figures = new Measurement(rig, nodes, phase, line -> {}).run(Map.of());
+      seconds += round;
+      quiet = figures.compilerShare() < QUIET_COMPILER_SHARE;
+      progress.accept(
+          "Warmed up for %d s: %d requests/s, with the nodes compiling %d%% of the time"
+              .formatted(
+                  seconds,
+                  Math.round(figures.requestsPerSecond()),
+                  Math.round(100 * figures.compilerShare())));
+    }
+    return seconds;
+  }
+
+  private List<Figures> measure(Rig rig, List<NodeProcess> nodes) {
+    Plan plan = settings.plan();
+    List<Figures> results = new ArrayList<>();
+    for (Phase phase : plan.phases()) {
+      progress.accept(
+          "Running %s for %d s: %s".formatted(settings.workload(), phase.seconds(), phase.name()));
+      boolean isLast = results.size() == plan.phases().size() - 1;
+      results.add(
+          new Measurement(rig, nodes, phase, progress).run(isLast ? plan.faults() : Map.of()));
+    }
+    return results;
+  }
+
+  private Findings audit(Rig rig, List<NodeProcess> nodes) {
+    Ledgers ledgers = new Ledgers();
+    nodes.forEach(node -> ledgers.add(rig.ledger(node)));
+    int wanted = Math.min(MOST_AUDITORS, settings.scale().sessions() / SESSIONS_PER_AUDITOR);
     List<NodeProcess> auditors =
-        rig.startNodes("auditor", Math.min(wanted, settings.scale().nodes()));
+        rig.startNodes("auditor", Math.max(1, Math.min(wanted, nodes.size())));
     Findings findings = new Findings();
-    ask(auditors, Order.AUDIT).forEach(line -> findings.add(Messages.read(line, Findings.class)));
+    ask(auditors, new Order.Audit(ledgers.toText()))
+        .forEach(line -> findings.add(Messages.read(line, Findings.class)));
     return findings;
   }
 
   private static List<String> ask(List<NodeProcess> nodes, Order order) {
-    nodes.forEach(node -> node.send(Messages.write(order)));
+    String line = Messages.writeOrder(order);
+    nodes.forEach(node -> node.send(line));
     return nodes.stream().map(node -> node.receive(STEP_LIMIT)).toList();
   }
 }

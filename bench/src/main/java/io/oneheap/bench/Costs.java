@@ -2,17 +2,15 @@ package io.oneheap.bench;
 
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.cluster.LocalCluster;
-import io.oneheap.cluster.NodeProcess;
 import io.oneheap.server.ServerStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 
 /**
- * What the processes have used since the first sample. Counters end with their process, so sample
+ * What the servers have used since the first sample. Counters end with their process, so sample
  * just before killing one too.
  */
 final class Costs {
@@ -29,27 +27,18 @@ final class Costs {
   }
 
   private final LocalCluster cluster;
-  private final List<NodeProcess> nodes;
   private final Growth serverCpuNanos = new Growth();
   private final Growth serverBytesSent = new Growth();
-  private final Growth nodeCpuNanos = new Growth();
   private final Growth loopbackBytes = new Growth();
   private boolean first = true;
 
-  Costs(LocalCluster cluster, List<NodeProcess> nodes) {
+  Costs(LocalCluster cluster) {
     this.cluster = cluster;
-    this.nodes = nodes;
   }
 
   void sample() {
     loopbackBytes.see(0, readLoopbackBytes(), first);
     cluster.servers().forEach(server -> server.status().ifPresent(this::see));
-    for (NodeProcess node : nodes) {
-      ProcessHandle.of(node.pid())
-          .filter(unused -> node.isRunning())
-          .flatMap(process -> process.info().totalCpuDuration())
-          .ifPresent(cpu -> nodeCpuNanos.see(node.pid(), cpu.toNanos(), first));
-    }
     first = false;
   }
 
@@ -59,10 +48,6 @@ final class Costs {
 
   long serverBytesSent() {
     return serverBytesSent.total;
-  }
-
-  long nodeCpuNanos() {
-    return nodeCpuNanos.total;
   }
 
   /** All traffic on the loopback interface, with TCP/IP headers, other programs' included. */

@@ -4,6 +4,7 @@ import io.oneheap.bench.workload.Scale;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.Jvm;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
@@ -16,7 +17,7 @@ public final class Demo {
   private static final int THREADS = 128;
 
   private static final int SESSIONS = 1500;
-  private static final int REQUESTS_PER_SECOND = 450;
+  private static final double REQUESTS_PER_SECOND = 450;
   private static final int SECONDS = 15;
   private static final Map<Integer, Fault> FAULTS =
       Map.of(3, Fault.KILL_NODE, 10, Fault.KILL_ACTIVE);
@@ -35,7 +36,7 @@ public final class Demo {
     Result result = new Benchmark(settings(parent), out).run();
     out.accept("");
     Report report = new Report(result, out);
-    report.printFaults();
+    report.printFaults(result.headline());
     report.printAudit();
     if (result.passed()) {
       out.accept(
@@ -49,13 +50,19 @@ public final class Demo {
     // Six JVMs that each ran the optimising compiler would keep two cores busy for the whole demo.
     Jvm small =
         Jvm.current().plusOptions("-Xmx384m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+    long seed = ThreadLocalRandom.current().nextInt();
+    Scale scale = new Scale(NODES, THREADS, SESSIONS, seed, /* plain= */ true);
     return new Settings(
         WorkloadKind.BOOKING,
-        new Scale(NODES, THREADS, SESSIONS, ThreadLocalRandom.current().nextInt()),
-        /* warmUpSeconds= */ 0,
-        SECONDS,
-        REQUESTS_PER_SECOND,
-        FAULTS,
+        scale,
+        new Settings.WarmUp(0, 0),
+        Plan.of(
+                WorkloadKind.BOOKING,
+                scale,
+                SECONDS,
+                List.of(THREADS),
+                List.of(REQUESTS_PER_SECOND))
+            .withFaults(FAULTS),
         new Settings.Machine(small, small, parent, /* keep= */ false));
   }
 }

@@ -2,6 +2,8 @@ package io.oneheap.bench;
 
 import io.oneheap.bench.node.Messages;
 import io.oneheap.bench.node.Order;
+import io.oneheap.bench.node.Phase;
+import io.oneheap.bench.node.Readings;
 import io.oneheap.bench.node.Second;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.NodeProcess;
@@ -13,9 +15,10 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Consumer;
 
-/** One timed run of all the nodes: starts it, strikes on time, and gathers what they report. */
+/** One phase on all the nodes: starts it, strikes on time, and gathers what they report. */
 final class Measurement {
   private static final int TICKS_PER_SECOND = 10;
   private static final Duration TICK = Duration.ofSeconds(1).dividedBy(TICKS_PER_SECOND);
@@ -28,7 +31,7 @@ final class Measurement {
 
   private final Rig rig;
   private final List<NodeProcess> nodes;
-  private final int seconds;
+  private final Phase phase;
   private final Consumer<String> progress;
   private final Timeline timeline;
   private final Costs costs;
@@ -37,25 +40,24 @@ final class Measurement {
   private int nodesStruck;
   private int secondsShown;
 
-  Measurement(Rig rig, List<NodeProcess> nodes, int seconds, Consumer<String> progress) {
+  Measurement(Rig rig, List<NodeProcess> nodes, Phase phase, Consumer<String> progress) {
     this.rig = rig;
     this.nodes = nodes;
-    this.seconds = seconds;
+    this.phase = phase;
     this.progress = progress;
-    this.timeline = new Timeline(nodes.size(), seconds);
-    this.costs = new Costs(rig.cluster(), nodes);
+    this.timeline = new Timeline(nodes.size(), phase.seconds());
+    this.costs = new Costs(rig.cluster());
   }
 
-  void run(double ratePerSecond, Map<Integer, Fault> faults) {
+  Figures run(Map<Integer, Fault> faults) {
     long startNanos = System.nanoTime() + LEAD.toNanos();
     long startEpochMillis = System.currentTimeMillis() + LEAD.toMillis();
-    Order order =
-        new Order(Order.Step.RUN, startEpochMillis, seconds, ratePerSecond / nodes.size());
-    nodes.forEach(node -> node.send(Messages.write(order)));
+    String order = Messages.writeOrder(new Order.Start(startEpochMillis, phase));
+    nodes.forEach(node -> node.send(order));
 
     awaitTick(startNanos, 0);
     costs.sample();
-    for (int tick = 1; tick <= seconds * TICKS_PER_SECOND; tick++) {
+    for (int tick = 1; tick <= phase.seconds() * TICKS_PER_SECOND; tick++) {
       awaitTick(startNanos, tick);
       gather();
       int second = tick / TICKS_PER_SECOND;
@@ -68,18 +70,7 @@ final class Measurement {
     injections.forEach(Injection::endFreeze);
     costs.sample();
     gatherTheRest();
-  }
-
-  Timeline timeline() {
-    return timeline;
-  }
-
-  Costs costs() {
-    return costs;
-  }
-
-  List<Injection> injections() {
-    return injections;
+    return Figures.of(phase, timeline, costs, injections, gatherReadings());
   }
 
   private static void awaitTick(long startNanos, int tick) {
@@ -121,6 +112,18 @@ final class Measurement {
         add(index, nodes.get(index).receive(LAST_REPORT_LIMIT));
       }
     }
+  }
+
+  private Map<String, Double> gatherReadings() {
+    Map<String, Double> highest = new TreeMap<>();
+    for (NodeProcess node : nodes) {
+      if (!killed.contains(node)) {
+        Messages.read(node.receive(LAST_REPORT_LIMIT), Readings.class)
+            .byName()
+            .forEach((name, value) -> highest.merge(name, value, Math::max));
+      }
+    }
+    return highest;
   }
 
   private boolean owesReports(int index) {

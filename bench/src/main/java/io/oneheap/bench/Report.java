@@ -1,6 +1,6 @@
 package io.oneheap.bench;
 
-import io.oneheap.bench.Result.FaultResult;
+import io.oneheap.bench.Figures.FaultResult;
 import java.util.Locale;
 import java.util.function.Consumer;
 
@@ -15,43 +15,67 @@ public final class Report {
   }
 
   public void printAll() {
-    printFigures();
-    printFaults();
+    for (Figures phase : result.phases()) {
+      printRates(phase);
+      printLatencies(phase);
+      printFaults(phase);
+    }
+    print("");
+    for (Result.Comparison one : result.comparisons()) {
+      print(
+          "%s: %.2f times the requests and %.2f times the p99 of \"%s\"",
+          one.phase(), one.rate(), one.p99(), one.against());
+    }
     printAudit();
   }
 
-  private void printFigures() {
+  private void printRates(Figures phase) {
     print("");
     print(
-        "%s: %d nodes x %d threads, %s, %d s, seed %d",
+        "%s: %d nodes, %s, %d s, seed %d",
         result.workload(),
         result.scale().nodes(),
-        result.scale().threads(),
-        result.offeredPerSecond() == 0 ? "closed loop" : "open loop",
-        result.seconds(),
+        phase.phase(),
+        phase.seconds(),
         result.scale().seed());
     print(
         "Per second:  %,.0f requests, %,.0f acquisitions, %,.0f hand-offs",
-        result.requestsPerSecond(), result.acquisitionsPerSecond(), result.handOffsPerSecond());
+        phase.requestsPerSecond(), phase.acquisitionsPerSecond(), phase.handOffsPerSecond());
     print(
         "Per request: %,.0f bytes on all links, %,.1f us of server CPU, %,.1f us of node CPU",
-        result.bytesPerRequest(),
-        result.serverCpuMicrosPerRequest(),
-        result.nodeCpuMicrosPerRequest());
+        phase.bytesPerRequest(),
+        phase.serverCpuMicrosPerRequest(),
+        phase.nodeCpuMicrosPerRequest());
+    print(
+        "Nodes:       each served %.2f to %.2f of an equal share, and compiled %.0f%% of the time",
+        phase.smallestNodeShare(),
+        phase.nodeShares().stream().max(Double::compare).orElseThrow(),
+        100 * phase.compilerShare());
     print(
         "Misses:      %,d unserved, %,d exceptions %s",
-        result.unserved(), result.errors(), result.errors() == 0 ? "" : result.exceptions());
+        phase.unserved(), phase.errors(), phase.errors() == 0 ? "" : phase.exceptions());
+    if (phase.hitRate() != null) {
+      print("Cache:       hitRate %.3f", phase.hitRate());
+    }
+    phase.readings().forEach((name, value) -> print("             %s %,.3f", name, value));
+  }
+
+  private void printLatencies(Figures phase) {
     print("%-12s %12s %9s %9s %9s %9s", "ms", "requests", "p50", "p99", "p99.9", "max");
-    result.classes().forEach(this::printRow);
-    long served = result.classes().values().stream().mapToLong(Latencies::requests).sum();
+    phase.classes().forEach(this::printRow);
+    long served = phase.classes().values().stream().mapToLong(Latencies::requests).sum();
     printRow(
         "all",
         new Latencies(
-            served + result.errors() + result.unserved(),
-            result.p50Millis(),
-            result.p99Millis(),
-            result.p999Millis(),
-            result.maxMillis()));
+            served + phase.errors() + phase.unserved(),
+            phase.p50Millis(),
+            phase.p99Millis(),
+            phase.p999Millis(),
+            phase.maxMillis()));
+    phase.chores().forEach(this::printRow);
+    if (phase.staleness() != null) {
+      printRow("staleness", phase.staleness());
+    }
   }
 
   private void printRow(String label, Latencies row) {
@@ -60,8 +84,8 @@ public final class Report {
         label, row.requests(), row.p50Millis(), row.p99Millis(), row.p999Millis(), row.maxMillis());
   }
 
-  void printFaults() {
-    for (FaultResult fault : result.faults()) {
+  void printFaults(Figures phase) {
+    for (FaultResult fault : phase.faults()) {
       print(
           "After %s: the longest stall was %,.0f ms, with %,d exceptions.",
           fault.fault(), fault.longestStallMillis(), fault.exceptions());
@@ -71,8 +95,8 @@ public final class Report {
         print("The mirror had not caught up when the run ended.");
       }
     }
-    if (!result.struckNodeExceptions().isEmpty()) {
-      print("The frozen node's own callers got %s.", result.struckNodeExceptions());
+    if (!phase.struckNodeExceptions().isEmpty()) {
+      print("The frozen node's own callers got %s.", phase.struckNodeExceptions());
     }
   }
 

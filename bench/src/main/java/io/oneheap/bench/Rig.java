@@ -3,9 +3,11 @@ package io.oneheap.bench;
 import io.oneheap.bench.node.Assignment;
 import io.oneheap.bench.node.BenchNode;
 import io.oneheap.bench.node.Messages;
+import io.oneheap.bench.workload.Ledgers;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.Directories;
+import io.oneheap.cluster.Jvm;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.cluster.NodeProcess;
@@ -13,6 +15,7 @@ import io.oneheap.cluster.NodeSpec;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -25,6 +28,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Rig implements AutoCloseable {
   private static final String WOVEN_PACKAGES = "com.larkspur";
+
+  /** JVMs that start take so much CPU that many at once would cost the others their leases. */
+  private static final int STARTING_AT_ONCE = 12;
+
+  private static final Duration JOIN_LIMIT = Duration.ofMinutes(5);
 
   private final Settings settings;
   private final Thread onExit = new Thread(this::dismantle, "clean-up");
@@ -56,21 +64,39 @@ final class Rig implements AutoCloseable {
     return Objects.requireNonNull(cluster);
   }
 
-  /** Starts nodes that divide the workload's items among themselves. */
-  synchronized List<NodeProcess> startNodes(String role, int count) {
-    requireStanding();
-    Path home = cluster().directory();
-    NodeSpec spec = new NodeSpec(settings.machine().nodes(), WOVEN_PACKAGES, cluster().addresses());
-    for (int index = 0; index < count; index++) {
-      NodeProcess node =
-          NodeProcess.start(spec, home.resolve(role + "-" + index + ".log"), BenchNode.class);
-      nodes.add(node);
-      node.send(
-          Messages.write(
-              new Assignment(
-                  settings.workload(), settings.scale(), home.toString(), index, count)));
+  /** Starts nodes that divide the workload's items among themselves, and waits until they join. */
+  List<NodeProcess> startNodes(String role, int count) {
+    List<NodeProcess> started = new ArrayList<>();
+    for (int joined = 0; joined < count; joined++) {
+      while (started.size() < Math.min(count, joined + STARTING_AT_ONCE)) {
+        started.add(startNode(role, started.size(), count));
+      }
+      started.get(joined).receive(JOIN_LIMIT);
     }
-    return List.copyOf(nodes.subList(nodes.size() - count, nodes.size()));
+    return started;
+  }
+
+  private synchronized NodeProcess startNode(String role, int index, int count) {
+    requireStanding();
+    Jvm jvm = settings.machine().nodes();
+    NodeSpec spec =
+        new NodeSpec(
+            jvm.plusOptions(settings.workload().nodeOptions(settings.scale())),
+            WOVEN_PACKAGES,
+            cluster().addresses());
+    Path log = cluster().directory().resolve(role + "-" + index + ".log");
+    NodeProcess node = NodeProcess.start(spec, log, BenchNode.class, ledgerBeside(log).toString());
+    nodes.add(node);
+    node.send(Messages.write(new Assignment(settings.workload(), settings.scale(), index, count)));
+    return node;
+  }
+
+  Ledgers ledger(NodeProcess node) {
+    return Ledgers.read(ledgerBeside(node.log()));
+  }
+
+  private static Path ledgerBeside(Path log) {
+    return Path.of(log + ".ledger");
   }
 
   synchronized void replace(LocalServer server) {

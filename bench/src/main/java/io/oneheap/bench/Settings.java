@@ -4,23 +4,15 @@ import io.oneheap.bench.workload.Scale;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.Jvm;
 import java.nio.file.Path;
-import java.util.List;
-import java.util.Map;
 
-/**
- * What to measure.
- *
- * @param ratePerSecond the requests that all nodes together offer, or 0 for a closed loop
- * @param faults what to break, by the second of the run in the middle of which it happens
- */
+/** What to measure. */
 public record Settings(
-    WorkloadKind workload,
-    Scale scale,
-    int warmUpSeconds,
-    int seconds,
-    double ratePerSecond,
-    Map<Integer, Fault> faults,
-    Machine machine) {
+    WorkloadKind workload, Scale scale, WarmUp warmUp, Plan plan, Machine machine) {
+
+  /**
+   * Lasts at least {@code leastSeconds}, and goes on to {@code mostSeconds} while nodes compile.
+   */
+  public record WarmUp(int leastSeconds, int mostSeconds) {}
 
   /**
    * Where the processes run.
@@ -28,14 +20,5 @@ public record Settings(
    * @param parent where the run makes its directory
    * @param keep whether that directory stays afterwards
    */
-  public record Machine(Jvm servers, Jvm nodes, Path parent, boolean keep) {
-    /** Many nodes share one machine, so each sizes its pools as a small machine's JVM would. */
-    public static final List<String> NODE_OPTIONS =
-        List.of(
-            "-Xms2g",
-            "-Xmx2g",
-            "-XX:+UseG1GC",
-            "-XX:+UseTransparentHugePages",
-            "-XX:ActiveProcessorCount=2");
-  }
+  public record Machine(Jvm servers, Jvm nodes, Path parent, boolean keep) {}
 }

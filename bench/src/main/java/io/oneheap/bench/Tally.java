@@ -1,6 +1,7 @@
 package io.oneheap.bench;
 
 import io.oneheap.bench.node.Second;
+import io.oneheap.bench.node.Usage;
 import io.oneheap.bench.workload.RequestClass;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import org.HdrHistogram.Histogram;
+import org.jspecify.annotations.Nullable;
 
 /** The sum of some of the nodes' {@link Second}s. */
 final class Tally {
@@ -17,14 +19,13 @@ final class Tally {
   private static final int SIGNIFICANT_DIGITS = 2;
 
   private final Map<RequestClass, Histogram> servedMicros = new EnumMap<>(RequestClass.class);
+  private final Map<RequestClass, Histogram> choreMicros = new EnumMap<>(RequestClass.class);
+  private final Histogram staleMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Map<String, Long> exceptions = new TreeMap<>();
   private long failed;
   private long unserved;
   private long longestMicros;
-  private long handOffs;
-  private long fetches;
-  private long evictions;
-  private long bytesSent;
+  private Usage usage = Usage.NONE;
 
   void add(Second second) {
     second.servedMicros().forEach(this::addServed);
@@ -32,17 +33,22 @@ final class Tally {
     failed += second.failedMicros().getTotalCount();
     longestMicros = Math.max(longestMicros, second.failedMicros().getMaxValue());
     unserved += second.unserved();
-    handOffs += second.handOffs();
-    fetches += second.fetches();
-    evictions += second.evictions();
-    bytesSent += second.bytesSent();
+    staleMicros.add(second.staleMicros());
+    usage = usage.plus(second.usage());
   }
 
   private void addServed(RequestClass kind, Histogram micros) {
-    if (micros.getTotalCount() > 0) {
-      servedMicros.computeIfAbsent(kind, unused -> new Histogram(SIGNIFICANT_DIGITS)).add(micros);
+    (kind.isChore() ? choreMicros : servedMicros)
+        .computeIfAbsent(kind, unused -> new Histogram(SIGNIFICANT_DIGITS))
+        .add(micros);
+    if (!kind.isChore()) {
       longestMicros = Math.max(longestMicros, micros.getMaxValue());
     }
+  }
+
+  long count(RequestClass kind) {
+    Histogram micros = servedMicros.get(kind);
+    return micros == null ? 0 : micros.getTotalCount();
   }
 
   long requests() {
@@ -67,9 +73,21 @@ final class Tally {
 
   /** The latencies of the requests that were served. */
   Map<String, Latencies> latenciesByClass() {
+    return byLabel(servedMicros);
+  }
+
+  Map<String, Latencies> latenciesByChore() {
+    return byLabel(choreMicros);
+  }
+
+  private static Map<String, Latencies> byLabel(Map<RequestClass, Histogram> byKind) {
     Map<String, Latencies> byLabel = new LinkedHashMap<>();
-    servedMicros.forEach((kind, micros) -> byLabel.put(kind.label(), Latencies.of(micros)));
+    byKind.forEach((kind, micros) -> byLabel.put(kind.label(), Latencies.of(micros)));
     return byLabel;
+  }
+
+  @Nullable Latencies staleness() {
+    return staleMicros.getTotalCount() == 0 ? null : Latencies.of(staleMicros);
   }
 
   /** The longest that a caller really waited, whether for a result or an exception. */
@@ -89,19 +107,7 @@ final class Tally {
     return unserved;
   }
 
-  long handOffs() {
-    return handOffs;
-  }
-
-  long fetches() {
-    return fetches;
-  }
-
-  long evictions() {
-    return evictions;
-  }
-
-  long bytesSent() {
-    return bytesSent;
+  Usage usage() {
+    return usage;
   }
 }

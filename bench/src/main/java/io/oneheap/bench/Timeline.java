@@ -81,9 +81,9 @@ final class Timeline {
     return struck;
   }
 
-  /** The requests of the node that served fewest, as a fraction of an equal share. */
-  double smallestShare() {
-    double mean = Arrays.stream(requestsByNode).average().orElseThrow();
-    return mean == 0 ? 0 : Arrays.stream(requestsByNode).min().orElseThrow() / mean;
+  /** Each node's requests, as a fraction of an equal share. */
+  List<Double> shares() {
+    double mean = Math.max(Arrays.stream(requestsByNode).average().orElseThrow(), Double.MIN_VALUE);
+    return Arrays.stream(requestsByNode).mapToObj(requests -> requests / mean).toList();
   }
 }

@@ -3,6 +3,7 @@ package io.oneheap.bench;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.bench.node.Second;
+import io.oneheap.bench.node.Usage;
 import io.oneheap.bench.workload.RequestClass;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
@@ -39,6 +40,12 @@ class TimelineTest {
     Histogram served = new Histogram(2);
     served.recordValueWithCount(micros, requests);
     return new Second(
-        index, Map.of(RequestClass.SEAT, served), new Histogram(2), Map.of(), unserved, 0, 0, 0, 0);
+        index,
+        Map.of(RequestClass.SEAT, served),
+        new Histogram(2),
+        new Histogram(2),
+        Map.of(),
+        unserved,
+        Usage.NONE);
   }
 }

@@ -2,15 +2,20 @@ package io.oneheap.cli;
 
 import io.oneheap.bench.Benchmark;
 import io.oneheap.bench.Fault;
+import io.oneheap.bench.NodeOptions;
+import io.oneheap.bench.Plan;
 import io.oneheap.bench.Report;
 import io.oneheap.bench.Result;
 import io.oneheap.bench.Settings;
 import io.oneheap.bench.Settings.Machine;
+import io.oneheap.bench.Settings.WarmUp;
 import io.oneheap.bench.workload.Scale;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.Jvm;
+import io.oneheap.protocol.Units;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -29,32 +34,42 @@ import picocli.CommandLine.Parameters;
 final class BenchCommand extends Subcommand {
   private static final String DEFAULT = " Default: ${DEFAULT-VALUE}.";
   private static final int MAX_SECONDS = 86_400;
+  private static final int MAX_DEFAULT_WARM_UP_SECONDS = 120;
 
   @Parameters(paramLabel = "WORKLOAD", description = "One of: ${COMPLETION-CANDIDATES}.")
   WorkloadKind workload;
 
-  @Option(names = "--nodes", paramLabel = "N", description = "Node processes." + DEFAULT)
-  int nodes = 8;
+  @Option(
+      names = "--nodes",
+      paramLabel = "N",
+      description = "Node processes. Default: 8; spill: 2.")
+  @Nullable Integer nodes;
 
   @Option(
       names = "--threads",
       paramLabel = "N",
-      description = "Threads on each node. Default: 32 for booking, 25 for hot.")
-  @Nullable Integer threads;
+      split = ",",
+      description = "Threads on each node; each number is a phase. Default: 32; hot: 25; spill: 1.")
+  List<Integer> threads = new ArrayList<>();
 
   @Option(
       names = "--rate",
       paramLabel = "N",
-      description = "Offers N requests a second in all, in an open loop. Default: a closed loop.")
-  @Nullable Double rate;
+      split = ",",
+      description =
+          "Offers N requests a second in all, in an open loop; each number is a phase."
+              + " Default: 0, a closed loop.")
+  List<Double> rates = new ArrayList<>();
 
-  @Option(names = "--seconds", paramLabel = "N", description = "How long to measure." + DEFAULT)
+  @Option(names = "--seconds", paramLabel = "N", description = "The length of a phase." + DEFAULT)
   int seconds = 15;
 
   @Option(
       names = "--warm-up",
       paramLabel = "SECONDS",
-      description = "How long to run a closed loop first. Default: as long as --seconds, up to 20.")
+      description =
+          "How long to run a closed loop first. Default: until the nodes stop compiling, but at"
+              + " most 4 times --seconds, and 2 minutes.")
   @Nullable Integer warmUpSeconds;
 
   @Option(names = "--sessions", paramLabel = "N", description = "Booking sessions." + DEFAULT)
@@ -97,9 +112,15 @@ final class BenchCommand extends Subcommand {
   List<String> serverOptions = new ArrayList<>();
 
   @Option(
+      names = "--node-heap",
+      paramLabel = "SIZE",
+      description = "Each node's Java heap. Default: 2g, or less if they would not fit.")
+  @Nullable String nodeHeap;
+
+  @Option(
       names = "--node-option",
       paramLabel = "OPTION",
-      description = "A JVM option for the nodes, such as -Xmx4g. May be repeated.")
+      description = "A JVM option for the nodes. May be repeated.")
   List<String> nodeOptions = new ArrayList<>();
 
   @Option(
@@ -119,35 +140,52 @@ final class BenchCommand extends Subcommand {
     Result result = new Benchmark(settings(), this::remark).run();
     new Report(result, json ? this::remark : this::print).printAll();
     if (json) {
-      printJson(result);
+      printJson(result.toJson());
     }
     return result.passed();
   }
 
   private Settings settings() {
-    int threadCount = Objects.requireNonNullElse(threads, workload.defaultThreads());
-    int warmUp = Objects.requireNonNullElse(warmUpSeconds, Math.min(seconds, 20));
+    int nodeCount = Objects.requireNonNullElse(nodes, workload.defaultNodes());
+    List<Integer> counts = threads.isEmpty() ? List.of(workload.defaultThreads()) : threads;
     requireOneStripe(stripes);
-    requireRange("--nodes", nodes, fault != null && fault.strikesNode() ? 2 : 1, 1000);
-    requireRange("--threads", threadCount, 1, 10_000);
+    requireRange("--nodes", nodeCount, fault != null && fault.strikesNode() ? 2 : 1, 1000);
+    counts.forEach(count -> requireRange("--threads", count, 1, 10_000));
     requireRange("--seconds", seconds, 1, MAX_SECONDS);
-    requireRange("--warm-up", warmUp, 0, MAX_SECONDS);
-    requireRange("--sessions", sessions, nodes, 100_000_000);
-    require(rate == null || (rate > 0 && rate < 1e9), "--rate must be above 0 and below 1e9");
-    return new Settings(
-        workload,
-        new Scale(nodes, threadCount, sessions, seed),
-        warmUp,
-        seconds,
-        Objects.requireNonNullElse(rate, 0.0),
-        fault == null ? Map.of() : Map.of((seconds - 1) / 2, fault),
-        new Machine(
-            pinned("--server-cpus", serverCpus).plusOptions(serverOptions),
-            pinned("--node-cpus", nodeCpus)
-                .plusOptions(Machine.NODE_OPTIONS)
-                .plusOptions(nodeOptions),
-            parent,
-            keep));
+    requireRange("--sessions", sessions, nodeCount, 100_000_000);
+    Scale scale = new Scale(nodeCount, Collections.max(counts), sessions, seed, plain);
+    return new Settings(workload, scale, warmUp(), plan(scale, counts), machine(nodeCount));
+  }
+
+  private WarmUp warmUp() {
+    if (warmUpSeconds == null) {
+      return new WarmUp(0, Math.min(4 * seconds, MAX_DEFAULT_WARM_UP_SECONDS));
+    }
+    requireRange("--warm-up", warmUpSeconds, 0, MAX_SECONDS);
+    return new WarmUp(warmUpSeconds, warmUpSeconds);
+  }
+
+  private Plan plan(Scale scale, List<Integer> counts) {
+    rates.forEach(rate -> require(rate >= 0 && rate < 1e9, "--rate must be from 0 to below 1e9"));
+    require(
+        !Plan.isFixedFor(workload) || (counts.size() == 1 && rates.size() <= 1 && fault == null),
+        workload + " has its own phases, so it takes one --threads, one --rate and no --fault");
+    Plan plan = Plan.of(workload, scale, seconds, counts, rates.isEmpty() ? List.of(0.0) : rates);
+    return fault == null ? plan : plan.withFaults(Map.of((seconds - 1) / 2, fault));
+  }
+
+  private Machine machine(int nodeCount) {
+    long heapBytes =
+        nodeHeap == null
+            ? NodeOptions.heapBytes(nodeCount)
+            : parse("--node-heap", nodeHeap, Units::parseBytes);
+    return new Machine(
+        pinned("--server-cpus", serverCpus).plusOptions(serverOptions),
+        pinned("--node-cpus", nodeCpus)
+            .plusOptions(NodeOptions.of(nodeCount, heapBytes))
+            .plusOptions(nodeOptions),
+        parent,
+        keep);
   }
 
   private Jvm pinned(String option, @Nullable String cpus) {

@@ -4,10 +4,8 @@ import io.oneheap.bench.workload.Scale;
 import io.oneheap.bench.workload.WorkloadKind;
 
 /**
- * The first message to a node.
+ * The first message to a node. The reply, an empty line, says that the node has connected.
  *
- * @param directory where the ledgers are
  * @param index this node's place among {@code peers}, which divide the items among themselves
  */
-public record Assignment(
-    WorkloadKind workload, Scale scale, String directory, int index, int peers) {}
+public record Assignment(WorkloadKind workload, Scale scale, int index, int peers) {}

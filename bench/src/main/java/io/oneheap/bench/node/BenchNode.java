@@ -6,35 +6,47 @@ import io.oneheap.bench.workload.Ledger;
 import io.oneheap.bench.workload.Ledgers;
 import io.oneheap.bench.workload.Workload;
 import io.oneheap.bench.workload.Workload.Client;
+import io.oneheap.bench.workload.Workload.Post;
 import io.oneheap.cluster.CommandChannel;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.SplittableRandom;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
 
-/** A node that takes an {@link Assignment}, and then each {@link Order} in turn. */
+/**
+ * A node that takes an {@link Assignment}, and then each {@link Order} in turn. Its one argument is
+ * the file for its ledger.
+ */
 public final class BenchNode {
-  /** Loading and auditing mostly wait for round trips, so they use many threads. */
-  private static final int ITEM_THREADS = 32;
+  /** Loading and auditing mostly wait for round trips, so all nodes together use many threads. */
+  private static final int ITEM_THREADS = 256;
+
+  private static final int MOST_ITEM_THREADS_PER_NODE = 32;
 
   private final CommandChannel channel;
   private final Assignment assignment;
-  private final Path directory;
-  private final Heap heap = Heap.connect();
   private final Workload workload;
+  private final Meter meter;
+  private final Post post;
+  private final SplittableRandom random;
 
-  /** They last from the warm-up into the run, with the seats that they hold. */
+  /** They last from one phase into the next, with the seats that they hold. */
   private final List<Client> clients = new ArrayList<>();
 
-  private BenchNode(CommandChannel channel, Assignment assignment) {
+  private BenchNode(CommandChannel channel, Assignment assignment, Path ledger) throws IOException {
     this.channel = channel;
     this.assignment = assignment;
-    this.directory = Path.of(assignment.directory());
+    Heap heap = Heap.connect();
     this.workload = assignment.workload().open(heap, assignment.scale());
+    this.meter = new Meter(() -> Usage.ofProcess().plus(Usage.ofHeap(heap.statistics())));
+    this.post =
+        new Post(assignment.index(), Ledger.open(ledger, workload.counters()), meter::stale);
+    this.random = new SplittableRandom(assignment.scale().seed() - assignment.index());
   }
 
   public static void main(String[] args) throws IOException, InterruptedException {
@@ -45,42 +57,54 @@ public final class BenchNode {
           Runtime.getRuntime().halt(1);
         });
     CommandChannel channel = CommandChannel.open();
-    BenchNode node = new BenchNode(channel, Messages.read(channel.receive(), Assignment.class));
-    while (true) {
-      node.obey(Messages.read(channel.receive(), Order.class));
-    }
-  }
-
-  private void obey(Order order) throws IOException, InterruptedException {
-    switch (order.step()) {
-      case LOAD -> load();
-      case RUN -> run(order);
-      case AUDIT -> audit();
-    }
-  }
-
-  private void load() throws InterruptedException {
-    forEachOwnItem(workload::load);
+    Assignment assignment = Messages.read(channel.receive(), Assignment.class);
+    BenchNode node = new BenchNode(channel, assignment, Path.of(args[0]));
     channel.send("");
+    while (true) {
+      channel.send(node.obey(Messages.readOrder(channel.receive())));
+    }
   }
 
-  private void run(Order order) throws IOException, InterruptedException {
-    if (clients.isEmpty()) {
-      int node = assignment.index();
-      Ledger ledger = Ledger.open(directory, node, workload.counters());
-      SplittableRandom random = new SplittableRandom(assignment.scale().seed() - node);
+  /** Returns the last reply. */
+  private String obey(Order order) throws InterruptedException {
+    if (order instanceof Order.Start start) {
+      run(start.startEpochMillis(), start.phase());
+      return Messages.write(new Readings(workload.readings()));
+    }
+    if (order instanceof Order.Audit audit) {
+      return Messages.write(audit(Ledgers.fromText(audit.ledgers())));
+    }
+    if (order instanceof Order.Load) {
+      forEachOwnItem(workload::load);
+    } else {
       for (int thread = 0; thread < assignment.scale().threads(); thread++) {
-        clients.add(workload.client(node, ledger, random.split()));
+        clients.add(workload.client(post, thread, random.split()));
       }
     }
-    new Run(heap, order).execute(clients, second -> channel.send(Messages.write(second)));
+    return "";
   }
 
-  private void audit() throws IOException, InterruptedException {
-    Ledgers ledgers = new Ledgers(directory, assignment.scale().nodes(), workload.counters());
+  private void run(long startEpochMillis, Phase phase) throws InterruptedException {
+    double stagger = (double) assignment.index() / assignment.peers();
+    new Run(meter, startEpochMillis, phase.seconds(), stagger)
+        .execute(
+            clients.subList(0, phase.threads()),
+            phase.ratePerSecond() / assignment.peers(),
+            workload.chores(post, phase.choresPerSecond(), random),
+            second -> channel.send(Messages.write(second)));
+  }
+
+  private Findings audit(Ledgers ledgers) throws InterruptedException {
     Findings findings = new Findings();
-    forEachOwnItem(item -> workload.audit(item, ledgers, findings));
-    channel.send(Messages.write(findings));
+    forEachOwnItem(
+        item -> {
+          try {
+            workload.audit(item, ledgers, findings);
+          } catch (NoSuchElementException e) {
+            findings.problem("lost: " + e.getMessage());
+          }
+        });
+    return findings;
   }
 
   private void forEachOwnItem(IntConsumer action) throws InterruptedException {
@@ -92,7 +116,8 @@ public final class BenchNode {
             action.accept(item);
           }
         };
-    List<Thread> threads = Stream.generate(() -> new Thread(work)).limit(ITEM_THREADS).toList();
+    int count = Math.min(MOST_ITEM_THREADS_PER_NODE, 1 + ITEM_THREADS / assignment.peers());
+    List<Thread> threads = Stream.generate(() -> new Thread(work)).limit(count).toList();
     threads.forEach(Thread::start);
     for (Thread thread : threads) {
       thread.join();

@@ -30,6 +30,20 @@ public final class Messages {
     return JSON.fromJson(line, type);
   }
 
+  /** Writes an order, after the name of its kind. */
+  public static String writeOrder(Order order) {
+    return order.getClass().getSimpleName() + write(order);
+  }
+
+  static Order readOrder(String line) {
+    for (Class<?> kind : Order.class.getPermittedSubclasses()) {
+      if (line.startsWith(kind.getSimpleName() + "{")) {
+        return (Order) read(line.substring(kind.getSimpleName().length()), kind);
+      }
+    }
+    throw new IllegalArgumentException("The driver sent an unknown order");
+  }
+
   private static final class HistogramAdapter extends TypeAdapter<Histogram> {
     @Override
     public void write(JsonWriter out, Histogram histogram) throws IOException {

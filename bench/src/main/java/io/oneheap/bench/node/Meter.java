@@ -1,7 +1,5 @@
 package io.oneheap.bench.node;
 
-import io.oneheap.Heap;
-import io.oneheap.NodeStatistics;
 import io.oneheap.bench.workload.RequestClass;
 import java.util.Arrays;
 import java.util.EnumMap;
@@ -9,13 +7,14 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.HdrHistogram.Histogram;
 import org.HdrHistogram.Recorder;
 
 /** Files each request under the second in which it ended. Any thread records; one collects. */
 final class Meter {
   /** Seconds that may wait to be collected; more than any freeze lasts. */
-  private static final int RING_SECONDS = 16;
+  private static final int RING_SECONDS = 10;
 
   /** Beyond any run. A recorder that grows by itself can be corrupted by threads that race. */
   private static final long LONGEST_MICROS = TimeUnit.DAYS.toMicros(2);
@@ -25,29 +24,38 @@ final class Meter {
 
   private static final class Slot {
     final Map<RequestClass, Recorder> served = new EnumMap<>(RequestClass.class);
-    final Recorder failed = new Recorder(LONGEST_MICROS, SIGNIFICANT_DIGITS);
+    final Recorder failed = recorder();
 
     Slot() {
       for (RequestClass kind : RequestClass.values()) {
-        served.put(kind, new Recorder(LONGEST_MICROS, SIGNIFICANT_DIGITS));
+        served.put(kind, recorder());
       }
     }
   }
 
-  private final Heap heap;
+  private final Supplier<Usage> usage;
   private final Slot[] ring = new Slot[RING_SECONDS];
+  private final Recorder stale = recorder();
   private Map<String, Long> exceptions = new TreeMap<>(); // Guarded by this.
   private int stackTraces; // Guarded by this.
-  private NodeStatistics before;
+  private Usage before = Usage.NONE; // Guarded by this.
 
-  Meter(Heap heap) {
-    this.heap = heap;
-    this.before = heap.statistics();
+  Meter(Supplier<Usage> usage) {
+    this.usage = usage;
     Arrays.setAll(ring, unused -> new Slot());
+  }
+
+  /** Leaves what the node has used so far out of the next second. */
+  synchronized void restart() {
+    before = usage.get();
   }
 
   void served(int second, RequestClass kind, long nanos) {
     Objects.requireNonNull(ring[second % RING_SECONDS].served.get(kind)).recordValue(nanos / 1000);
+  }
+
+  void stale(long millis) {
+    stale.recordValue(millis * 1000);
   }
 
   synchronized void failed(int second, RuntimeException failure, long nanos) {
@@ -63,24 +71,23 @@ final class Meter {
     Slot slot = ring[second % RING_SECONDS];
     Map<RequestClass, Histogram> served = new EnumMap<>(RequestClass.class);
     slot.served.forEach((kind, recorder) -> served.put(kind, recorder.getIntervalHistogram()));
-    NodeStatistics now = heap.statistics();
+    served.values().removeIf(micros -> micros.getTotalCount() == 0);
+    Usage now = usage.get();
     Second collected =
         new Second(
             second,
             served,
             slot.failed.getIntervalHistogram(),
+            stale.getIntervalHistogram(),
             exceptions,
             unserved,
-            now.grants() - before.grants(),
-            now.faults() - before.faults(),
-            now.evictions() - before.evictions(),
-            allBytesSent(now) - allBytesSent(before));
+            now.minus(before));
     before = now;
     exceptions = new TreeMap<>();
     return collected;
   }
 
-  private static long allBytesSent(NodeStatistics statistics) {
-    return statistics.bytesSent() + statistics.upkeepBytesSent();
+  private static Recorder recorder() {
+    return new Recorder(LONGEST_MICROS, SIGNIFICANT_DIGITS);
   }
 }

@@ -1,22 +1,25 @@
 package io.oneheap.bench.node;
 
-/**
- * What the driver tells a node to do next.
- *
- * @param startEpochMillis when a run begins, the same moment on every node
- * @param ratePerSecond this node's share of an open loop's requests, or 0 for a closed loop
- */
-public record Order(Step step, long startEpochMillis, int seconds, double ratePerSecond) {
-  /** Each step's replies are given beside it. */
-  public enum Step {
-    /** An empty line. */
-    LOAD,
-    /** A {@link Second} for each second, and one more for the requests that ended after them. */
-    RUN,
-    /** The node's findings. */
-    AUDIT
-  }
+/** What the driver tells a node to do next. Each order names its replies. */
+public sealed interface Order {
+  /** Creates the node's items. The reply is an empty line. */
+  record Load() implements Order {}
 
-  public static final Order LOAD = new Order(Step.LOAD, 0, 0, 0);
-  public static final Order AUDIT = new Order(Step.AUDIT, 0, 0, 0);
+  /** Readies the node's clients. The reply is an empty line. */
+  record Prepare() implements Order {}
+
+  /**
+   * The replies are a {@link Second} for each second, one more for the requests that ended after
+   * them, and then the workload's {@link Readings}.
+   *
+   * @param startEpochMillis when the phase begins, the same moment on every node
+   */
+  record Start(long startEpochMillis, Phase phase) implements Order {}
+
+  /**
+   * The reply is the node's findings.
+   *
+   * @param ledgers the sum of all nodes' ledgers, as text
+   */
+  record Audit(String ledgers) implements Order {}
 }

@@ -4,20 +4,21 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import io.oneheap.Heap;
 import io.oneheap.bench.workload.RequestClass;
+import io.oneheap.bench.workload.Workload.Chore;
 import io.oneheap.bench.workload.Workload.Client;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
 
 /**
- * One timed stretch of requests on one node.
+ * One phase on one node.
  *
  * <p>In a closed loop each thread makes its next request when the last returns. In an open loop
  * requests fall due at a steady rate, any free thread takes the next, and the time that a request
- * waits for a thread is part of its latency.
+ * waits for a thread is part of its latency. Chores always run in open loops.
  */
 final class Run {
   private static final long SECOND_NANOS = SECONDS.toNanos(1);
@@ -31,29 +32,42 @@ final class Run {
   /** A request that has not returned this long after the end counts as unserved. */
   private static final long STUCK_NANOS = SECONDS.toNanos(60);
 
-  private final Order order;
   private final Meter meter;
+  private final int seconds;
+  private final double stagger;
   private final long startNanos;
   private final long endNanos;
-  private final long requestsDue;
-  private final AtomicLong requestsTaken = new AtomicLong();
+  private final List<Thread> threads = new ArrayList<>();
 
-  Run(Heap heap, Order order) {
-    this.order = order;
-    this.meter = new Meter(heap);
-    long delayMillis = order.startEpochMillis() - System.currentTimeMillis();
+  /**
+   * @param stagger from 0 to 1: when in each gap this node's requests fall due. If all nodes had
+   *     the same, an open loop would arrive in bursts.
+   */
+  Run(Meter meter, long startEpochMillis, int seconds, double stagger) {
+    this.meter = meter;
+    this.seconds = seconds;
+    this.stagger = stagger;
+    long delayMillis = startEpochMillis - System.currentTimeMillis();
     this.startNanos = System.nanoTime() + MILLISECONDS.toNanos(delayMillis);
-    this.endNanos = startNanos + SECONDS.toNanos(order.seconds());
-    this.requestsDue = (long) Math.ceil(order.ratePerSecond() * order.seconds());
+    this.endNanos = startNanos + SECONDS.toNanos(seconds);
   }
 
-  /** Gives each client a thread, and reports each second as it ends. */
-  void execute(List<Client> clients, Consumer<Second> reports) throws InterruptedException {
-    Consumer<Client> loop = requestsDue == 0 ? this::closedLoop : this::openLoop;
-    List<Thread> threads =
-        clients.stream().map(client -> new Thread(() -> loop.accept(client), "client")).toList();
-    threads.forEach(Thread::start);
-    for (int second = 0; second < order.seconds(); second++) {
+  /**
+   * Gives each client a thread, and reports each second as it ends.
+   *
+   * @param ratePerSecond this node's share of an open loop, or 0 for a closed loop
+   */
+  void execute(
+      List<Client> clients, double ratePerSecond, List<Chore> chores, Consumer<Second> reports)
+      throws InterruptedException {
+    OpenLoop requests = new OpenLoop(ratePerSecond, GRACE_NANOS);
+    start("client", clients, ratePerSecond == 0 ? this::closedLoop : requests::serve);
+    for (Chore chore : chores) {
+      long graceNanos = chore.mustFinish() ? STUCK_NANOS : GRACE_NANOS;
+      start("chore", chore.clients(), new OpenLoop(chore.perSecond(), graceNanos)::serve);
+    }
+    meter.restart();
+    for (int second = 0; second < seconds; second++) {
       parkUntil(startNanos + SECONDS.toNanos(second + 1L) + COLLECT_DELAY_NANOS);
       reports.accept(meter.collect(second, 0));
     }
@@ -61,8 +75,15 @@ final class Run {
       NANOSECONDS.timedJoin(thread, endNanos + STUCK_NANOS - System.nanoTime());
     }
     long stuck = threads.stream().filter(Thread::isAlive).count();
-    long neverTaken = Math.max(0, requestsDue - requestsTaken.get());
-    reports.accept(meter.collect(order.seconds(), stuck + neverTaken));
+    reports.accept(meter.collect(seconds, stuck + requests.neverTaken()));
+  }
+
+  private void start(String name, List<Client> clients, Consumer<Client> loop) {
+    for (Client client : clients) {
+      Thread thread = new Thread(() -> loop.accept(client), name);
+      threads.add(thread);
+      thread.start();
+    }
   }
 
   private void closedLoop(Client client) {
@@ -71,16 +92,32 @@ final class Run {
     }
   }
 
-  private void openLoop(Client client) {
-    double gapNanos = SECOND_NANOS / order.ratePerSecond();
-    for (long nowNanos = startNanos; nowNanos - endNanos < GRACE_NANOS; ) {
-      long number = requestsTaken.getAndIncrement();
-      if (number >= requestsDue) {
-        return;
+  private final class OpenLoop {
+    private final double gapNanos;
+    private final long graceNanos;
+    private final long due;
+    private final AtomicLong taken = new AtomicLong();
+
+    OpenLoop(double perSecond, long graceNanos) {
+      this.gapNanos = SECOND_NANOS / perSecond;
+      this.graceNanos = graceNanos;
+      this.due = (long) Math.ceil(perSecond * seconds - stagger);
+    }
+
+    void serve(Client client) {
+      for (long nowNanos = startNanos; nowNanos - endNanos < graceNanos; ) {
+        long number = taken.getAndIncrement();
+        if (number >= due) {
+          return;
+        }
+        long dueNanos = startNanos + (long) ((number + stagger) * gapNanos);
+        parkUntil(dueNanos);
+        nowNanos = request(client, dueNanos);
       }
-      long dueNanos = startNanos + (long) (number * gapNanos);
-      parkUntil(dueNanos);
-      nowNanos = request(client, dueNanos);
+    }
+
+    long neverTaken() {
+      return Math.max(0, due - taken.get());
     }
   }
 
@@ -99,7 +136,7 @@ final class Run {
   }
 
   private int secondOf(long nanos) {
-    return (int) Math.min((nanos - startNanos) / SECOND_NANOS, order.seconds());
+    return (int) Math.min((nanos - startNanos) / SECOND_NANOS, seconds);
   }
 
   private static long parkUntil(long deadlineNanos) {

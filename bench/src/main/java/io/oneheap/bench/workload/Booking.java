@@ -1,10 +1,7 @@
 package io.oneheap.bench.workload;
 
-import com.larkspur.BookingService;
 import com.larkspur.Seat;
 import com.larkspur.SeatMap;
-import com.larkspur.Session;
-import java.util.NoSuchElementException;
 import java.util.SplittableRandom;
 
 /**
@@ -13,15 +10,26 @@ import java.util.SplittableRandom;
  */
 final class Booking implements Workload {
   static final int TRAINS = 2000;
-  private static final long FARE_CENTS = 4500;
+  static final Zipf BY_POPULARITY = new Zipf(TRAINS, 0.99);
 
-  private final BookingService service;
+  private final Desk desk;
   private final Scale scale;
-  private final Zipf trains = new Zipf(TRAINS, 0.99);
+  private final double awayShare;
 
-  Booking(BookingService service, Scale scale) {
-    this.service = service;
+  private Booking(Desk desk, Scale scale, double awayShare) {
+    this.desk = desk;
     this.scale = scale;
+    this.awayShare = awayShare;
+  }
+
+  /** One request in ten is for a session whose home is another node. */
+  static Booking atHome(Desk desk, Scale scale) {
+    return new Booking(desk, scale, 0.1);
+  }
+
+  /** Every node serves every session equally often. */
+  static Booking roaming(Desk desk, Scale scale) {
+    return new Booking(desk, scale, 1 - 1.0 / scale.nodes());
   }
 
   @Override
@@ -37,45 +45,38 @@ final class Booking implements Workload {
   @Override
   public void load(int item) {
     if (item < scale.sessions()) {
-      service.open(item + 1, RandomSessions.create(scale.seed(), item + 1));
+      desk.open(item + 1, RandomSessions.create(scale.seed(), item + 1));
       // The customer's first request. A short warm-up would not reach every session.
-      service.view(item + 1, new SummingPage());
+      desk.view(item + 1, new SummingPage());
     } else {
-      service.schedule(item - scale.sessions(), FARE_CENTS);
+      desk.schedule(item - scale.sessions());
     }
   }
 
   @Override
-  public Client client(int node, Ledger ledger, SplittableRandom random) {
-    return new BookingClient(service, scale, trains, node, ledger, random);
+  public Client client(Post post, int thread, SplittableRandom random) {
+    return new BookingClient(desk, scale, awayShare, post, random);
   }
 
   @Override
   public void audit(int item, Ledgers ledgers, Findings findings) {
-    try {
-      if (item < scale.sessions()) {
-        auditSession(item + 1, ledgers.expected(item), findings);
-      } else {
-        auditTrain(item - scale.sessions(), ledgers.expected(item), findings);
-      }
-    } catch (NoSuchElementException e) {
-      findings.problem("lost: " + e.getMessage());
+    if (item < scale.sessions()) {
+      auditSession(item + 1, ledgers.expected(item), findings);
+    } else {
+      auditTrain(item - scale.sessions(), ledgers.expected(item), findings);
     }
   }
 
   private void auditSession(int id, Expected expected, Findings findings) {
-    Session session = service.session(id);
+    Fingerprint session = Fingerprint.audit(desk, scale.seed(), id, findings);
     findings.count("session " + id, session.revision(), expected);
     session.cart().forEach(seat -> findings.inCart(seat, id));
-    if (Fingerprint.of(session) != Fingerprint.of(RandomSessions.create(scale.seed(), id))) {
-      findings.problem("damaged: session " + id + " does not hold the data it was created with");
-    }
   }
 
   private void auditTrain(int train, Expected expected, Findings findings) {
-    SeatMap seatMap = service.seatMap(train);
-    findings.count("the seat map of train " + train, seatMap.revision(), expected);
-    int[] holders = seatMap.holders();
+    Desk.Seats seats = desk.seats(train);
+    findings.seatMap(train, seats, expected);
+    int[] holders = seats.holders();
     for (int number = 0; number < holders.length; number++) {
       if (holders[number] != SeatMap.FREE) {
         findings.inSeatMap(new Seat(train, number), holders[number]);

@@ -1,6 +1,5 @@
 package io.oneheap.bench.workload;
 
-import com.larkspur.BookingService;
 import com.larkspur.Seat;
 import com.larkspur.SeatMap;
 import java.util.ArrayDeque;
@@ -10,7 +9,7 @@ import java.util.SplittableRandom;
 
 /**
  * One thread's booking requests: 30% read a session, 60% also change three fields, and 10% also
- * take or free a seat. One in ten is for a session whose home is another node.
+ * take or free a seat.
  *
  * <p>A thread frees the seats that it took, oldest first. If seats were freed at random, the
  * popular trains would sell out in a second and their requests would stop writing.
@@ -23,9 +22,9 @@ final class BookingClient implements Workload.Client {
 
   private record Hold(int item, Seat seat) {}
 
-  private final BookingService service;
+  private final Desk desk;
   private final Scale scale;
-  private final Zipf trains;
+  private final double awayShare;
   private final int node;
   private final Ledger ledger;
   private final SplittableRandom random;
@@ -34,17 +33,12 @@ final class BookingClient implements Workload.Client {
   private final int maxHolds;
 
   BookingClient(
-      BookingService service,
-      Scale scale,
-      Zipf trains,
-      int node,
-      Ledger ledger,
-      SplittableRandom random) {
-    this.service = service;
+      Desk desk, Scale scale, double awayShare, Workload.Post post, SplittableRandom random) {
+    this.desk = desk;
     this.scale = scale;
-    this.trains = trains;
-    this.node = node;
-    this.ledger = ledger;
+    this.awayShare = awayShare;
+    this.node = post.node();
+    this.ledger = post.ledger();
     this.random = random;
     // A small run holds fewer, so that carts do not fill up.
     int seatsHeld = Math.min(SEATS_HELD, scale.sessions());
@@ -64,28 +58,28 @@ final class BookingClient implements Workload.Client {
   }
 
   private RequestClass read(int item) {
-    service.view(item + 1, page);
+    desk.view(item + 1, page);
     return isHome(item) ? RequestClass.READ : RequestClass.AWAY_READ;
   }
 
   private RequestClass change(int item) {
     ledger.begin(item);
-    service.advance(item + 1, random.nextInt(STEPS), page);
+    desk.advance(item + 1, random.nextInt(STEPS), page);
     ledger.end(item, true);
     return isHome(item) ? RequestClass.CHANGE : RequestClass.AWAY_CHANGE;
   }
 
   private RequestClass take(int item) {
-    Seat preferred = new Seat(trains.next(random), random.nextInt(SeatMap.SEATS));
+    Seat preferred = new Seat(Booking.BY_POPULARITY.next(random), random.nextInt(SeatMap.SEATS));
     beginSeatStep(item, preferred);
-    Optional<Seat> taken = service.takeSeat(item + 1, random.nextInt(STEPS), preferred, page);
+    Optional<Seat> taken = desk.takeSeat(item + 1, random.nextInt(STEPS), preferred, page);
     taken.ifPresent(seat -> holds.add(new Hold(item, seat)));
     return endSeatStep(item, preferred, taken.isPresent());
   }
 
   private RequestClass free(Hold hold) {
     beginSeatStep(hold.item(), hold.seat());
-    service.freeSeat(hold.item() + 1, random.nextInt(STEPS), hold.seat(), page);
+    desk.freeSeat(hold.item() + 1, random.nextInt(STEPS), hold.seat(), page);
     // The take was acknowledged. If the cart has lost the seat, the audit finds the map one short.
     return endSeatStep(hold.item(), hold.seat(), true);
   }
@@ -103,7 +97,7 @@ final class BookingClient implements Workload.Client {
 
   private int pickSession() {
     int nodes = scale.nodes();
-    boolean away = nodes > 1 && random.nextInt(10) == 0;
+    boolean away = nodes > 1 && random.nextDouble() < awayShare;
     int home = away ? (node + random.nextInt(1, nodes)) % nodes : node;
     int sessionsThere = (scale.sessions() - home + nodes - 1) / nodes;
     return home + nodes * random.nextInt(sessionsThere);

@@ -1,7 +1,9 @@
 package io.oneheap.bench.workload;
 
 import com.larkspur.Seat;
+import com.larkspur.SeatMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -16,7 +18,7 @@ public final class Findings {
   private final List<Hold> inCarts = new ArrayList<>();
   private final List<Hold> inSeatMaps = new ArrayList<>();
 
-  synchronized void problem(String problem) {
+  public synchronized void problem(String problem) {
     if (problems.size() < PROBLEMS_KEPT) {
       problems.add(problem);
     }
@@ -34,6 +36,17 @@ public final class Findings {
                   stored,
                   expected.acknowledged(),
                   expected.inDoubt()));
+    }
+  }
+
+  /** Checks a seat map's count of changes, and its count of free seats. */
+  void seatMap(int train, Desk.Seats seats, Expected expected) {
+    count("the seat map of train " + train, seats.revision(), expected);
+    long free = Arrays.stream(seats.holders()).filter(holder -> holder == SeatMap.FREE).count();
+    if (free != seats.freeCount()) {
+      problem(
+          "damaged: train %d has %d free seats, but counts %d"
+              .formatted(train, free, seats.freeCount()));
     }
   }
 

@@ -2,23 +2,44 @@ package io.oneheap.bench.workload;
 
 import com.larkspur.Page;
 import com.larkspur.Seat;
-import com.larkspur.Session;
+import java.util.ArrayList;
+import java.util.List;
 
-/** A hash of the fields of a session that no request changes. */
+/** What the audit needs of a session: its revision, its cart, and a hash of what never changes. */
 final class Fingerprint implements Page {
+  private final List<Seat> cart = new ArrayList<>();
+  private long revision;
   private long hash;
 
-  static long of(Session session) {
-    Fingerprint fingerprint = new Fingerprint();
-    session.show(fingerprint);
-    return fingerprint.hash;
+  /** Reads a session, and reports it if it does not hold the data that the seed gives. */
+  static Fingerprint audit(Desk desk, long seed, int id, Findings findings) {
+    Fingerprint stored = new Fingerprint();
+    desk.view(id, stored);
+    Fingerprint created = new Fingerprint();
+    RandomSessions.create(seed, id).show(created);
+    if (stored.hash != created.hash) {
+      findings.problem("damaged: session " + id + " does not hold the data it was created with");
+    }
+    return stored;
+  }
+
+  long revision() {
+    return revision;
+  }
+
+  List<Seat> cart() {
+    return cart;
   }
 
   @Override
-  public void showProgress(long revision, long lastSeenMillis, long step) {}
+  public void showProgress(long revision, long lastSeenMillis, long step) {
+    this.revision = revision;
+  }
 
   @Override
-  public void showInCart(Seat seat) {}
+  public void showInCart(Seat seat) {
+    cart.add(seat);
+  }
 
   @Override
   public void show(String label, String text) {

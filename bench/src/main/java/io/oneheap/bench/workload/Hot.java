@@ -1,17 +1,17 @@
 package io.oneheap.bench.workload;
 
-import com.larkspur.BookingService;
 import com.larkspur.SeatMap;
 import java.util.SplittableRandom;
+import java.util.function.IntConsumer;
 
 /** Every thread changes a seat and the revision of one seat map. Each seat has a counter. */
 final class Hot implements Workload {
   private static final int TRAIN = 0;
 
-  private final BookingService service;
+  private final Desk desk;
 
-  Hot(BookingService service) {
-    this.service = service;
+  Hot(Desk desk) {
+    this.desk = desk;
   }
 
   @Override
@@ -26,16 +26,17 @@ final class Hot implements Workload {
 
   @Override
   public void load(int item) {
-    service.schedule(TRAIN, 0);
+    desk.schedule(TRAIN);
   }
 
   @Override
-  public Client client(int node, Ledger ledger, SplittableRandom random) {
-    SeatMap seatMap = service.seatMap(TRAIN);
+  public Client client(Post post, int thread, SplittableRandom random) {
+    IntConsumer blocker = desk.blocker(TRAIN);
+    Ledger ledger = post.ledger();
     return () -> {
       int number = random.nextInt(SeatMap.SEATS);
       ledger.begin(number);
-      seatMap.toggleBlocked(number);
+      blocker.accept(number);
       ledger.end(number, true);
       return RequestClass.HOT;
     };
@@ -43,8 +44,8 @@ final class Hot implements Workload {
 
   @Override
   public void audit(int item, Ledgers ledgers, Findings findings) {
-    SeatMap seatMap = service.seatMap(TRAIN);
-    int[] holders = seatMap.holders();
+    Desk.Seats seats = desk.seats(TRAIN);
+    int[] holders = seats.holders();
     Expected total = Expected.ZERO;
     for (int number = 0; number < holders.length; number++) {
       Expected toggles = ledgers.expected(number);
@@ -56,6 +57,6 @@ final class Hot implements Workload {
                 .formatted(number, holders[number], toggles.acknowledged()));
       }
     }
-    findings.count("the seat map", seatMap.revision(), total);
+    findings.seatMap(TRAIN, seats, total);
   }
 }

@@ -18,8 +18,8 @@ import java.nio.file.Path;
  * system call and survives the node's death. Thread-safe.
  */
 public final class Ledger {
-  private static final VarHandle CELL =
-      MethodHandles.byteBufferViewVarHandle(long[].class, ByteOrder.nativeOrder());
+  static final ByteOrder ORDER = ByteOrder.LITTLE_ENDIAN;
+  private static final VarHandle CELL = MethodHandles.byteBufferViewVarHandle(long[].class, ORDER);
 
   // Both numbers share a cell, so a kill cannot fall between changing one and the other.
   private static final int DOUBT_SHIFT = 40;
@@ -31,8 +31,7 @@ public final class Ledger {
     this.cells = cells;
   }
 
-  public static Ledger open(Path directory, int node, int counters) throws IOException {
-    Path path = directory.resolve("ledger-" + node);
+  public static Ledger open(Path path, int counters) throws IOException {
     try (FileChannel file = FileChannel.open(path, CREATE, READ, WRITE)) {
       return new Ledger(file.map(FileChannel.MapMode.READ_WRITE, 0, (long) counters * Long.BYTES));
     }
@@ -49,7 +48,11 @@ public final class Ledger {
   }
 
   Expected expected(int counter) {
-    long cell = (long) CELL.getVolatile(cells, counter * Long.BYTES);
+    return decode((long) CELL.getVolatile(cells, counter * Long.BYTES));
+  }
+
+  /** Also decodes a sum of cells. */
+  static Expected decode(long cell) {
     return new Expected(cell & (ONE_IN_DOUBT - 1), cell >>> DOUBT_SHIFT);
   }
 

@@ -8,8 +8,11 @@ import com.larkspur.Seat;
  * that outlives the request, so the compiler can drop none of the reads.
  */
 final class SummingPage implements Page {
-  @SuppressWarnings("UnusedVariable") // Storing it is its use.
   private long sum;
+
+  long sum() {
+    return sum;
+  }
 
   @Override
   public void showProgress(long revision, long lastSeenMillis, long step) {

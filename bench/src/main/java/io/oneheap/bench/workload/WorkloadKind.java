@@ -2,17 +2,29 @@ package io.oneheap.bench.workload;
 
 import com.larkspur.BookingService;
 import io.oneheap.Heap;
+import java.util.List;
 import java.util.Locale;
 
 /** The workloads, by name. */
 public enum WorkloadKind {
-  BOOKING(32),
-  HOT(25);
+  BOOKING(8, 32),
+  ROAMING(8, 32),
+  DAY(8, 32),
+  HOT(8, 25),
+  FANOUT(8, 32),
+  /** With one thread, whatever a node receives during a read is for that read. */
+  SPILL(2, 1);
 
+  private final int defaultNodes;
   private final int defaultThreads;
 
-  WorkloadKind(int defaultThreads) {
+  WorkloadKind(int defaultNodes, int defaultThreads) {
+    this.defaultNodes = defaultNodes;
     this.defaultThreads = defaultThreads;
+  }
+
+  public int defaultNodes() {
+    return defaultNodes;
   }
 
   /** Threads per node, unless a run asks for another number. */
@@ -20,11 +32,26 @@ public enum WorkloadKind {
     return defaultThreads;
   }
 
+  /** Returns whether the nodes that load the data are replaced by new ones before the run. */
+  public boolean startsCold() {
+    return this == SPILL;
+  }
+
+  /** The JVM options that the workload needs on its nodes. */
+  public List<String> nodeOptions(Scale scale) {
+    return this == SPILL ? List.of("-Doneheap.cache.size=" + Spill.cacheBytes(scale)) : List.of();
+  }
+
   public Workload open(Heap heap, Scale scale) {
     BookingService service = new BookingService(heap);
+    Desk desk = new HeapDesk(service);
     return switch (this) {
-      case BOOKING -> new Booking(service, scale);
-      case HOT -> new Hot(service);
+      case BOOKING -> Booking.atHome(desk, scale);
+      case ROAMING -> Booking.roaming(desk, scale);
+      case DAY -> new Day(service, desk, scale);
+      case HOT -> new Hot(desk);
+      case FANOUT -> new Fanout(service.notice(), desk, scale);
+      case SPILL -> new Spill(service, desk, heap::statistics, scale);
     };
   }
 

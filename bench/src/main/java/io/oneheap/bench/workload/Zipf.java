@@ -15,6 +15,12 @@ final class Zipf {
     }
   }
 
+  /** The share of all draws that fall on the first {@code ranks} ranks. */
+  double shareOfFirst(int ranks) {
+    int counted = Math.min(ranks, cumulative.length);
+    return counted == 0 ? 0 : cumulative[counted - 1] / cumulative[cumulative.length - 1];
+  }
+
   int next(SplittableRandom random) {
     int at = Arrays.binarySearch(cumulative, random.nextDouble(cumulative[cumulative.length - 1]));
     return at < 0 ? -at - 1 : at;

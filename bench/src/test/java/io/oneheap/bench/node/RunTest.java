@@ -2,7 +2,6 @@ package io.oneheap.bench.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.bench.UnsharedHeap;
 import io.oneheap.bench.workload.RequestClass;
 import io.oneheap.bench.workload.Workload.Client;
 import io.oneheap.cluster.Await;
@@ -25,7 +24,7 @@ class RunTest {
             });
 
     Histogram served = new Histogram(2);
-    reports.forEach(second -> served.add(second.servedMicros().get(RequestClass.READ)));
+    reports.forEach(second -> second.servedMicros().values().forEach(served::add));
     assertThat(served.getTotalCount()).isLessThan(25);
     assertThat(served.getTotalCount() + reports.get(1).unserved()).isEqualTo(100);
     assertThat(served.getMaxValue()).as("includes the wait for a thread").isGreaterThan(1_000_000);
@@ -48,9 +47,8 @@ class RunTest {
   /** Returns the reports as the driver reads them. */
   private static List<Second> runOneSecond(double rate, Client client) throws InterruptedException {
     List<String> lines = new ArrayList<>();
-    Order order = new Order(Order.Step.RUN, System.currentTimeMillis(), 1, rate);
-    new Run(new UnsharedHeap(), order)
-        .execute(List.of(client), second -> lines.add(Messages.write(second)));
+    new Run(new Meter(() -> Usage.NONE), System.currentTimeMillis(), 1, 0)
+        .execute(List.of(client), rate, List.of(), second -> lines.add(Messages.write(second)));
     return lines.stream().map(line -> Messages.read(line, Second.class)).toList();
   }
 }

@@ -7,7 +7,8 @@ import com.larkspur.BookingService;
 import com.larkspur.Page;
 import com.larkspur.Seat;
 import com.larkspur.SeatMap;
-import io.oneheap.bench.UnsharedHeap;
+import com.larkspur.Session;
+import com.larkspur.UnsharedHeap;
 import io.oneheap.bench.node.Messages;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -21,18 +22,19 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Runs the workloads in one JVM, and shows that the audit catches what it claims to. */
 class WorkloadsTest {
-  private static final Scale SCALE = new Scale(4, 1, 2001, 7);
+  private static final Scale SCALE = new Scale(4, 1, 2001, 7, true);
   private static final Seat SEAT = new Seat(3, 4);
 
   @TempDir Path directory;
   private final BookingService service = new BookingService(new UnsharedHeap());
+  private final Desk desk = new HeapDesk(service);
   private final Page page = new SummingPage();
   private Workload workload;
   private Ledger ledger;
 
   @Test
   void bookingHasTheStatedMixAndNoTrainSellsOut() throws IOException {
-    load(new Booking(service, SCALE));
+    load(Booking.atHome(desk, SCALE));
     Map<RequestClass, Integer> counts = run(400_000);
 
     Map.of(
@@ -53,7 +55,7 @@ class WorkloadsTest {
 
   @Test
   void auditFindsALostChange() throws IOException {
-    load(new Booking(service, SCALE));
+    load(Booking.atHome(desk, SCALE));
     ledger.begin(0);
     ledger.end(0, true);
     assertThat(audit()).singleElement().asString().startsWith("lost: session 1 holds 0 changes");
@@ -61,7 +63,7 @@ class WorkloadsTest {
 
   @Test
   void changeInDoubtMayTakeEffectOnceButNotTwice() throws IOException {
-    load(new Booking(service, SCALE));
+    load(Booking.atHome(desk, SCALE));
     ledger.begin(0);
     assertThat(audit()).isEmpty();
     service.advance(1, 0, page);
@@ -72,7 +74,7 @@ class WorkloadsTest {
 
   @Test
   void auditFindsDamagedData() throws IOException {
-    load(new Booking(service, SCALE));
+    load(Booking.atHome(desk, SCALE));
     service.session(9).loyalty.tier = "gold";
     assertThat(audit()).singleElement().asString().startsWith("damaged: session 9");
   }
@@ -94,7 +96,7 @@ class WorkloadsTest {
 
   @Test
   void hotAuditFindsAChangeToTheWrongSeat() throws IOException {
-    load(new Hot(service));
+    load(new Hot(desk));
     run(10_000);
     assertThat(audit()).isEmpty();
 
@@ -105,14 +107,63 @@ class WorkloadsTest {
     assertThat(audit()).hasSize(2).allMatch(problem -> problem.startsWith("lost or doubled"));
   }
 
+  @Test
+  void roamingServesEveryNodesSessionsAlike() throws IOException {
+    load(Booking.roaming(desk, SCALE));
+    Map<RequestClass, Integer> counts = run(100_000);
+    assertThat(counts.get(RequestClass.CHANGE)).isCloseTo(15_000, withinPercentage(5));
+    assertThat(counts.get(RequestClass.AWAY_CHANGE)).isCloseTo(45_000, withinPercentage(5));
+    assertThat(audit()).isEmpty();
+  }
+
+  @Test
+  void dayCreatesAndRemovesSessionsAndAuditsThemAndTheFares() throws IOException {
+    load(new Day(service, desk, SCALE));
+    Map<RequestClass, Integer> counts = run(100_000);
+    int created = counts.get(RequestClass.CREATE);
+    assertThat(created).isCloseTo(1000, withinPercentage(10));
+    assertThat(counts.get(RequestClass.REMOVE)).isCloseTo(1000, withinPercentage(10));
+    firstChore(0, 0).request();
+    assertThat(audit()).isEmpty();
+
+    int firstVisitor = SCALE.sessions() + 1;
+    service.open(firstVisitor, new Session());
+    service.close(firstVisitor + (created - 1) * SCALE.nodes());
+    service.adjustFare(Day.FARES - 1, 1);
+    assertThat(audit())
+        .satisfiesExactly(
+            problem -> assertThat(problem).startsWith("doubled: fare 9999"),
+            problem -> assertThat(problem).endsWith("and is there"),
+            problem -> assertThat(problem).endsWith("and is gone"));
+  }
+
+  @Test
+  void fanoutHasOneWriterAndAuditsItsChanges() throws IOException {
+    load(new Fanout(service.notice(), desk, SCALE));
+    assertThat(workload.chores(post(0), 100, new SplittableRandom())).hasSize(1);
+    assertThat(firstChore(SCALE.nodes() - 1, 1).request()).isEqualTo(RequestClass.NOTICE_CHANGE);
+    assertThat(audit()).isEmpty();
+
+    service.notice().post();
+    assertThat(audit()).singleElement().asString().startsWith("doubled: the notice");
+  }
+
+  private Workload.Client firstChore(int node, int chore) {
+    return workload.chores(post(node), 100, new SplittableRandom(1)).get(chore).clients().get(0);
+  }
+
+  private Workload.Post post(int node) {
+    return new Workload.Post(node, ledger, millis -> {});
+  }
+
   private void load(Workload chosen) throws IOException {
     workload = chosen;
-    ledger = Ledger.open(directory, 0, workload.counters());
+    ledger = Ledger.open(directory.resolve("ledger"), workload.counters());
     IntStream.range(0, workload.items()).forEach(workload::load);
   }
 
   private Map<RequestClass, Integer> run(int requests) {
-    Workload.Client client = workload.client(0, ledger, new SplittableRandom(1));
+    Workload.Client client = workload.client(post(0), 0, new SplittableRandom(1));
     Map<RequestClass, Integer> counts = new EnumMap<>(RequestClass.class);
     for (int i = 0; i < requests; i++) {
       counts.merge(client.request(), 1, Integer::sum);
@@ -121,7 +172,7 @@ class WorkloadsTest {
   }
 
   private List<String> audit() throws IOException {
-    Ledgers ledgers = new Ledgers(directory, SCALE.nodes(), workload.counters());
+    Ledgers ledgers = Ledgers.fromText(Ledgers.read(directory.resolve("ledger")).toText());
     Findings findings = new Findings();
     IntStream.range(0, workload.items()).forEach(item -> workload.audit(item, ledgers, findings));
     return findings.conclude();

@@ -40,6 +40,18 @@ class BenchIT {
     assertThat(result.get("acquisitionsPerSecond")).isEqualTo(result.get("requestsPerSecond"));
   }
 
+  @Test
+  void spillHasHitsAndMissesAndScansEverySession() {
+    JsonObject result = bench("spill --seconds 1 --warm-up 0", 1, 1000);
+
+    assertThat(result.get("hitRate").getAsDouble()).isStrictlyBetween(0.0, 1.0);
+    JsonObject scan = result.getAsJsonObject("chores").getAsJsonObject("scan");
+    assertThat(scan.get("requests").getAsLong()).isEqualTo(2 * 1000);
+    assertThat(result.getAsJsonObject("readings").get("bestFixedHitRate").getAsDouble())
+        .isStrictlyBetween(0.3, 0.8);
+    assertThat(result.getAsJsonArray("phases")).hasSize(3);
+  }
+
   @ParameterizedTest
   @ValueSource(strings = {"kill-active-and-node", "freeze-active"})
   void auditHoldsThroughAFaultAndSurvivorsSeeNoException(String fault) {
@@ -54,7 +66,13 @@ class BenchIT {
   }
 
   private JsonObject bench(String options) {
-    String command = "bench " + options + " --nodes 2 --threads 4 --sessions 200 --dir . --json";
+    return bench(options, 4, 200);
+  }
+
+  private JsonObject bench(String options, int threads, int sessions) {
+    String command =
+        "bench %s --nodes 2 --threads %d --sessions %d --node-heap 256m --dir . --json"
+            .formatted(options, threads, sessions);
     JsonObject result = Program.oneheap(scratch, command.split(" ")).finish().succeeded().json();
     assertThat(result.get("audit").getAsString()).isEqualTo("ok");
     assertThat(result.get("requestsPerSecond").getAsDouble()).isPositive();

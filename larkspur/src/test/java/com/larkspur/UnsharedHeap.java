@@ -1,4 +1,4 @@
-package io.oneheap.bench;
+package com.larkspur;
 
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
@@ -7,7 +7,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
-/** Lets the driver's parts run in one JVM, with no agent and no servers. */
+/** Lets the example run in one JVM, with no agent and no servers. */
 public final class UnsharedHeap implements Heap {
   @Override
   public <T> T root(String name, Supplier<? extends T> initial) {
@@ -47,6 +47,6 @@ public final class UnsharedHeap implements Heap {
 
   @Override
   public NodeStatistics statistics() {
-    return new NodeStatistics(0, 0, 0, 0, 0, 0, 0, 0, 0);
+    throw new UnsupportedOperationException();
   }
 }

@@ -1,0 +1,36 @@
+package io.oneheap.bench.workload;
+
+import com.larkspur.Page;
+import com.larkspur.Seat;
+import com.larkspur.Session;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+
+/**
+ * The booking job as one product does it. The calls mean what they do in {@link
+ * com.larkspur.BookingService}, return once two servers have the change, and throw {@link
+ * NoSuchElementException} for what does not exist. Thread-safe.
+ */
+public interface Desk {
+  /** A seat map as the audit reads it. */
+  @SuppressWarnings("ArrayRecordComponent") // It is never compared or kept.
+  record Seats(long revision, int freeCount, int[] holders) {}
+
+  void open(int id, Session session);
+
+  void schedule(int train);
+
+  void view(int id, Page page);
+
+  void advance(int id, int step, Page page);
+
+  Optional<Seat> takeSeat(int id, int step, Seat preferred, Page page);
+
+  void freeSeat(int id, int step, Seat seat, Page page);
+
+  /** Returns what blocks a free seat of this train, given its number, or frees a blocked one. */
+  IntConsumer blocker(int train);
+
+  Seats seats(int train);
+}

@@ -1,0 +1,63 @@
+package io.oneheap.bench.workload;
+
+import com.larkspur.BookingService;
+import com.larkspur.Page;
+import com.larkspur.Seat;
+import com.larkspur.SeatMap;
+import com.larkspur.Session;
+import java.util.Optional;
+import java.util.function.IntConsumer;
+
+/** The booking job on OneHeap: the example's own classes. */
+final class HeapDesk implements Desk {
+  static final long FARE_CENTS = 4500;
+
+  private final BookingService service;
+
+  HeapDesk(BookingService service) {
+    this.service = service;
+  }
+
+  @Override
+  public void open(int id, Session session) {
+    if (!service.open(id, session)) {
+      throw new AssertionError("The heap holds a session " + id + " already. Start an empty one.");
+    }
+  }
+
+  @Override
+  public void schedule(int train) {
+    service.schedule(train, FARE_CENTS);
+  }
+
+  @Override
+  public void view(int id, Page page) {
+    service.view(id, page);
+  }
+
+  @Override
+  public void advance(int id, int step, Page page) {
+    service.advance(id, step, page);
+  }
+
+  @Override
+  public Optional<Seat> takeSeat(int id, int step, Seat preferred, Page page) {
+    return service.takeSeat(id, step, preferred, page);
+  }
+
+  @Override
+  public void freeSeat(int id, int step, Seat seat, Page page) {
+    service.freeSeat(id, step, seat, page);
+  }
+
+  @Override
+  public IntConsumer blocker(int train) {
+    return service.seatMap(train)::toggleBlocked;
+  }
+
+  @Override
+  public Seats seats(int train) {
+    SeatMap seatMap = service.seatMap(train);
+    return new Seats(seatMap.revision(), seatMap.freeCount(), seatMap.holders());
+  }
+}
