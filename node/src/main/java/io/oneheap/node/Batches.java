@@ -3,6 +3,7 @@ package io.oneheap.node;
 import static io.oneheap.protocol.Invariants.check;
 
 import io.oneheap.HeapException;
+import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Refusal;
@@ -25,7 +26,11 @@ import org.jspecify.annotations.Nullable;
  */
 final class Batches {
   private record Pending(
-      Batch batch, long dependsFrom, Output changes, List<Handle> edited, List<Handle> created) {}
+      Batch batch, long dependsFrom, Output changes, List<Handle> edited, List<Handle> created) {
+    boolean isRun() {
+      return Answers.isRun(changes.toInput());
+    }
+  }
 
   private final StripeLink link;
   private final Cache cache;
@@ -110,9 +115,17 @@ final class Batches {
 
   /** Sends the strand's drafts as one batch, on which it then depends. False if too large. */
   boolean publish(Strand strand) {
+    return publish(strand, null);
+  }
+
+  /** With a list of {@link Answers}, the batch is a run. */
+  boolean publish(Strand strand, @Nullable Output answers) {
     BatchEncoder encoder = new BatchEncoder(strand);
     Output changes = encoder.encode();
-    if (changes == null) {
+    if (changes != null && answers != null) {
+      changes = Answers.before(answers.toInput(), changes.toInput());
+    }
+    if (changes == null || changes.size() > Limits.BATCH_BYTES) {
       return false;
     }
     Batch batch = new Batch(++published, ++lastNumber);
@@ -240,10 +253,11 @@ final class Batches {
         failed.edited().forEach(handle -> open(strand, handle, Slots.of()));
       }
     }
-    if (failed.batch().failure() == null) { // Otherwise its dependents were doomed along with it.
+    // A doomed batch's dependents were doomed along with it. Only its own desk depends on a run.
+    if (failed.batch().failure() == null && !failed.isRun()) {
       long lastDoomed = failed.batch().number;
       for (Pending later : unacknowledged) {
-        if (later.dependsFrom() != 0 && later.dependsFrom() <= lastDoomed) {
+        if (!later.isRun() && later.dependsFrom() != 0 && later.dependsFrom() <= lastDoomed) {
           later.batch().doom(Failures.refused(Refusal.DEPENDS_ON_REFUSED));
           lastDoomed = later.batch().number;
         }

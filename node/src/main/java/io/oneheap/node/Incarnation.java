@@ -26,6 +26,9 @@ final class Incarnation implements ToNode {
   final Batches batches;
   final Scans scans;
   final Moments moments;
+  final Calls calls;
+  final Desks desks;
+  final HotLocks hotLocks;
   private final Holdings holdings;
 
   private long id;
@@ -50,6 +53,10 @@ final class Incarnation implements ToNode {
     scans = new Scans(link, cache);
     moments = new Moments(link, cache, copies);
     holdings = new Holdings(link, cache, environment.collector(), this::letGo);
+    Sections sections = new Sections(this, settings.timeLimit());
+    calls = new Calls(this, sections, environment.clock());
+    desks = new Desks(this, sections, environment.clock());
+    hotLocks = new HotLocks(environment.clock().getAsLong());
     id = environment.random().nextLong();
     link.deliverTo(this);
   }
@@ -79,6 +86,9 @@ final class Incarnation implements ToNode {
     }
     stalls.wakeOverdue();
     holdings.tick();
+    calls.tick();
+    desks.tick();
+    hotLocks.tick(environment.clock().getAsLong());
   }
 
   /** Frees a handle's grant and copy for its eviction, unless its lock is in use. */
@@ -129,6 +139,8 @@ final class Incarnation implements ToNode {
     copies.fetchAgain();
     scans.askAgain();
     moments.onCheckIn();
+    calls.onCheckIn();
+    desks.forgetQueues();
     if (leaving) {
       link.send(ToStripe::leave);
     }
@@ -158,6 +170,8 @@ final class Incarnation implements ToNode {
     copies.unfollowAll();
     batches.onExpired(lastBatch);
     locks.onExpired();
+    calls.onExpired(lastBatch == FORGOTTEN);
+    desks.forgetQueues();
     id = environment.random().nextLong();
     joined = false;
     connections = 0;
@@ -191,6 +205,9 @@ final class Incarnation implements ToNode {
   public void grant(long lock, Mode mode, long token) {
     link.expectActive();
     locks.onGrant(lock, mode, token);
+    if (mode == Mode.WRITE) {
+      hotLocks.onWriteGrant(lock);
+    }
   }
 
   @Override
@@ -263,6 +280,24 @@ final class Incarnation implements ToNode {
   public void unreachable(long[] ids) {
     link.expectActive();
     holdings.onUnreachable(ids);
+  }
+
+  @Override
+  public void serve(long lock, long caller, long number, Input parcel) {
+    link.expectActive();
+    desks.onServe(lock, caller, number, parcel);
+  }
+
+  @Override
+  public void answered(long number, Input parcel) {
+    link.expectActive();
+    calls.onAnswered(number, parcel, welcomed);
+  }
+
+  @Override
+  public void answersForgotten() {
+    link.expectActive();
+    calls.onAnswersForgotten();
   }
 
   private void shown(long stamp) {

@@ -67,6 +67,12 @@ public final class Strand {
   boolean published;
   @Nullable Slots fetched;
   Scans.@Nullable Scan scan;
+  Calls.@Nullable Call call;
+
+  /** The delegated method whose body the strand is in, and the only lock that it may enter. */
+  @Nullable String body;
+
+  @Nullable Handle bodyLock;
 
   Strand(Runnable wake) {
     this.wake = wake;
@@ -92,6 +98,22 @@ public final class Strand {
 
   public boolean isInSnapshot() {
     return moment != null;
+  }
+
+  /** Until {@link #endBody}, taking any other lock throws, naming {@code method}. */
+  public void beginBody(Handle lock, String method) {
+    bodyLock = lock;
+    body = method;
+  }
+
+  public void endBody() {
+    bodyLock = null;
+    body = null;
+  }
+
+  /** Returns the name of the delegated method that the strand is in, or null. */
+  public @Nullable String body() {
+    return body;
   }
 
   Hold requireHoldOn(Handle handle) {

@@ -4,7 +4,8 @@ package io.oneheap.protocol;
  * The encoding of a batch's changes: for each object, once, its id and then its steps in order.
  *
  * <p>Every step is defined on every object, so that racing batches give one result everywhere.
- * Steps on an object that is neither created nor a bucket do nothing.
+ * Steps on an object that is neither created nor a bucket do nothing. {@link Answers} may come
+ * first.
  */
 public final class Changes {
   private static final int END = 0;
@@ -59,6 +60,9 @@ public final class Changes {
 
   /** Consumes and checks {@code in}; a visitor may hear some steps before a flaw is found. */
   public static void read(Input in, Visitor visitor) {
+    if (Answers.isRun(in)) {
+      Answers.take(in);
+    }
     while (in.hasRemaining()) {
       long id = Ids.read(in);
       visitor.begin(id);

@@ -57,6 +57,18 @@ public interface ToNode {
   /** A thread on another node was using the lock after the probe of this number was sent. */
   void busy(long lock, int number);
 
+  /** Asks the node to run another's call, or its own, and to answer it in a batch. */
+  void serve(long lock, long caller, long number, Input parcel);
+
+  /**
+   * Gives a call's only answer, after the invalidations that it caused. It may come more than once.
+   * An expiry follows all the answers, and the calls that are then left never take effect.
+   */
+  void answered(long number, Input parcel);
+
+  /** Comes before {@link #expired} if the stripe has dropped answers that were not confirmed. */
+  void answersForgotten();
+
   /**
    * Gives an object, asked for or not, and follows it. One that does not exist, such as an empty
    * bucket or a collected object, has stamp 0, type 0 and no slots.

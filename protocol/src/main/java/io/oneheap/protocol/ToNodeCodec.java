@@ -27,6 +27,9 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   private static final int MOMENT_LOST = 18;
   private static final int REPORT = 19;
   private static final int UNREACHABLE = 20;
+  private static final int SERVE = 40;
+  private static final int ANSWERED = 41;
+  private static final int ANSWERS_FORGOTTEN = 42;
   private static final int MAX_SERVERS = 3;
 
   public ToNodeCodec(Connection connection) {
@@ -64,6 +67,9 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
       case MOMENT_LOST -> to.momentLost(in.readVar());
       case REPORT -> to.report(in.readInt(Limits.IDS_PER_MESSAGE), in.readVar());
       case UNREACHABLE -> to.unreachable(Ids.readAll(in));
+      case SERVE -> to.serve(Ids.read(in), in.readFixed(), in.readVar(), in.readSized());
+      case ANSWERED -> to.answered(in.readVar(), in.readSized());
+      case ANSWERS_FORGOTTEN -> to.answersForgotten();
       default -> throw new MalformedException("unknown message " + tag);
     }
   }
@@ -184,5 +190,20 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   @Override
   public void unreachable(long[] ids) {
     Ids.writeAll(begin(UNREACHABLE), ids);
+  }
+
+  @Override
+  public void serve(long lock, long caller, long number, Input parcel) {
+    begin(SERVE).writeVar(lock).writeFixed(caller).writeVar(number).writeSized(parcel);
+  }
+
+  @Override
+  public void answered(long number, Input parcel) {
+    begin(ANSWERED).writeVar(number).writeSized(parcel);
+  }
+
+  @Override
+  public void answersForgotten() {
+    begin(ANSWERS_FORGOTTEN);
   }
 }

@@ -61,6 +61,23 @@ public interface ToStripe {
   /** Answers {@link ToNode#probe} if a thread keeps the node from returning the lock. */
   void busy(long lock, long ticket);
 
+  /**
+   * Asks for a delegated call to be run by the node that has the lock. It is sent once only.
+   *
+   * @param number rises with each of this node's calls
+   * @param parcel as {@link Answers} defines it
+   */
+  void call(long lock, long number, Input parcel);
+
+  /**
+   * Declines a call unless it has an answer. Either way, the caller is told the answer that is
+   * saved. A node does this for a call that it will not run, and after a check-in for its own.
+   */
+  void decline(long caller, long number);
+
+  /** Says that the node has the answer to each of its calls up to a number, except {@code open}. */
+  void confirmCalls(long through, long[] open);
+
   /** Asks for copies. The stripe answers and follows every one. */
   void fetch(List<Want> wants);
 

@@ -26,6 +26,9 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   private static final int SCAN_AT = 17;
   private static final int CLOSE_MOMENT = 18;
   private static final int HOLDS = 19;
+  private static final int CALL = 40;
+  private static final int DECLINE = 41;
+  private static final int CONFIRM_CALLS = 42;
 
   public ToStripeCodec(Connection connection) {
     super(connection);
@@ -73,6 +76,9 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
               in.readInt(Limits.IDS_PER_MESSAGE));
       case CLOSE_MOMENT -> to.closeMoment(in.readVar());
       case HOLDS -> to.holds(Ids.readAll(in), in.readBoolean());
+      case CALL -> to.call(Ids.read(in), in.readVar(), in.readSized());
+      case DECLINE -> to.decline(in.readFixed(), in.readVar());
+      case CONFIRM_CALLS -> to.confirmCalls(in.readVar(), Ids.readAll(in));
       default -> throw new MalformedException("unknown message " + tag);
     }
   }
@@ -190,6 +196,21 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   @Override
   public void holds(long[] ids, boolean more) {
     Ids.writeAll(begin(HOLDS), ids).writeBoolean(more);
+  }
+
+  @Override
+  public void call(long lock, long number, Input parcel) {
+    begin(CALL).writeVar(lock).writeVar(number).writeSized(parcel);
+  }
+
+  @Override
+  public void decline(long caller, long number) {
+    begin(DECLINE).writeFixed(caller).writeVar(number);
+  }
+
+  @Override
+  public void confirmCalls(long through, long[] open) {
+    Ids.writeAll(begin(CONFIRM_CALLS).writeVar(through), open);
   }
 
   private static void writeWants(Output out, List<Want> wants) {

@@ -118,6 +118,9 @@ final class Samples {
     to.scanAt(21, 22, ID, Ids.bucket(23), 24);
     to.closeMoment(25);
     to.holds(new long[] {26, 27}, true);
+    to.call(ID, 28, new Input(encode("argument")));
+    to.decline(-29, 30);
+    to.confirmCalls(33, new long[] {31, 32});
   }
 
   static void messages(ToNode to) {
@@ -143,6 +146,9 @@ final class Samples {
     to.momentLost(22);
     to.report(23, 24);
     to.unreachable(new long[] {25, 26});
+    to.serve(ID, -27, 28, new Input(encode("argument")));
+    to.answered(29, new Input(encode("result")));
+    to.answersForgotten();
   }
 
   static byte[] toStripeFrame() {

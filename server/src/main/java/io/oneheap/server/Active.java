@@ -1,5 +1,6 @@
 package io.oneheap.server;
 
+import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.CheckIn;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Refusal;
@@ -24,6 +25,7 @@ final class Active implements SavedState.Observer {
   final Copies copies;
   final Moments moments;
   final Collector collector;
+  final Calls calls;
 
   private final SavedState saved;
   private final ServerSettings settings;
@@ -52,6 +54,7 @@ final class Active implements SavedState.Observer {
     this.copies = new Copies(saved.store());
     this.moments = new Moments(saved, copies);
     this.collector = new Collector(saved, log, moments, members.values(), settings, counters);
+    this.calls = new Calls(saved, log, locks, members, settings.garbage().graceNanos());
     this.lastLoggedStamp = saved.lastStamp();
     // Each gets a full lease from now, which outlasts any that an earlier view renewed.
     for (Incarnation inherited : saved.roster().live()) {
@@ -169,6 +172,7 @@ final class Active implements SavedState.Observer {
     if (feed != null) {
       copies.close(feed);
       moments.closeAll(feed);
+      calls.lost(member, feed);
     }
     locks.forgetRequests(member);
   }
@@ -178,6 +182,9 @@ final class Active implements SavedState.Observer {
       return; // A resend. The welcome gives its result.
     }
     ObjectStore.check(changes);
+    if (Answers.isRun(changes)) {
+      calls.check(changes);
+    }
     member.logging(number, confirmed, changes.remaining());
     // Batches on their way count too, or a burst of large ones would all find room.
     boolean full = saved.store().usedBytes() + log.unsavedBytes() >= settings.capacityBytes();
@@ -204,10 +211,17 @@ final class Active implements SavedState.Observer {
       feed.outbox.now().saved(batch.number(), batch.stamp());
     } else if (feed != null && refusal != null) {
       feed.outbox.now().refused(batch.number(), refusal);
-      notices.warn("Refused a batch from {}: {}", member, refusal);
+      if (!Answers.isRun(batch.changes())) { // A run's callers do the work themselves.
+        notices.warn("Refused a batch from {}: {}", member, refusal);
+      }
     }
     member.saved(batch.number(), batch.changes().remaining());
     locks.batchSaved(member);
+  }
+
+  @Override
+  public void answered(long caller, long number, Input parcel) {
+    calls.answered(caller, number, parcel);
   }
 
   @Override
@@ -231,6 +245,7 @@ final class Active implements SavedState.Observer {
     }
     locks.tick();
     copies.tick();
+    calls.tick(renewableNanos);
     collector.tick(renewableNanos);
   }
 
@@ -242,6 +257,9 @@ final class Active implements SavedState.Observer {
     if (member.session != null) {
       member.session.ignore();
     }
+    if (member.feed != null) {
+      calls.lost(member, member.feed);
+    }
     locks.forgetRequests(member);
   }
 
@@ -250,10 +268,15 @@ final class Active implements SavedState.Observer {
     Member member = Objects.requireNonNull(members.remove(incarnation.id));
     member.life = Member.Life.EXPIRED;
     if (member.session != null && member.feed != null) {
-      member.session.endWith(node -> node.expired(incarnation.lastBatch()));
+      member.session.endWith(
+          node -> {
+            calls.tellAnswers(node, incarnation.id);
+            node.expired(incarnation.lastBatch());
+          });
     } else if (member.session != null) {
       member.session.endWith(node -> tellFate(node, incarnation.id));
     }
+    calls.expired(incarnation.id);
     locks.reclaim(member);
     stopAwaiting(member);
   }
@@ -264,6 +287,7 @@ final class Active implements SavedState.Observer {
       node.expired(ToNode.FORGOTTEN);
     } else {
       incarnation.tellRefusals(node);
+      calls.tellAnswers(node, id);
       node.expired(incarnation.lastBatch());
     }
   }

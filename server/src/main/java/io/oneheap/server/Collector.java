@@ -111,6 +111,7 @@ final class Collector {
       pace.began(saved.lastStamp());
       marking.begin();
       moments.forEachPast(marking::keepReferencesOf);
+      saved.answers().forEachReference(marking::keep);
       phase = Phase.MARKING_ROOTED;
     }
   }

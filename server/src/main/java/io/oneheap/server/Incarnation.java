@@ -39,8 +39,9 @@ final class Incarnation {
     }
   }
 
-  void refuseLast(Refusal reason) {
-    lastRefused = lastBatch;
+  /** No ordinary batch depends on a run, so none is refused for its sake. */
+  void refuseLast(Refusal reason, boolean isRun) {
+    lastRefused = isRun ? lastRefused : lastBatch;
     unconfirmed.add(new Refused(lastBatch, reason));
   }
 

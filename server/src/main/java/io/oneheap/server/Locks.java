@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
@@ -88,6 +89,26 @@ final class Locks {
     for (long lock : queues.keySet().toLongArray()) {
       serve(lock);
     }
+  }
+
+  /** Returns the connection of the node that will have the write lock last, as things stand. */
+  @Nullable Feed lastWriter(long lock) {
+    ArrayDeque<Request> queue = queues.get(lock);
+    if (queue != null) {
+      for (Iterator<Request> back = queue.descendingIterator(); back.hasNext(); ) {
+        Request request = back.next();
+        if (request.mode == Mode.WRITE) {
+          return request.member.feed;
+        }
+      }
+    }
+    int sole = holders.sole(lock);
+    Member holder = sole == IdIndex.NONE || sole == IdIndex.SEVERAL ? null : holder(sole);
+    return holder != null
+            && holder.life == Member.Life.LIVE
+            && Grant.mode(holder.grants.get(lock)) == Mode.WRITE
+        ? holder.feed
+        : null;
   }
 
   void acquire(Member member, long lock, Mode mode, List<Want> wants) {

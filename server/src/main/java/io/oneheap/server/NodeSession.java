@@ -220,6 +220,24 @@ final class NodeSession implements ToStripe {
   }
 
   @Override
+  public void call(long lock, long number, Input parcel) {
+    Member caller = welcomedMember();
+    active().calls.call(caller, lock, number, parcel);
+  }
+
+  @Override
+  public void decline(long caller, long number) {
+    welcomedMember();
+    active().calls.decline(caller, number);
+  }
+
+  @Override
+  public void confirmCalls(long through, long[] open) {
+    Member caller = welcomedMember();
+    active().calls.confirm(caller, through, open);
+  }
+
+  @Override
   public void fetch(List<Want> wants) {
     feed().checkBacklog();
     feed().fetch(wants);

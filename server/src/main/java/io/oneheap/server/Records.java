@@ -8,7 +8,7 @@ import io.oneheap.protocol.Output;
 final class Records {
   private static final int VERSION = 2;
 
-  /** Version 2 only added the grace, as a record and at the end of a snapshot's clocks. */
+  /** Version 2 only added to it: the grace, and the answers to delegated calls. */
   private static final int OLDEST_VERSION = 1;
 
   private static final int NO_OP = 0;
@@ -20,6 +20,7 @@ final class Records {
   private static final int VERDICT = 6;
   private static final int FREE = 7;
   private static final int GRACE = 8;
+  private static final int CALLS = 20;
 
   private Records() {}
 
@@ -54,6 +55,8 @@ final class Records {
     void free(long[] ids);
 
     void grace(long leftNanos);
+
+    void calls(Input record);
   }
 
   static void noOp(Output out) {
@@ -99,6 +102,11 @@ final class Records {
     begin(out, GRACE).writeVar(leftNanos);
   }
 
+  /** Starts a record that {@link SavedAnswers} writes and reads. */
+  static Output calls(Output out) {
+    return begin(out, CALLS);
+  }
+
   static void read(Input in, Visitor to) {
     int kind = readKind(in);
     switch (kind) {
@@ -111,6 +119,7 @@ final class Records {
       case VERDICT -> to.verdict();
       case FREE -> to.free(Ids.readAll(in));
       case GRACE -> to.grace(in.readVar());
+      case CALLS -> to.calls(in);
       default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
     }
   }

@@ -26,6 +26,10 @@ final class Roster {
     return Objects.requireNonNull(live.get(id), "only live incarnations are in the log");
   }
 
+  boolean isLive(long id) {
+    return live.containsKey(id);
+  }
+
   boolean hasExpired(long id) {
     return expired.containsKey(id);
   }

@@ -1,5 +1,6 @@
 package io.oneheap.server;
 
+import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
@@ -8,6 +9,7 @@ import io.oneheap.replication.StateMachine;
 import io.oneheap.store.ObjectStore;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +20,7 @@ final class SavedState implements Records.Visitor {
   private static final int CLOCKS_CHUNK = 0;
   private static final int ROSTER_CHUNK = 1;
   private static final int OBJECTS_CHUNK = 2;
+  private static final int ANSWERS_CHUNK = 20;
   private static final int CHUNK_BYTES = 1 << 20;
 
   /** Hears what each record did, once it has done it. */
@@ -32,11 +35,14 @@ final class SavedState implements Records.Visitor {
     void tokenEra(long era);
 
     void freed(LongList ids);
+
+    void answered(long caller, long number, Input parcel);
   }
 
   private final ObjectStore store;
   private final Counters counters;
   private Roster roster = new Roster();
+  private SavedAnswers answers = new SavedAnswers(roster);
   private long lastStamp;
   private long tokenEra;
   private long graceNanos;
@@ -53,6 +59,10 @@ final class SavedState implements Records.Visitor {
 
   Roster roster() {
     return roster;
+  }
+
+  SavedAnswers answers() {
+    return answers;
   }
 
   long lastStamp() {
@@ -89,23 +99,40 @@ final class SavedState implements Records.Visitor {
       observer.beforeBatch(batch);
     }
     sender.advance(batch.confirmed());
+    boolean isRun = Answers.isRun(batch.changes());
     ObjectStore.Outcome outcome =
-        batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom())
+        (batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom()))
+                || (isRun && !answers.admits(batch))
             ? new ObjectStore.Outcome(Refusal.DEPENDS_ON_REFUSED, LongList.of(), LongList.of())
             : store.apply(batch.changes(), batch.stamp(), batch.storeFull());
     Refusal refusal = outcome.refusal();
     if (refusal != null) {
-      sender.refuseLast(refusal);
+      sender.refuseLast(refusal, isRun);
     }
     counters.batches++;
     if (observer != null) {
       observer.resultSaved(batch, outcome);
+    }
+    if (isRun) {
+      answers.settle(batch, refusal == null, this::answered);
+    }
+  }
+
+  @Override
+  public void calls(Input record) {
+    answers.apply(record, this::answered);
+  }
+
+  private void answered(long caller, long number, Input parcel) {
+    if (observer != null) {
+      observer.answered(caller, number, parcel);
     }
   }
 
   @Override
   public void expiry(long incarnation) {
     Incarnation expired = roster.expire(incarnation);
+    answers.expired(incarnation);
     if (observer != null) {
       observer.expired(expired);
     }
@@ -149,14 +176,8 @@ final class SavedState implements Records.Visitor {
     ArrayDeque<Output> copied = new ArrayDeque<>();
     copied.add(Records.begin(new Output(), CLOCKS_CHUNK).writeVar(lastStamp).writeVar(tokenEra));
     copied.getLast().writeVar(graceNanos);
-    copied.add(Records.begin(new Output(), ROSTER_CHUNK));
-    roster.write(
-        () -> {
-          if (copied.getLast().size() >= CHUNK_BYTES) {
-            copied.add(Records.begin(new Output(), ROSTER_CHUNK));
-          }
-          return copied.getLast();
-        });
+    roster.write(chunksOf(ROSTER_CHUNK, copied));
+    answers.write(chunksOf(ANSWERS_CHUNK, copied));
     store.beginSnapshot();
     return new StateMachine.Snapshot() {
       private final Output chunk = new Output();
@@ -182,9 +203,20 @@ final class SavedState implements Records.Visitor {
     };
   }
 
+  private static Supplier<Output> chunksOf(int kind, ArrayDeque<Output> copied) {
+    copied.add(Records.begin(new Output(), kind));
+    return () -> {
+      if (copied.getLast().size() >= CHUNK_BYTES) {
+        copied.add(Records.begin(new Output(), kind));
+      }
+      return copied.getLast();
+    };
+  }
+
   void reset() {
     store.clear();
     roster = new Roster();
+    answers = new SavedAnswers(roster);
     lastStamp = 0;
     tokenEra = 0;
     graceNanos = 0;
@@ -199,6 +231,7 @@ final class SavedState implements Records.Visitor {
         graceNanos = chunk.hasRemaining() ? chunk.readVar() : 0;
       }
       case ROSTER_CHUNK -> roster.restore(chunk);
+      case ANSWERS_CHUNK -> calls(chunk);
       case OBJECTS_CHUNK -> store.restore(chunk);
       default -> throw new IllegalStateException("A snapshot has a chunk of unknown kind " + kind);
     }

@@ -284,4 +284,22 @@ final class TestNode implements Connection.Listener, ToNode {
   public void unreachable(long[] ids) {
     unreachable = ids;
   }
+
+  @Override
+  public void serve(long lock, long caller, long number, Input parcel) {
+    heard.add("serve " + name(lock) + " " + caller + "/" + number);
+  }
+
+  @Override
+  public void answered(long number, Input parcel) {
+    heard.add(
+        parcel.hasRemaining()
+            ? "answered " + number + " " + Values.read(parcel)
+            : "declined " + number);
+  }
+
+  @Override
+  public void answersForgotten() {
+    heard.add("answers forgotten");
+  }
 }

@@ -30,6 +30,9 @@ final class Census {
           "Batches.recalledRefusals",
           "ServerCore.callers",
           "Neighbours.references",
+          "Desks.flows",
+          "Desks.idleWorkers",
+          "SavedAnswers.forgotten",
           "Roster.expired",
           "Incarnation.unconfirmed");
 

@@ -1,0 +1,207 @@
+package io.oneheap.node;
+
+import io.oneheap.HeapException;
+import io.oneheap.protocol.Mode;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Serves the delegated calls on one lock. Its strand queues for the lock like any other, but has no
+ * thread of its own: the core drives it, and lends it to a worker for each {@link Run}.
+ *
+ * <p>It keeps the lock until its last run has a result. So runs follow one another without waiting,
+ * and no other thread ever depends on one: the stripe may refuse a run for another node's sake.
+ */
+final class Desk {
+  /** Bounds a run's batch, and how long a waiting thread sits behind it. */
+  private static final int RUN_CALLS = 512;
+
+  /** By now the stripe may have declined a call, and would then refuse its whole run. */
+  private static final long STALE_NANOS = 1_000_000_000;
+
+  private record Unsettled(Batch batch, Run run) {}
+
+  private final Incarnation node;
+  private final Sections sections;
+  private final Desks desks;
+  private final Strand strand = new Strand(this::wake);
+  private final ArrayDeque<Run.Call> queue = new ArrayDeque<>(2);
+  private final ArrayDeque<Unsettled> unsettled = new ArrayDeque<>(2);
+
+  /** Null while the desk is idle. */
+  private @Nullable Handle lock;
+
+  /** The thread that has a run. */
+  private @Nullable Strand worker;
+
+  /** A run whose bodies have ended, and that is not yet published. */
+  private @Nullable Run ended;
+
+  private boolean servedSinceEntry;
+
+  // Which of the lists in Desks it is in.
+  boolean isDue;
+  boolean isReady;
+
+  Desk(Incarnation node, Sections sections, Desks desks) {
+    this.node = node;
+    this.sections = sections;
+    this.desks = desks;
+  }
+
+  boolean isIdle() {
+    return lock == null;
+  }
+
+  /** Queues for the lock at once, so that a recall which follows the call waits for it. */
+  void add(Handle target, Run.Call call) {
+    lock = target;
+    queue.add(call);
+    if (queue.size() == 1) {
+      advance();
+    }
+  }
+
+  /** The calls came on a connection that has ended, so the stripe declines them. */
+  void forgetQueue() {
+    queue.clear();
+    wake();
+  }
+
+  /** Returns a run for the worker, or null if there is none after all. */
+  @Nullable Run lendTo(Strand thread, long nowNanos) {
+    while (!queue.isEmpty() && nowNanos - queue.element().arrivedNanos() > STALE_NANOS) {
+      decline(queue.remove());
+    }
+    if (lock == null || queue.isEmpty() || strand.holdCount() == 0 || hasFailed()) {
+      advance();
+      return null;
+    }
+    List<Run.Call> calls = new ArrayList<>(Math.min(queue.size(), RUN_CALLS));
+    while (!queue.isEmpty() && calls.size() < RUN_CALLS) {
+      calls.add(queue.remove());
+    }
+    worker = thread;
+    servedSinceEntry = true;
+    return new Run(this, strand, lock, calls);
+  }
+
+  void takeBack(Run run) {
+    worker = null;
+    ended = run;
+    advance();
+  }
+
+  private void wake() {
+    if (worker != null) {
+      worker.wake();
+    } else {
+      desks.due(this);
+    }
+  }
+
+  /** Does whatever the desk's state now calls for. */
+  void advance() {
+    Handle target = lock;
+    if (target == null || worker != null || (ended != null && !publish(ended))) {
+      return;
+    }
+    while (!unsettled.isEmpty() && unsettled.element().batch().isSettled()) {
+      unsettled.remove();
+    }
+    if (strand.holdCount() > 0 && (queue.isEmpty() || mustYield(target)) && !leave(target)) {
+      return;
+    }
+    if (queue.isEmpty()) {
+      stopWaiting(target);
+    } else if (strand.holdCount() > 0 || enter(target)) {
+      desks.ready(this);
+    }
+  }
+
+  private boolean mustYield(Handle target) {
+    Lock held = strand.requireHoldOn(target).lock;
+    return hasFailed() || (servedSinceEntry && (held.isRecalled() || held.next() != null));
+  }
+
+  private boolean hasFailed() {
+    return strand.failure != null
+        || strand.dependencies.failure() != null
+        || strand.incarnation != node.id();
+  }
+
+  private boolean enter(Handle target) {
+    servedSinceEntry = false;
+    try {
+      return sections.finish(
+          strand, sections.mayGoOn(strand) && sections.enter(strand, target, Mode.WRITE));
+    } catch (HeapException e) {
+      queue.forEach(this::decline);
+      queue.clear();
+      stopWaiting(target);
+      return false;
+    }
+  }
+
+  private void stopWaiting(Handle target) {
+    if (strand.stalled) {
+      node.locks.stopWaiting(strand, target);
+      node.stalls.done(strand);
+    }
+    lock = null;
+  }
+
+  private boolean leave(Handle target) {
+    Batch newest = strand.dependencies.newestUnsettled();
+    if (newest != null) {
+      newest.wakeWhenSettled(strand);
+      return false;
+    }
+    try {
+      return sections.release(strand, target, false);
+    } catch (HeapException e) {
+      return true; // It has let go. The stripe declines the calls of a run that failed.
+    }
+  }
+
+  /** Returns false if the run must wait for the lease, or for room. */
+  private boolean publish(Run run) {
+    boolean published = false;
+    try {
+      if (!run.undone && !run.results.isEmpty()) {
+        if (!sections.finish(strand, sections.mayGoOn(strand) && node.batches.hasRoom(strand))) {
+          return false;
+        }
+        published = publishNow(run);
+      }
+    } catch (HeapException e) {
+      run.undo(); // The section has failed, so the desk lets go of the lock next.
+    }
+    ended = null;
+    node.batches.dropDrafts(strand);
+    (published ? run.declined : run.calls).forEach(this::decline);
+    return true;
+  }
+
+  private boolean publishNow(Run run) {
+    for (@Nullable Object[] result : run.results) {
+      // An empty draft makes the batch carry the creation.
+      Parcels.unsavedIn(result).forEach(made -> node.batches.draft(strand, made, Slots.of()));
+    }
+    if (!node.batches.publish(strand, run.answers)) {
+      return false;
+    }
+    node.locks.heirs().add(strand); // It goes on reading behind its own unsaved batch.
+    unsettled.add(
+        new Unsettled(Objects.requireNonNull(strand.dependencies.newestUnsettled()), run));
+    desks.served(run.results.size());
+    return true;
+  }
+
+  private void decline(Run.Call call) {
+    desks.decline(call.caller(), call.number());
+  }
+}

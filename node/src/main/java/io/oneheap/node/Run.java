@@ -1,0 +1,79 @@
+package io.oneheap.node;
+
+import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Output;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Delegated calls on one lock, whose bodies one thread runs in a row and which are saved as one
+ * batch. From one {@link NodeCore#nextRun} to the next, that thread owns the run, and works as its
+ * strand, which holds the lock.
+ */
+public final class Run {
+  /** A call that this node was asked to serve. */
+  @SuppressWarnings("ArrayRecordComponent") // Never compared.
+  record Call(long caller, long number, @Nullable Object[] arguments, long arrivedNanos) {}
+
+  final Desk desk;
+  final List<Call> calls;
+  final Output answers = new Output();
+
+  /** What the answers refer to must exist, and stay, until they are saved. */
+  final List<@Nullable Object[]> results = new ArrayList<>();
+
+  final List<Call> declined = new ArrayList<>(0);
+  boolean undone;
+  boolean takenBack;
+
+  private final Strand strand;
+  private final Handle lock;
+  private final Output parcel = new Output();
+
+  Run(Desk desk, Strand strand, Handle lock, List<Call> calls) {
+    this.desk = desk;
+    this.strand = strand;
+    this.lock = lock;
+    this.calls = calls;
+  }
+
+  public Strand strand() {
+    return strand;
+  }
+
+  public Handle lock() {
+    return lock;
+  }
+
+  /** Returns the next call's arguments, or null at the end. Each call is answered or declined. */
+  public @Nullable Object @Nullable [] next() {
+    return undone || position() == calls.size() ? null : calls.get(position()).arguments();
+  }
+
+  /** Answers with one or more slot values. If they are too large to send, it undoes the run. */
+  public void answer(@Nullable Object... values) {
+    parcel.clear();
+    if (Parcels.write(parcel, values)) {
+      Call call = calls.get(position());
+      Answers.add(answers, call.caller(), call.number(), parcel.toInput());
+      results.add(values);
+    } else {
+      undo();
+    }
+  }
+
+  /** Leaves a call to its caller. Its body must not have started. */
+  public void decline() {
+    declined.add(calls.get(position()));
+  }
+
+  /** Drops what every body has written, and leaves all the calls to their callers. */
+  public void undo() {
+    undone = true;
+  }
+
+  private int position() {
+    return results.size() + declined.size();
+  }
+}

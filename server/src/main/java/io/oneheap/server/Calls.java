@@ -1,0 +1,145 @@
+package io.oneheap.server;
+
+import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.ToNode;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
+import java.util.function.LongConsumer;
+import java.util.function.Predicate;
+
+/**
+ * Passes delegated calls to the nodes that have their locks, and the answers back, during one view.
+ *
+ * <p>A call is forwarded once. If anything goes wrong after that, it is declined, and its caller
+ * takes the lock itself. So where a call goes decides only how fast it is; {@link SavedAnswers}
+ * keeps it from taking effect twice.
+ */
+final class Calls {
+  private static final long SWEEP_NANOS = 100_000_000;
+  private static final Input DECLINED = new Input(new byte[0]);
+
+  /** A call that awaits its answer from the far end of a connection. */
+  private record Forward(Feed to, long atNanos) {}
+
+  private record Departure(long caller, long atNanos) {}
+
+  private final SavedAnswers answers;
+  private final Appender log;
+  private final Locks locks;
+  private final Long2ObjectMap<Member> members;
+  private final LongConsumer keep;
+  private final long keptNanos;
+
+  /** By the caller's incarnation, and then the call's number. */
+  private final Long2ObjectOpenHashMap<Long2ObjectOpenHashMap<Forward>> forwards =
+      new Long2ObjectOpenHashMap<>();
+
+  private final ArrayDeque<Departure> departures = new ArrayDeque<>();
+  private long nowNanos;
+  private long sweptAtNanos;
+
+  /** An expired caller's answers are kept for {@code keptNanos}. */
+  Calls(
+      SavedState saved, Appender log, Locks locks, Long2ObjectMap<Member> members, long keptNanos) {
+    this.answers = saved.answers();
+    this.log = log;
+    this.locks = locks;
+    this.members = members;
+    this.keep = saved.store().marking()::keep;
+    this.keptNanos = keptNanos;
+    for (long caller : answers.expiredCallers()) {
+      departures.add(new Departure(caller, 0));
+    }
+  }
+
+  void call(Member caller, long lock, long number, Input parcel) {
+    Answers.checkParcel(parcel, keep); // The holder may have made its report already.
+    keep.accept(lock);
+    Feed holder = locks.lastWriter(lock);
+    if (holder == null || !holder.outbox.hasRoom()) {
+      answered(
+          caller.incarnation, number, DECLINED); // No node has seen it, so this needs no record.
+      return;
+    }
+    var open = forwards.computeIfAbsent(caller.incarnation, id -> new Long2ObjectOpenHashMap<>());
+    if (open.size() >= Answers.OPEN_CALLS) {
+      throw new MalformedException("it has more than " + Answers.OPEN_CALLS + " open calls");
+    }
+    open.put(number, new Forward(holder, nowNanos));
+    holder.outbox.now().serve(lock, caller.incarnation, number, parcel);
+  }
+
+  void decline(long caller, long number) {
+    log.append(out -> SavedAnswers.decline(out, caller, number));
+  }
+
+  void confirm(Member caller, long through, long[] open) {
+    log.append(out -> SavedAnswers.confirm(out, caller.incarnation, through, open));
+  }
+
+  /** Checks the answers of a run that is about to be logged. */
+  void check(Input run) {
+    Answers.read(run, (caller, number, parcel) -> Answers.checkParcel(parcel, keep));
+  }
+
+  /** Tells a caller of an answer that is saved. */
+  void answered(long caller, long number, Input parcel) {
+    var open = forwards.get(caller);
+    if (open != null) {
+      open.remove(number);
+    }
+    Answers.checkParcel(parcel, keep);
+    Feed feed = members.get(caller).feed;
+    if (feed != null) {
+      feed.outbox.now().answered(number, parcel);
+    }
+  }
+
+  /** The connection has ended or will be ignored. Its node declines its own calls if it returns. */
+  void lost(Member member, Feed feed) {
+    forwards.remove(member.incarnation);
+    declineAll(forward -> forward.to() == feed);
+  }
+
+  void expired(long caller) {
+    if (answers.keepsAny(caller)) {
+      departures.add(new Departure(caller, nowNanos));
+    }
+  }
+
+  /** Tells an expired caller what became of its calls. */
+  void tellAnswers(ToNode node, long caller) {
+    answers.forEachOf(caller, (same, number, parcel) -> node.answered(number, parcel));
+    if (answers.hasForgotten(caller)) {
+      node.answersForgotten();
+    }
+  }
+
+  void tick(long elapsedNanos) {
+    nowNanos += elapsedNanos;
+    if (nowNanos - sweptAtNanos >= SWEEP_NANOS) {
+      sweptAtNanos = nowNanos;
+      declineAll(forward -> nowNanos - forward.atNanos() >= ServerSettings.LEASE_NANOS);
+    }
+    while (!departures.isEmpty() && nowNanos - departures.getFirst().atNanos() >= keptNanos) {
+      long caller = departures.removeFirst().caller();
+      log.append(out -> SavedAnswers.forget(out, caller));
+    }
+  }
+
+  private void declineAll(Predicate<Forward> hopeless) {
+    forwards.forEach(
+        (caller, open) -> {
+          for (long number : new LongArrayList(open.keySet())) {
+            if (hopeless.test(open.get(number))) {
+              open.remove(number);
+              decline(caller, number);
+            }
+          }
+        });
+  }
+}
