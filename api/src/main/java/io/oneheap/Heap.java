@@ -19,11 +19,6 @@ public interface Heap {
    * @throws HeapSetupException if the agent is missing, a setting is wrong or no server answers
    */
   static Heap connect() {
-    if (Heap.class.getClassLoader() != ClassLoader.getSystemClassLoader()
-        && ClassLoader.getSystemResource("io/oneheap/Heap.class") != null) {
-      throw new HeapSetupException(
-          "This application has its own copy of OneHeap's classes, which hides the agent's. Leave the OneHeap jar out of WEB-INF/lib: in Maven, give it the scope provided.");
-    }
     return ServiceLoader.load(Connector.class, Heap.class.getClassLoader())
         .findFirst()
         .orElseThrow(HeapSetupException::missingAgent)

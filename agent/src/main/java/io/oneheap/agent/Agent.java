@@ -3,7 +3,6 @@ package io.oneheap.agent;
 import io.oneheap.HeapSetupException;
 import io.oneheap.runtime.Installation;
 import io.oneheap.runtime.Packages;
-import io.oneheap.runtime.atomics.Diversion;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandles.Lookup;
@@ -19,11 +18,14 @@ public final class Agent {
   private Agent() {}
 
   public static void premain(@Nullable String options, Instrumentation instrumentation)
-      throws IOException, ReflectiveOperationException {
+      throws Throwable {
     try {
       Lookup insider = insider(instrumentation);
-      Installation installation = Installation.install(Packages.fromAgentOptions(options), insider);
-      Diversion.useWeaver(new JdkWeaver(instrumentation, insider));
+      Retransformer retransformer = new Retransformer(instrumentation);
+      Installation installation =
+          Installation.install(Packages.fromAgentOptions(options), insider, retransformer);
+      Bridge.define(insider);
+      retransformer.start();
       installation.leaveAtExit();
       instrumentation.addTransformer(new Transformer(installation, instrumentation));
     } catch (HeapSetupException e) {
@@ -40,7 +42,7 @@ public final class Agent {
       Set<Module> to = Set.of(loader.getUnnamedModule());
       Map<String, Set<Module>> exports = Map.of("jdk.internal.access", to, "jdk.internal.misc", to);
       instrumentation.redefineModule(
-          Object.class.getModule(), Set.of(), exports, Map.of(), Set.of(), Map.of());
+          Object.class.getModule(), Set.of(), exports, Map.of("java.lang", to), Set.of(), Map.of());
       Object insider = loader.loadClass(Insider.class.getName()).getConstructor().newInstance();
       return (Lookup) ((Supplier<?>) insider).get();
     }

@@ -1,6 +1,8 @@
 package io.oneheap.agent;
 
+import java.util.List;
 import java.util.Set;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
  * Knows the JDK methods that are done with an array argument when they return. Only those can be
@@ -40,8 +42,10 @@ final class ArrayCallees {
   private static final Set<String> METHODS =
       Set.of(
           "append",
+          "deflate",
           "format",
           "get",
+          "inflate",
           "nextBytes",
           "of",
           "ofEntries",
@@ -56,6 +60,9 @@ final class ArrayCallees {
           "update",
           "write",
           "writeBytes");
+
+  private static final List<String> COPYING_PACKAGES =
+      List.of("java/lang/", "java/security/spec/", "java/util/concurrent/", "javax/crypto/");
 
   private ArrayCallees() {}
 
@@ -97,6 +104,20 @@ final class ArrayCallees {
   /** Tells whether a method may write to an array that it takes as an object. */
   static boolean mayWriteInside(String owner, String method) {
     return owner.equals(UNSAFE) && !method.startsWith("get");
+  }
+
+  /**
+   * Tells whether a JDK method may keep an array in an object that no {@link KeeperWeaver} guards.
+   */
+  static boolean mayKeepUnguarded(MethodInsnNode call, String declarer) {
+    if (declarer.startsWith("java/awt/") || declarer.contains("/foreign/")) {
+      return true;
+    }
+    boolean stores = call.name.equals("<init>") || (call.name.startsWith("set") && !call.itf);
+    return stores
+        && declarer.startsWith("java")
+        && !KeeperWeaver.refuses(declarer)
+        && COPYING_PACKAGES.stream().noneMatch(declarer::startsWith);
   }
 
   static boolean letsGo(String owner, String method) {

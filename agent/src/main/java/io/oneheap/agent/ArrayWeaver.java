@@ -9,6 +9,7 @@ import static org.objectweb.asm.Opcodes.DASTORE;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.IASTORE;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.LASTORE;
 import static org.objectweb.asm.Opcodes.SALOAD;
 import static org.objectweb.asm.Opcodes.SASTORE;
@@ -19,6 +20,8 @@ import io.oneheap.agent.Code.Temporary;
 import io.oneheap.runtime.ArrayAccess;
 import io.oneheap.runtime.ArrayCalls;
 import io.oneheap.runtime.Showing;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import org.objectweb.asm.Type;
@@ -101,7 +104,12 @@ final class ArrayWeaver {
   }
 
   private void weaveCall(MethodInsnNode call) {
-    if (hierarchy.isForLibrary()
+    if (hierarchy.callsNative(call)) {
+      weaveNativeCall(call);
+      return;
+    } else if (KeeperWeaver.follows(call.owner, call.name)) {
+      return;
+    } else if (hierarchy.isForLibrary()
         && !ArrayCallees.takesArray(call.desc)
         && !ArrayCallees.takesArrayAsObject(call.owner, call.name)) {
       return;
@@ -120,6 +128,25 @@ final class ArrayWeaver {
     }
     Optional<String> declarer = any ? hierarchy.unwovenDeclarer(call) : Optional.empty();
     declarer.ifPresent(owner -> weaveArguments(call, owner, parameters, mayBeArray));
+  }
+
+  private void weaveNativeCall(MethodInsnNode call) {
+    List<Type> operands = new ArrayList<>(List.of(Type.getArgumentTypes(call.desc)));
+    if (call.getOpcode() != INVOKESTATIC) {
+      operands.add(0, OBJECT);
+    }
+    InsnList before = new InsnList();
+    for (Type type : operands) {
+      Temporary operand = Temporary.in(method, type);
+      before.insert(operand.store());
+      before.add(operand.load());
+      if (Code.isReference(type)) {
+        before.add(new InsnNode(DUP));
+        before.add(new LdcInsnNode(call.owner.replace('/', '.') + "." + call.name));
+        before.add(Code.hook(ArrayCalls.class, "giveToNative", VOID_TYPE, OBJECT, STRING));
+      }
+    }
+    method.instructions.insertBefore(call, before);
   }
 
   private void replace(MethodInsnNode call) {
@@ -168,7 +195,10 @@ final class ArrayWeaver {
         lend(call, argument, before, after);
       } else {
         before.add(new LdcInsnNode(callee));
-        before.add(Code.hook(ArrayCalls.class, "refuseIfShared", VOID_TYPE, OBJECT, STRING));
+        String hook = ArrayCallees.mayKeepUnguarded(call, declarer) ? "giveAway" : "refuseIfShared";
+        before.add(Code.hook(ArrayCalls.class, hook, VOID_TYPE, OBJECT, STRING));
+        after.add(argument.load());
+        after.add(Code.hook(ArrayCalls.class, "written", VOID_TYPE, OBJECT));
       }
     }
     method.instructions.insertBefore(call, before);

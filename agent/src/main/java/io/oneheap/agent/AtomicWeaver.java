@@ -1,20 +1,19 @@
 package io.oneheap.agent;
 
 import static io.oneheap.agent.Code.OBJECT;
-import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.RETURN;
-import static org.objectweb.asm.Opcodes.V17;
 
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
-import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.ClassWriter;
+import java.util.regex.Pattern;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
@@ -30,66 +29,47 @@ import org.objectweb.asm.tree.MethodNode;
  * calls it. Only methods that use a field change. The others are built on those.
  */
 final class AtomicWeaver {
-  // The bridge's fields, for the like methods of Diversion.
-  static final String DIVERTS = "diverts";
-  static final String CALL = "call";
-  static final String COPY = "forSerialization";
-
-  private static final Type BRIDGE = Type.getObjectType("jdk/internal/misc/OneHeapBridge");
   private static final Type PREDICATE = Type.getType(Predicate.class);
   private static final Type FUNCTION = Type.getType(Function.class);
   private static final Method TEST = Method.getMethod("boolean test(Object)");
   private static final Method APPLY = Method.getMethod("Object apply(Object)");
   private static final int CALL_LENGTH = 5;
+  private static final Set<String> FUNCTIONAL =
+      Set.of("getAndUpdate", "updateAndGet", "getAndAccumulate", "accumulateAndGet");
+
+  /** The writes that are no fence, and so could pass the second look at the handle. */
+  private static final Pattern UNORDERED =
+      Pattern.compile(
+          "lazySet|weakCompareAndSet|(set|.*[cC]ompareAnd.*)(Plain|Opaque|Acquire|Release)");
 
   private AtomicWeaver() {}
 
-  static byte[] bridge() {
-    ClassWriter writer = new ClassWriter(0);
-    writer.visit(
-        V17, ACC_PUBLIC | ACC_FINAL, BRIDGE.getInternalName(), null, "java/lang/Object", null);
-    writer.visitField(ACC_PUBLIC | ACC_STATIC, DIVERTS, PREDICATE.getDescriptor(), null, null);
-    writer.visitField(ACC_PUBLIC | ACC_STATIC, CALL, FUNCTION.getDescriptor(), null, null);
-    writer.visitField(ACC_PUBLIC | ACC_STATIC, COPY, FUNCTION.getDescriptor(), null, null);
-    return writer.toByteArray();
-  }
-
-  static byte[] weaveAtomic(byte[] classFile) {
-    return rewrite(classFile, AtomicWeaver::usesState, AtomicWeaver::divert);
+  static void weave(ClassNode node) {
+    List<MethodNode> methods = node.methods.stream().filter(AtomicWeaver::usesState).toList();
+    if (methods.isEmpty()) {
+      throw new UnweavableException(node.name + " lacks the methods that OneHeap knows");
+    }
+    methods.forEach(AtomicWeaver::divert);
   }
 
   /**
    * Serialization reads real fields. It gets a copy's, after it has noted the object's identity.
    */
-  static byte[] weaveSerialization(byte[] classFile) {
-    return rewrite(
-        classFile,
-        method -> method.name.equals("writeSerialData"),
-        method ->
-            method.instructions.insert(
-                generate(
-                    method,
-                    code -> {
-                      code.getStatic(BRIDGE, COPY, FUNCTION);
-                      code.loadArg(0);
-                      code.invokeInterface(FUNCTION, APPLY);
-                      code.storeArg(0);
-                    })));
+  static void weaveSerialization(MethodNode writeSerialData) {
+    writeSerialData.instructions.insert(
+        generate(
+            writeSerialData,
+            code -> {
+              Bridge.FOR_SERIALIZATION.load().accept(code);
+              code.loadArg(0);
+              code.invokeInterface(FUNCTION, APPLY);
+              code.storeArg(0);
+            }));
   }
 
-  private static byte[] rewrite(
-      byte[] classFile, Predicate<MethodNode> chosen, Consumer<MethodNode> change) {
-    ClassNode node = new ClassNode();
-    new ClassReader(classFile).accept(node, ClassReader.SKIP_FRAMES);
-    List<MethodNode> methods = node.methods.stream().filter(chosen).toList();
-    if (methods.isEmpty()) {
-      throw new UnweavableException(node.name + " lacks the methods that OneHeap knows");
-    }
-    methods.forEach(change);
-    // Unlike an application's, these frames may be computed: that loads only classes of the JDK.
-    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_FRAMES);
-    node.accept(writer);
-    return writer.toByteArray();
+  /** Tells whether a method is one of the loops over the others, which use no field. */
+  static boolean takesFunction(String method) {
+    return FUNCTIONAL.contains(method);
   }
 
   private static boolean usesState(MethodNode method) {
@@ -113,11 +93,14 @@ final class AtomicWeaver {
         method,
         code -> {
           Label unshared = code.newLabel();
-          code.getStatic(BRIDGE, DIVERTS, PREDICATE);
+          if (ranLocally && UNORDERED.matcher(method.name).matches()) {
+            code.invokeStatic(Type.getType(VarHandle.class), Method.getMethod("void fullFence()"));
+          }
+          Bridge.DIVERTS.load().accept(code);
           code.loadThis();
           code.invokeInterface(PREDICATE, TEST);
           code.ifZCmp(GeneratorAdapter.EQ, unshared);
-          code.getStatic(BRIDGE, CALL, FUNCTION);
+          Bridge.CALL.load().accept(code);
           code.push(CALL_LENGTH);
           code.newArray(OBJECT);
           store(code, 0, OBJECT, code::loadThis);

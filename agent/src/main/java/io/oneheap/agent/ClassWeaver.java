@@ -82,7 +82,6 @@ final class ClassWeaver {
     ArrayWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weaveClones(method, hierarchy);
-    Guards.guardBuffers(method);
     MonitorWeaver.weave(method);
     CollectionWeaver.weave(method);
   }

@@ -5,7 +5,6 @@ import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.IASTORE;
-import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.SALOAD;
@@ -13,15 +12,11 @@ import static org.objectweb.asm.Opcodes.SASTORE;
 
 import io.oneheap.agent.Code.Temporary;
 import io.oneheap.runtime.Unwoven;
-import java.nio.Buffer;
-import java.util.ArrayList;
-import java.util.List;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
-import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /** Makes code that cannot be woven throw when it meets a shared object, and run for all others. */
@@ -58,41 +53,6 @@ final class Guards {
         method.instructions.insertBefore(instruction, guard);
       }
     }
-  }
-
-  /** A buffer keeps the array that it wraps, which may be shared later. */
-  static void guardBuffers(MethodNode method) {
-    for (AbstractInsnNode instruction : method.instructions.toArray()) {
-      if (instruction instanceof MethodInsnNode call && call.owner.startsWith("java/nio/")) {
-        List<Type> operands = new ArrayList<>(List.of(Type.getArgumentTypes(call.desc)));
-        if (call.getOpcode() == INVOKEVIRTUAL) {
-          operands.add(0, Type.getObjectType(call.owner));
-        }
-        if (operands.stream().anyMatch(Guards::isBuffer)) {
-          method.instructions.insertBefore(call, checkBuffers(method, operands));
-        }
-      }
-    }
-  }
-
-  private static InsnList checkBuffers(MethodNode method, List<Type> operands) {
-    InsnList code = new InsnList();
-    for (Type type : operands) {
-      Temporary operand = Temporary.in(method, type);
-      code.insert(operand.store());
-      code.add(operand.load());
-      if (isBuffer(type)) {
-        code.add(new InsnNode(DUP));
-        code.add(
-            Code.hook(Unwoven.class, "checkBuffer", Type.VOID_TYPE, Type.getType(Buffer.class)));
-      }
-    }
-    return code;
-  }
-
-  private static boolean isBuffer(Type type) {
-    return type.getDescriptor().startsWith("Ljava/nio/")
-        && type.getDescriptor().endsWith("Buffer;");
   }
 
   private static InsnList refusal(String why) {

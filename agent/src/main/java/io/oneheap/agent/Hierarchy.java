@@ -89,6 +89,21 @@ final class Hierarchy {
     return declarer.filter(each -> !each.weaves(method)).map(Outline::name);
   }
 
+  /** Tells whether a call goes to native code that is not the JDK's. */
+  boolean callsNative(MethodInsnNode call) {
+    if (Reach.isNeverWoven(call.owner) || call.owner.startsWith("[")) {
+      return false;
+    } else if (forLibrary
+        && !atHand.containsKey(call.owner)
+        && !ArrayCallees.mayBeUnwoven(call.owner, call.name, call.desc)) {
+      return false;
+    }
+    String method = call.name + call.desc;
+    return findSupertype(call.owner, each -> each.methods().containsKey(method))
+        .filter(each -> each.reach() != Reach.NOTHING && !each.weaves(method))
+        .isPresent();
+  }
+
   boolean isForLibrary() {
     return forLibrary;
   }

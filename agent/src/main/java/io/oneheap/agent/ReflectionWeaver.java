@@ -12,11 +12,13 @@ import io.oneheap.runtime.ArrayCalls;
 import io.oneheap.runtime.Lookups;
 import io.oneheap.runtime.ReflectiveAccess;
 import io.oneheap.runtime.Showing;
+import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.util.Set;
 import java.util.regex.Pattern;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -29,6 +31,8 @@ import org.objectweb.asm.tree.MethodNode;
 final class ReflectionWeaver {
   private static final Type FIELD = Type.getType(Field.class);
   private static final String ARRAY = "java/lang/reflect/Array";
+  private static final String METHOD = "java/lang/reflect/Method";
+  private static final String CONSTRUCTOR = "java/lang/reflect/Constructor";
   private static final String LOOKUP = "java/lang/invoke/MethodHandles$Lookup";
   private static final Pattern ACCESS =
       Pattern.compile("[gs]et(Boolean|Byte|Char|Short|Int|Long|Float|Double)?");
@@ -46,6 +50,8 @@ final class ReflectionWeaver {
   static boolean hooks(MethodInsnNode call) {
     return switch (call.owner) {
       case "java/lang/reflect/Field", ARRAY -> ACCESS.matcher(call.name).matches();
+      case METHOD -> call.name.equals("invoke");
+      case CONSTRUCTOR -> call.name.equals("newInstance");
       case LOOKUP -> LOOKUP_METHODS.contains(call.name);
       case "sun/misc/Unsafe" -> call.name.equals("objectFieldOffset");
       default -> makesUpdater(call);
@@ -74,6 +80,8 @@ final class ReflectionWeaver {
       }
     } else if (call.owner.equals(ARRAY)) {
       weaveArrayAccess(method, call, reads);
+    } else if (call.owner.equals(METHOD) || call.owner.equals(CONSTRUCTOR)) {
+      weaveInvocation(method, call);
     } else if (makesUpdater(call)) {
       weaveUpdater(method, call);
     } else if (call.owner.equals(LOOKUP)) {
@@ -86,6 +94,24 @@ final class ReflectionWeaver {
           Code.listOf(
               new InsnNode(DUP), Code.hook(Lookups.class, "reachDirectly", VOID_TYPE, FIELD)));
     }
+  }
+
+  private static void weaveInvocation(MethodNode method, MethodInsnNode call) {
+    Temporary arguments = Temporary.in(method, Type.getType(Object[].class));
+    InsnList code =
+        call.owner.equals(METHOD)
+            ? Code.listOf(arguments.store(), new InsnNode(DUP2), new InsnNode(POP))
+            : Code.listOf(arguments.store(), new InsnNode(DUP));
+    code.add(arguments.load());
+    code.add(
+        Code.hook(
+            ArrayCalls.class,
+            "invoking",
+            VOID_TYPE,
+            Type.getType(Executable.class),
+            arguments.type()));
+    code.add(arguments.load());
+    method.instructions.insertBefore(call, code);
   }
 
   /** The class is the first argument and the field's name the last, with at most one between. */

@@ -1,6 +1,7 @@
 package io.oneheap.agent;
 
 import static org.objectweb.asm.Opcodes.AASTORE;
+import static org.objectweb.asm.Opcodes.ACC_NATIVE;
 import static org.objectweb.asm.Opcodes.ANEWARRAY;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.BIPUSH;
@@ -26,6 +27,9 @@ import static org.objectweb.asm.Opcodes.SASTORE;
 import static org.objectweb.asm.Opcodes.SIPUSH;
 import static org.objectweb.asm.Opcodes.TABLESWITCH;
 
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.Set;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.MethodInsnNode;
 
@@ -64,6 +68,7 @@ final class Survey {
   /** What each field and method in the constant pool implies, once that is {@link #KNOWN}. */
   private final byte[] members;
 
+  private final Set<String> natives = new HashSet<>();
   private final int lambdas;
 
   private Survey(ClassReader reader) {
@@ -80,6 +85,11 @@ final class Survey {
     return new Survey(reader).needsOfMethods();
   }
 
+  static boolean mayBeLoader(byte[] classFile) {
+    String text = new String(classFile, StandardCharsets.ISO_8859_1);
+    return text.contains(LoaderWeaver.DESCRIPTOR) && text.contains(LoaderWeaver.METHOD);
+  }
+
   private int[] needsOfMethods() {
     int at = reader.header + 8 + 2 * u2(reader.header + 6);
     int fields = u2(at);
@@ -89,6 +99,11 @@ final class Survey {
     }
     int methods = u2(at);
     at += 2;
+    for (int i = 0, method = at; i < methods; i++, method = endOfMember(method)) {
+      if ((u2(method) & ACC_NATIVE) != 0) {
+        natives.add(text(method + 2));
+      }
+    }
     int[] needs = new int[methods];
     for (int i = 0; i < methods; i++) {
       int found = ofMethod(at);
@@ -179,7 +194,7 @@ final class Survey {
       int found = name.startsWith("$") ? 0 : ofResult(descriptor);
       if (descriptor.startsWith("(")) {
         String owner = reader.readClass(reader.getItem(index), buffer);
-        found |= ofCall(owner, name, descriptor);
+        found |= ofCall(owner, name, descriptor) | (natives.contains(name) ? ARRAYS : 0);
       }
       members[index] = (byte) (found | KNOWN);
     }

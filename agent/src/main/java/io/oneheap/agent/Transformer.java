@@ -4,11 +4,10 @@ import io.oneheap.runtime.Installation;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
-import java.util.Collections;
 import java.util.Map;
 import java.util.Set;
-import java.util.WeakHashMap;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ClassReader;
 
 /** Hands each class of the application to the weaver as it loads. */
 final class Transformer implements ClassFileTransformer {
@@ -17,8 +16,6 @@ final class Transformer implements ClassFileTransformer {
   private final Installation installation;
   private final Instrumentation instrumentation;
   private final Weaver weaver;
-  private final Map<ClassLoader, Boolean> loadersSeeingRuntime =
-      Collections.synchronizedMap(new WeakHashMap<>());
 
   Transformer(Installation installation, Instrumentation instrumentation) {
     this.installation = installation;
@@ -30,41 +27,29 @@ final class Transformer implements ClassFileTransformer {
   public byte @Nullable [] transform(
       Module module,
       @Nullable ClassLoader loader,
-      @Nullable String name,
+      @Nullable String given,
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
-    if (loader == null || name == null || Reach.isNeverWoven(name) || !seesRuntime(loader)) {
+    if (given != null && Reach.isNeverWoven(given)) {
       return null;
     }
+    String name = given;
     try {
-      if (installation.packages().contain(name)) {
+      name = given != null ? given : new ClassReader(classFile).getClassName();
+      if (loader != null && installation.packages().contain(name)) {
         installation.addLoader(loader);
         openToRuntime(module, name);
       }
-      return weaver.weave(loader, name, classFile);
+      return weaver.weaveAll(loader, name, classFile);
     } catch (RuntimeException | LinkageError | StackOverflowError e) {
       // The JVM ignores a transformer's exception and loads the class as it was, free to touch the
       // dead fields of shared objects. A class file that it rejects is the only way to refuse.
       System.err.printf(
           "OneHeap cannot weave %s, so loading it fails with a ClassFormatError: %s%n",
-          name.replace('/', '.'), e);
+          String.valueOf(name).replace('/', '.'), e);
       return new byte[Long.BYTES];
     }
-  }
-
-  /** A container's loader may hide its parent's classes, or have copies of its own. */
-  private boolean seesRuntime(ClassLoader loader) {
-    Boolean sees = loadersSeeingRuntime.get(loader);
-    if (sees == null) {
-      try {
-        sees = Class.forName(Installation.class.getName(), false, loader) == Installation.class;
-      } catch (ClassNotFoundException hidden) {
-        sees = false;
-      }
-      loadersSeeingRuntime.put(loader, sees);
-    }
-    return sees;
   }
 
   private void openToRuntime(Module module, String className) {

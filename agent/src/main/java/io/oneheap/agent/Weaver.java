@@ -18,6 +18,15 @@ final class Weaver {
     this.packages = packages;
   }
 
+  /** Does {@link #weave}, and weaves a class loader. The boot loader's classes see no runtime. */
+  byte @Nullable [] weaveAll(@Nullable ClassLoader loader, String name, byte[] classFile) {
+    byte[] woven = loader == null ? null : weave(loader, name, classFile);
+    if (Reach.isNeverWoven(name) || !Survey.mayBeLoader(classFile)) {
+      return woven;
+    }
+    return LoaderWeaver.weave(woven == null ? classFile : woven);
+  }
+
   /** Returns the rewritten class file, or null if the class has nothing to rewrite. */
   byte @Nullable [] weave(ClassLoader loader, String name, byte[] classFile) {
     Reach reach = Reach.of(packages, name, classFile);

@@ -69,7 +69,10 @@ class RefusalTest {
   @Test
   void aClassFileThatCannotBeReadDoesNotLoad() throws Exception {
     Installation installation =
-        Installation.install(Packages.fromAgentOptions("packages=org.odd"), MethodHandles.lookup());
+        Installation.install(
+            Packages.fromAgentOptions("packages=org.odd"),
+            MethodHandles.lookup(),
+            new Retransformer(null));
     byte[] truncated = {(byte) 0xCA, (byte) 0xFE, (byte) 0xBA, (byte) 0xBE, 0, 0, 0, 61};
     ClassLoader loader = getClass().getClassLoader();
     byte[] result =

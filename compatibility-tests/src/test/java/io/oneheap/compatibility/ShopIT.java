@@ -51,22 +51,12 @@ class ShopIT {
   void theClassPathABootJarAndAWarShareOneShop() throws Exception {
     assertVisit(1, java("packaged", List.of(AGENT), "-cp", CLASS_PATH, Visitor.class.getName()));
     assertVisit(2, java("packaged", List.of(AGENT), "-jar", System.getProperty("boot.jar")));
-    assertVisit(
-        3,
-        deploy(
-            "packaged",
-            war(
-                "gson",
-                "jackson-core",
-                "jackson-databind",
-                "jackson-annotations",
-                "kotlin-stdlib")));
+    assertVisit(3, deploy("packaged", war()));
   }
 
   @Test
-  void aWarThatHidesTheAgentsClassesIsTold() throws Exception {
-    assertThat(deploy("hidden", war("oneheap-api")))
-        .contains("HeapSetupException", "scope provided");
+  void aWarWithItsOwnCopyOfTheApiGetsTheAgents() throws Exception {
+    assertVisit(1, deploy("hidden", war("oneheap-api")));
   }
 
   @Test
@@ -114,7 +104,16 @@ class ShopIT {
     return java(shop, List.of(AGENT), "-cp", classPath, Container.class.getName(), war.toString());
   }
 
-  private static Path war(String... libraries) throws Exception {
+  private static Path war(String... extras) throws Exception {
+    List<String> libraries =
+        new ArrayList<>(
+            List.of(
+                "gson",
+                "jackson-core",
+                "jackson-databind",
+                "jackson-annotations",
+                "kotlin-stdlib"));
+    libraries.addAll(List.of(extras));
     Path war = Files.createTempDirectory(directory, "war").resolve("shop.war");
     try (FileSystem zip = FileSystems.newFileSystem(war, Map.of("create", true));
         Stream<Path> classes = Files.list(home(Shop.class).resolve("com/shop"))) {

@@ -28,6 +28,7 @@ public final class ArrayAccess {
     Handle handle = handleOf(array, BOOLEAN, array.length, index);
     if (handle == null) {
       array[index] = value;
+      written(array, BOOLEAN, array.length);
     } else {
       storeBits(array, handle, index, value ? 1 : 0);
     }
@@ -42,6 +43,7 @@ public final class ArrayAccess {
     Handle handle = handleOf(array, BYTE, array.length, index);
     if (handle == null) {
       array[index] = value;
+      written(array, BYTE, array.length);
     } else {
       storeBits(array, handle, index, value);
     }
@@ -56,6 +58,7 @@ public final class ArrayAccess {
     Handle handle = handleOf(array, CHAR, array.length, index);
     if (handle == null) {
       array[index] = value;
+      written(array, CHAR, array.length);
     } else {
       storeBits(array, handle, index, value);
     }
@@ -70,6 +73,7 @@ public final class ArrayAccess {
     Handle handle = handleOf(array, SHORT, array.length, index);
     if (handle == null) {
       array[index] = value;
+      written(array, SHORT, array.length);
     } else {
       storeBits(array, handle, index, value);
     }
@@ -84,6 +88,7 @@ public final class ArrayAccess {
     Handle handle = handleOf(array, INT, array.length, index);
     if (handle == null) {
       array[index] = value;
+      written(array, INT, array.length);
     } else {
       storeBits(array, handle, index, value);
     }
@@ -98,6 +103,7 @@ public final class ArrayAccess {
     Handle handle = handleOf(array, LONG, array.length, index);
     if (handle == null) {
       array[index] = value;
+      written(array, LONG, array.length);
     } else {
       storeBits(array, handle, index, value);
     }
@@ -114,6 +120,7 @@ public final class ArrayAccess {
     Handle handle = handleOf(array, FLOAT, array.length, index);
     if (handle == null) {
       array[index] = value;
+      written(array, FLOAT, array.length);
     } else {
       storeBits(array, handle, index, Float.floatToRawIntBits(value));
     }
@@ -128,6 +135,7 @@ public final class ArrayAccess {
     Handle handle = handleOf(array, DOUBLE, array.length, index);
     if (handle == null) {
       array[index] = value;
+      written(array, DOUBLE, array.length);
     } else {
       storeBits(array, handle, index, Double.doubleToRawLongBits(value));
     }
@@ -142,6 +150,7 @@ public final class ArrayAccess {
     Handle handle = handleOf(array, OBJECT, array.length, index);
     if (handle == null) {
       array[index] = value;
+      written(array, OBJECT, array.length);
     } else {
       storeObject(array, handle, index, value);
     }
@@ -149,8 +158,16 @@ public final class ArrayAccess {
 
   /** Returns null for a bad index too, so that the real access throws as it always does. */
   private static @Nullable Handle handleOf(Object array, int sort, int length, int index) {
-    Identities.Entry entry = Identities.mayHave(sort, length) ? Identities.lookUp(array) : null;
+    Identities.Entry entry =
+        ArrayFilter.mayBeShared(sort, length) ? Identities.lookUp(array) : null;
     return entry == null || index < 0 || index >= length ? null : entry.handle();
+  }
+
+  /** Follows a write to real elements, in case another thread has shared the array meanwhile. */
+  static void written(Object array, int sort, int length) {
+    if (ArrayFilter.mayHaveRaced(sort, length)) {
+      Showing.requireNoLostWrite(array);
+    }
   }
 
   private static void storeBits(Object array, Handle handle, int index, long bits) {

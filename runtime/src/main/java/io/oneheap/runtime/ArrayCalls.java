@@ -6,6 +6,9 @@ import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
 import java.io.Serializable;
 import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Modifier;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
@@ -30,11 +33,11 @@ public final class ArrayCalls {
 
   private ArrayCalls() {}
 
-  /** Returns a loan, or null if the array is not shared. */
+  /** Returns a loan, or the array itself if it is not shared. */
   public static @Nullable Object lend(@Nullable Object array) {
     Handle handle = handleOf(array);
     if (array == null || handle == null) {
-      return null;
+      return array;
     }
     int length = Array.getLength(array);
     Object before = copyOf(array, handle, 0, length);
@@ -56,6 +59,15 @@ public final class ArrayCalls {
               .filter(i -> !elements.isSame(lent.before(), lent.copy(), i))
               .toArray();
       write(lent.copy(), changed, lent.handle(), 0);
+    } else {
+      written(loan);
+    }
+  }
+
+  /** Follows a call that may have written to the real elements of an array that was not shared. */
+  public static void written(@Nullable Object array) {
+    if (SharedSorts.mask() != 0 && array != null && array.getClass().isArray()) {
+      ArrayAccess.written(array, Elements.of(array).sort(), Array.getLength(array));
     }
   }
 
@@ -74,11 +86,53 @@ public final class ArrayCalls {
     Showing.show(array); // It may hold shared arrays.
   }
 
+  /** Precedes a call that may keep an array out of OneHeap's sight for good. */
+  public static void giveAway(@Nullable Object array, String callee) {
+    if (array != null && array.getClass().isArray()) {
+      refuseIfShared(array, callee);
+      KeptArrays.note(array, callee);
+    }
+  }
+
+  /** Precedes a native call, which would find a shared object's real fields dead too. */
+  public static void giveToNative(@Nullable Object value, String callee) {
+    if (value instanceof Shareable && Kinds.of(value.getClass()) instanceof Layout) {
+      Unwoven.refuse(value, "the native method " + callee + ". Pass an unshared copy");
+    }
+    giveAway(value, callee);
+  }
+
+  /** Precedes a call by reflection, which may lead to the JDK or to native code. */
+  public static void invoking(
+      @Nullable Executable callee, @Nullable Object @Nullable [] arguments) {
+    if (callee == null || arguments == null) {
+      return;
+    }
+    Class<?> declarer = callee.getDeclaringClass();
+    boolean isJdk = declarer.getClassLoader() == null;
+    boolean isNative = Modifier.isNative(callee.getModifiers());
+    for (int i = 0; (isJdk || isNative) && i < arguments.length; i++) {
+      if (!isJdk) {
+        giveToNative(arguments[i], nameOf(callee));
+      } else if (handleOf(arguments[i]) != null
+          && i < callee.getParameterCount()
+          && (isNative || callee.getParameterTypes()[i].isArray())) {
+        refuseIfShared(arguments[i], nameOf(callee) + " by reflection");
+      }
+    }
+  }
+
+  private static String nameOf(Executable callee) {
+    String name = callee instanceof Constructor ? "<init>" : callee.getName();
+    return callee.getDeclaringClass().getName() + "." + name;
+  }
+
   public static void arraycopy(Object source, int from, Object target, int to, int count) {
     Handle sourceHandle = handleOf(source);
     Handle targetHandle = handleOf(target);
     if (sourceHandle == null && targetHandle == null) {
       System.arraycopy(source, from, target, to, count);
+      written(target);
     } else {
       copyShared(source, sourceHandle, from, target, targetHandle, to, count);
     }
@@ -101,6 +155,7 @@ public final class ArrayCalls {
     int start = sourceHandle == null ? from : 0;
     if (targetHandle == null) {
       System.arraycopy(values, start, target, to, count);
+      written(target);
     } else {
       Object checked = Elements.newLike(target, count);
       System.arraycopy(values, start, checked, 0, count);
@@ -146,9 +201,8 @@ public final class ArrayCalls {
     return new SharedArrayList(Objects.requireNonNull(array));
   }
 
-  /** Skips the test for a woven class, which is slow when it fails. */
   private static @Nullable Handle handleOf(@Nullable Object array) {
-    Identities.Entry entry = Identities.find(array);
+    Identities.Entry entry = Identities.findArray(array);
     return entry == null ? null : entry.handle();
   }
 

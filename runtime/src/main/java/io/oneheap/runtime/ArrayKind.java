@@ -32,6 +32,8 @@ record ArrayKind(Class<?> type, String label) implements Kind {
       throw new UnshareableException(
           "One object holds less than " + (Limits.OBJECT_BYTES >> 20) + " MB. Split the array.");
     }
+    KeptArrays.requireNotKept(instance);
+    ArrayFilter.announce(instance);
     return instance instanceof Object[] values
         ? Arrays.copyOf(values, values.length, Object[].class)
         : new Object[0];
@@ -49,6 +51,7 @@ record ArrayKind(Class<?> type, String label) implements Kind {
   @Override
   public Object newShell(Slots version) {
     Object array = Array.newInstance(type.getComponentType(), version.length());
+    ArrayFilter.admit(array);
     if (!(array instanceof Object[])) {
       Elements.of(array).load(version, 0, version.length(), array);
     }

@@ -1,8 +1,13 @@
 package io.oneheap.runtime;
 
+import io.oneheap.node.Handle;
 import io.oneheap.node.Slots;
 import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Ref;
 import java.lang.reflect.Array;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
 
 /** The sorts of array. A primitive element travels as its bits, in a packed slot. */
 enum Elements {
@@ -58,15 +63,26 @@ enum Elements {
     return copy;
   }
 
-  /** Tells whether an array of primitives differs from a version. */
+  /** Tells whether an array's real elements differ from a version that they once showed. */
   static boolean differ(Object array, Slots version) {
     Elements elements = of(array);
-    for (int i = 0; elements != OBJECT && i < Array.getLength(array); i++) {
-      if (elements.bits(array, i) != version.bits(i)) {
+    for (int i = 0; i < version.length(); i++) {
+      if (array instanceof Object[] references
+          ? !standsFor(version.get(i), references[i])
+          : elements.bits(array, i) != version.bits(i)) {
         return true;
       }
     }
     return false;
+  }
+
+  private static boolean standsFor(@Nullable Object slotValue, @Nullable Object element) {
+    if (slotValue instanceof Ref ref) {
+      Handle handle = Shared.handleOf(element);
+      return handle != null && handle.id() == ref.id();
+    }
+    return Objects.equals(
+        element, slotValue instanceof Composite composite ? composite.instance() : slotValue);
   }
 
   boolean isSame(Object array, Object other, int index) {

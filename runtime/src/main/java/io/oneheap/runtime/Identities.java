@@ -6,7 +6,6 @@ import io.oneheap.node.Slots;
 import io.oneheap.runtime.atomics.AtomicCatalog;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
-import java.lang.reflect.Array;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
@@ -24,13 +23,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class Identities {
   private static final long SWEEP_MILLIS = 1000;
-  private static final int LENGTH_BITS = 12;
-
-  /**
-   * Whether any array of a sort and a length has been shared. It keeps most unshared arrays from
-   * the table, where their first lookup would pay for an identity hash.
-   */
-  private static final boolean[] SEEN = new boolean[16 << LENGTH_BITS];
 
   private static final AtomicInteger SIZE = new AtomicInteger();
   private static final ReferenceQueue<Object> COLLECTED = new ReferenceQueue<>();
@@ -45,6 +37,11 @@ final class Identities {
 
     /** The version that an array's real elements show, if that is known. */
     volatile @Nullable Slots shown;
+
+    /**
+     * False once a showing may have overwritten a write that raced the sharing. Guarded by this.
+     */
+    boolean showsFirstImage = true;
 
     private Entry(Object instance, Handle handle) {
       super(instance, COLLECTED);
@@ -87,23 +84,20 @@ final class Identities {
     if (object == null) {
       return null;
     } else if (object.getClass().isArray()) {
-      return mayHave(Elements.of(object).sort(), Array.getLength(object)) ? lookUp(object) : null;
+      return findArray(object);
     }
     Class<?> type = object.getClass();
     boolean possible = anyPlainObjects && (type == Object.class || AtomicCatalog.covers(type));
     return possible ? lookUp(object) : null;
   }
 
+  /** Returns null for anything but a shared array. */
+  static @Nullable Entry findArray(@Nullable Object object) {
+    return object != null && ArrayFilter.mayBeShared(object) ? lookUp(object) : null;
+  }
+
   static boolean isEmpty() {
     return SIZE.get() == 0;
-  }
-
-  static boolean mayHave(int sort, int length) {
-    return SEEN[seenIndex(sort, length)];
-  }
-
-  private static int seenIndex(int sort, int length) {
-    return sort << LENGTH_BITS | (length & ((1 << LENGTH_BITS) - 1));
   }
 
   static @Nullable Entry lookUp(Object object) {
@@ -134,9 +128,7 @@ final class Identities {
     Entry entry = new Entry(instance, handle);
     boolean isEmptyShell = present == null && instance instanceof Object[];
     entry.shown = isEmptyShell ? null : version;
-    if (instance.getClass().isArray()) {
-      SEEN[seenIndex(Elements.of(instance).sort(), Array.getLength(instance))] = true;
-    } else {
+    if (!instance.getClass().isArray()) {
       anyPlainObjects = true;
     }
     if (SIZE.incrementAndGet() > table.length() / 2) {

@@ -18,28 +18,30 @@ public final class Installation {
 
   private final Packages packages;
   private final Lookup insider;
+  private final Rewriter rewriter;
   private final Set<ClassLoader> loaders =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
   private volatile @Nullable ConnectedHeap heap;
 
-  private Installation(Packages packages, Lookup insider) {
+  private Installation(Packages packages, Lookup insider, Rewriter rewriter) {
     this.packages = packages;
     this.insider = insider;
+    this.rewriter = rewriter;
     loaders.add(Installation.class.getClassLoader());
   }
 
   /** Takes a lookup that can reach {@link JdkInternals the JDK's internals}. */
-  public static Installation install(Packages packages, Lookup insider) {
+  public static Installation install(Packages packages, Lookup insider, Rewriter rewriter) {
     if (installed != null) {
       throw new HeapSetupException(
           "The OneHeap agent is loaded twice. Give -javaagent once, with all the packages.");
     }
-    Installation installation = new Installation(packages, insider);
+    Installation installation = new Installation(packages, insider, rewriter);
     installed = installation;
     return installation;
   }
 
-  static Installation get() {
+  public static Installation get() {
     Installation installation = installed;
     if (installation == null) {
       throw HeapSetupException.missingAgent();
@@ -65,6 +67,10 @@ public final class Installation {
             joined.node().close();
           }
         });
+  }
+
+  public Rewriter rewriter() {
+    return rewriter;
   }
 
   Lookup insider() {

@@ -3,6 +3,7 @@ package io.oneheap.runtime;
 import static java.lang.invoke.MethodType.methodType;
 
 import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
@@ -40,6 +41,21 @@ final class JdkInternals {
   /** Sets a reference field to null. Reflection refuses to do that to a record. */
   static void clear(Object instance, long offset) {
     call(() -> PUT.invoke(instance, offset, (Object) null));
+  }
+
+  /**
+   * Brings all threads to a safepoint, which acts as a fence in each. {@link
+   * Thread#getAllStackTraces} does so too, but walks every stack meanwhile.
+   */
+  static void stopEveryThreadOnce() {
+    call(
+        () ->
+            MethodHandles.privateLookupIn(Thread.class, INSIDER)
+                .findStatic(
+                    Thread.class,
+                    "dumpThreads",
+                    methodType(StackTraceElement[][].class, Thread[].class))
+                .invoke(new Thread[] {new Thread(null, null, "oneheap-unstarted", 0, false)}));
   }
 
   /** Ordinary shutdown hooks run all at once. This one runs when they have ended. */

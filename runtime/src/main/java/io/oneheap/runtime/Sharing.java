@@ -107,8 +107,7 @@ final class Sharing {
     }
     synchronized (entry) {
       // Once a later version has been shown, the real elements are meant to differ.
-      return entry.shown == image
-          && (Elements.differ(member.instance, image) || contentsDiffer(member));
+      return entry.shown == image && Elements.differ(member.instance, image);
     }
   }
 

@@ -88,20 +88,43 @@ public final class Showing {
 
   /** Shows one array, and none nested in it. */
   public static void showElements(@Nullable Object array) {
-    Identities.Entry entry = Identities.find(array);
-    if (array == null || entry == null || !array.getClass().isArray()) {
+    Identities.Entry entry = Identities.findArray(array);
+    if (array != null && entry != null) {
+      Slots version = Shared.read(entry.handle());
+      if (entry.shown != version) {
+        showVersion(array, entry, version);
+      }
+    }
+  }
+
+  /** Throws if the array has been shared without a write just made to its real elements. */
+  static void requireNoLostWrite(Object array) {
+    Identities.Entry entry = Identities.lookUp(array);
+    if (entry == null) {
       return;
     }
-    Slots version = Shared.read(entry.handle());
-    if (entry.shown == version) {
-      return;
+    synchronized (entry) {
+      Slots shown = entry.shown;
+      if (shown != null && entry.showsFirstImage && !Elements.differ(array, shown)) {
+        return;
+      }
+      entry.shown = null; // The next showing mends the real elements, and reports nothing more.
     }
+    throw new UnshareableException(
+        "This thread changed a "
+            + array.getClass().getTypeName()
+            + " while another was sharing it, and the change may be lost. Share an array before"
+            + " other threads use it.");
+  }
+
+  private static void showVersion(Object array, Identities.Entry entry, Slots version) {
     Object contents = Elements.copy(array, version, 0, version.length());
     synchronized (entry) {
       Slots before = entry.shown;
       boolean tampered = before != null && Elements.differ(array, before);
       System.arraycopy(contents, 0, array, 0, version.length());
       entry.shown = version;
+      entry.showsFirstImage = false;
       if (tampered) {
         throw new UnshareableException(
             "Code that OneHeap cannot weave, such as the JDK's or native code, wrote to a shared "

@@ -1,7 +1,6 @@
 package io.oneheap.runtime;
 
 import io.oneheap.UnshareableException;
-import java.nio.Buffer;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps shared objects from code that would use their dead state. Not for programs. */
@@ -16,10 +15,10 @@ public final class Unwoven {
     }
   }
 
-  /** Throws if a buffer wraps an array that has become shared since. */
-  public static void checkBuffer(@Nullable Buffer buffer) {
-    if (buffer != null && !Identities.isEmpty() && buffer.hasArray()) {
-      refuse(buffer.array(), "a buffer that wrapped it before it was shared. Share array.clone()");
+  /** Does {@link #refuse} faster for an array. */
+  public static void refuseArray(@Nullable Object array, String why) {
+    if (Identities.findArray(array) != null) {
+      refuse(array, why);
     }
   }
 }

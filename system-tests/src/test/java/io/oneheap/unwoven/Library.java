@@ -4,6 +4,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -52,6 +53,19 @@ public final class Library {
     synchronized (lock) {
       body.run();
     }
+  }
+
+  public static List<String> asList(String[] names) {
+    return Arrays.asList(names);
+  }
+
+  /** Has no code behind it, so a call that gets past OneHeap throws UnsatisfiedLinkError. */
+  public static native void compress(byte[] bytes);
+
+  private static native void inspect(Object anything);
+
+  public static void inspectNatively(Object anything) {
+    inspect(anything);
   }
 
   public static ByteBuffer wrap(byte[] bytes) {

@@ -2,13 +2,12 @@ package io.oneheap.runtime.atomics;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.HeapSetupException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
+import io.oneheap.runtime.Installation;
 import io.oneheap.runtime.Shared;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -19,23 +18,12 @@ public final class Diversion {
   /** Set while the runtime itself uses the real fields of a shared atomic. */
   private static final ThreadLocal<@Nullable Boolean> BYPASSING = new ThreadLocal<>();
 
-  private static volatile @Nullable Consumer<Class<?>> weaver;
-
   private Diversion() {}
-
-  /** Takes the means to rewrite a class. It throws if it cannot, and is thread-safe. */
-  public static void useWeaver(Consumer<Class<?>> jdkWeaver) {
-    weaver = jdkWeaver;
-  }
 
   /** Precedes the first shared instance of a class. Until then the JDK's code is untouched. */
   static void start(Class<?> type) {
     if (!STARTED.contains(type)) {
-      Consumer<Class<?>> known = weaver;
-      if (known == null) {
-        throw HeapSetupException.missingAgent();
-      }
-      known.accept(type);
+      Installation.get().rewriter().divert(type);
       STARTED.add(type);
     }
   }

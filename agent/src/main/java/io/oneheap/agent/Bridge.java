@@ -1,0 +1,79 @@
+package io.oneheap.agent;
+
+import static java.lang.invoke.MethodType.methodType;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.V17;
+
+import java.lang.invoke.MethodHandles.Lookup;
+import java.security.ProtectionDomain;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.FieldInsnNode;
+
+/**
+ * The static fields of a class in {@code java.lang}, which every loader sees. Code that cannot see
+ * the runtime, such as the JDK's, calls it through these.
+ */
+enum Bridge {
+  DIVERTS(Predicate.class),
+  CALL(Function.class),
+  FOR_SERIALIZATION(Function.class),
+  SHOW(Consumer.class),
+  REFUSE(BiConsumer.class),
+  FIND_CLASS(BiFunction.class);
+
+  private static final String CLASS = "java/lang/OneHeapBridge";
+
+  private final Class<?> type;
+
+  Bridge(Class<?> type) {
+    this.type = type;
+  }
+
+  static void define(Lookup insider) throws Throwable {
+    ClassWriter writer = new ClassWriter(0);
+    writer.visit(V17, ACC_PUBLIC | ACC_FINAL, CLASS, null, "java/lang/Object", null);
+    for (Bridge field : values()) {
+      String descriptor = Type.getDescriptor(field.type);
+      writer.visitField(ACC_PUBLIC | ACC_STATIC, field.name(), descriptor, null, null);
+    }
+    byte[] code = writer.toByteArray();
+    Class<?> unsafe = Class.forName("jdk.internal.misc.Unsafe");
+    insider
+        .findVirtual(
+            unsafe,
+            "defineClass",
+            methodType(
+                Class.class,
+                String.class,
+                byte[].class,
+                int.class,
+                int.class,
+                ClassLoader.class,
+                ProtectionDomain.class))
+        .invoke(
+            insider.findStatic(unsafe, "getUnsafe", methodType(unsafe)).invoke(),
+            (String) null,
+            code,
+            0,
+            code.length,
+            (ClassLoader) null,
+            (ProtectionDomain) null);
+  }
+
+  void set(Object function) throws ReflectiveOperationException {
+    Class.forName(CLASS.replace('/', '.')).getField(name()).set(null, function);
+  }
+
+  FieldInsnNode load() {
+    return new FieldInsnNode(GETSTATIC, CLASS, name(), Type.getDescriptor(type));
+  }
+}

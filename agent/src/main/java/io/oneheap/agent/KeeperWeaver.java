@@ -1,0 +1,125 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.SWAP;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/**
+ * Guards the JDK's <i>keepers</i>: classes that hold on to an array, which may be shared later.
+ * Each time that one takes a shared array from its field, a method that only reads is shown the
+ * contents, and any other throws.
+ */
+final class KeeperWeaver {
+  private static final String LIST = "java/util/Arrays$ArrayList";
+  private static final Set<String> LIST_WRITERS = Set.of("set", "replaceAll", "sort");
+  private static final String PACKET = "java/net/DatagramPacket";
+  private static final List<String> BYTE_READERS =
+      List.of("java/io/ByteArrayInputStream", "java/util/zip/Deflater", "java/util/zip/Inflater");
+  private static final String CHAR_READER = "java/io/CharArrayReader";
+
+  private KeeperWeaver() {}
+
+  /** Returns the internal names of the classes that keep arrays of a type. */
+  static List<String> keepersOf(Class<?> arrayType) {
+    Class<?> element = arrayType.getComponentType();
+    if (!element.isPrimitive()) {
+      return List.of(LIST, "java/util/Arrays$ArrayItr", "java/util/Spliterators$ArraySpliterator");
+    } else if (element == boolean.class) {
+      return List.of();
+    }
+    String name = Code.suffix(Type.getType(element));
+    List<String> keepers = new ArrayList<>();
+    keepers.add("java/nio/" + name + "Buffer");
+    keepers.add("java/nio/Heap" + name + "Buffer");
+    keepers.add("java/nio/Heap" + name + "BufferR");
+    if (element == byte.class) {
+      keepers.addAll(BYTE_READERS);
+      keepers.add(PACKET);
+      for (String view : List.of("Char", "Short", "Int", "Long", "Float", "Double")) {
+        keepers.add("java/nio/ByteBufferAs" + view + "BufferB");
+        keepers.add("java/nio/ByteBufferAs" + view + "BufferL");
+      }
+    } else if (element == char.class) {
+      keepers.add(CHAR_READER);
+    } else if (element == int.class || element == long.class || element == double.class) {
+      keepers.add("java/util/Spliterators$" + name + "ArraySpliterator");
+    }
+    return keepers;
+  }
+
+  /** Tells whether a call gives an array to a keeper that will follow it. */
+  static boolean follows(String owner, String method) {
+    return (method.equals("<init>") || method.equals("setInput"))
+        && (BYTE_READERS.contains(owner) || owner.equals(CHAR_READER));
+  }
+
+  /** Tells whether a class's instances throw once their array is shared. */
+  static boolean refuses(String owner) {
+    return owner.startsWith("java/nio/") || owner.equals(PACKET);
+  }
+
+  static void weave(ClassNode node) {
+    for (MethodNode method : node.methods) {
+      boolean mayWrite =
+          refuses(node.name) || (node.name.equals(LIST) && LIST_WRITERS.contains(method.name));
+      for (AbstractInsnNode instruction : method.instructions.toArray()) {
+        if (instruction instanceof FieldInsnNode field
+            && field.getOpcode() == GETFIELD
+            && field.desc.startsWith("[")) {
+          method.instructions.insert(field, mayWrite ? refusal(node.name) : showing());
+        }
+      }
+    }
+  }
+
+  /**
+   * Serialization finds arrays by itself, also in the JDK's collections and in libraries' fields.
+   */
+  static void weaveSerialization(MethodNode writeArray) {
+    InsnList code = showing();
+    code.insert(new VarInsnNode(ALOAD, 1));
+    code.add(new InsnNode(POP));
+    writeArray.instructions.insert(code);
+  }
+
+  private static InsnList showing() {
+    return Code.listOf(
+        new InsnNode(DUP),
+        Bridge.SHOW.load(),
+        new InsnNode(SWAP),
+        accept("java/util/function/Consumer", "(Ljava/lang/Object;)V"));
+  }
+
+  private static InsnList refusal(String keeper) {
+    return Code.listOf(
+        new InsnNode(DUP),
+        Bridge.REFUSE.load(),
+        new InsnNode(SWAP),
+        new LdcInsnNode(
+            "a "
+                + keeper.replace('/', '.')
+                + " that wrapped it before it was shared. Share array.clone()"),
+        accept("java/util/function/BiConsumer", "(Ljava/lang/Object;Ljava/lang/Object;)V"));
+  }
+
+  private static MethodInsnNode accept(String owner, String descriptor) {
+    return new MethodInsnNode(INVOKEINTERFACE, owner, "accept", descriptor);
+  }
+}

@@ -1,0 +1,13 @@
+package io.oneheap.runtime;
+
+/**
+ * The agent's means to change classes that are loaded. Each method may be called again, is
+ * thread-safe, and throws {@link io.oneheap.UnshareableException} if it fails. Not for programs.
+ */
+public interface Rewriter {
+  /** Diverts the shared instances of one of the JDK's atomic classes to the runtime. */
+  void divert(Class<?> atomic);
+
+  /** Adds a sort to {@link SharedSorts}, and guards the JDK's classes that keep such arrays. */
+  void watchArrays(Class<?> arrayType, int sort);
+}

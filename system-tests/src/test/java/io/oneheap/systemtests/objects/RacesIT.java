@@ -1,0 +1,114 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.UnlockedWriteException;
+import io.oneheap.UnshareableException;
+import java.io.PipedInputStream;
+import java.io.PipedOutputStream;
+import java.util.Arrays;
+import java.util.ConcurrentModificationException;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.IntConsumer;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.Test;
+
+/**
+ * One thread writes with no lock while another shares. Each write lands, or one of them is told.
+ */
+class RacesIT extends TwoNodes {
+  private static final int ROUNDS = 150;
+
+  @Test
+  void anArrayElement() {
+    share(Box::new)
+        .on(
+            alice,
+            root -> {
+              for (int round = 0; round < ROUNDS; round++) {
+                int[] ints = new int[1 + round];
+                race(root, ints, value -> ints[0] = value, () -> ints[0]);
+                Integer[] boxes = {0};
+                race(root, boxes, value -> Arrays.fill(boxes, value), () -> boxes[0]);
+              }
+            });
+  }
+
+  @Test
+  void aReadIntoAnArrayThatIsSharedMeanwhile() {
+    share(Box::new)
+        .on(
+            alice,
+            root -> {
+              byte[] bytes = new byte[1];
+              PipedOutputStream out = new PipedOutputStream();
+              PipedInputStream in = new PipedInputStream(out);
+              FutureTask<Integer> read = new FutureTask<>(() -> in.read(bytes));
+              Thread reader = new Thread(read);
+              reader.start();
+              while (reader.getState() != Thread.State.TIMED_WAITING) {
+                Thread.yield();
+              }
+              root.set(bytes);
+              out.write(7);
+              out.flush();
+              assertThatThrownBy(read::get)
+                  .cause()
+                  .isInstanceOf(UnshareableException.class)
+                  .hasMessageContainingAll("byte[]", "while another was sharing it");
+            });
+  }
+
+  /** The first round also races the rewriting of the class. */
+  @Test
+  void aLazySet() {
+    share(Box::new)
+        .on(
+            alice,
+            root -> {
+              for (int round = 0; round < ROUNDS; round++) {
+                AtomicInteger atomic = new AtomicInteger();
+                race(root, atomic, atomic::lazySet, atomic::get);
+              }
+            });
+  }
+
+  /** Writes 1, 2, 3 and so on, each of which must read back, until the object has been shared. */
+  private static void race(Box root, Object object, IntConsumer write, IntSupplier read)
+      throws Exception {
+    AtomicBoolean stop = new AtomicBoolean();
+    CountDownLatch started = new CountDownLatch(1);
+    FutureTask<Boolean> writer =
+        new FutureTask<>(
+            () -> {
+              int last = 0;
+              try {
+                while (!stop.get() && read.getAsInt() == last) {
+                  write.accept(last + 1);
+                  last++;
+                  started.countDown();
+                }
+              } catch (UnlockedWriteException refused) {
+                // Nothing changed, so the last write must still be there.
+              } catch (UnshareableException | ConcurrentModificationException told) {
+                return true;
+              }
+              return read.getAsInt() == last;
+            });
+    new Thread(writer).start();
+    started.await();
+    boolean sharerWasTold = false;
+    try {
+      root.set(object);
+    } catch (UnshareableException e) {
+      assertThat(e).hasMessageContaining("while another was sharing it");
+      sharerWasTold = true;
+    }
+    stop.set(true);
+    assertThat(writer.get() || sharerWasTold).as("a write was lost, and nobody was told").isTrue();
+  }
+}

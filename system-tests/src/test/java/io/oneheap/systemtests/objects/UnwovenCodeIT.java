@@ -1,0 +1,218 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.unwoven.Library;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.CharArrayReader;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Array;
+import java.lang.reflect.Method;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
+import java.util.stream.IntStream;
+import java.util.zip.CRC32;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The JDK's code, native code and code behind a class loader never use an array's dead elements.
+ */
+class UnwovenCodeIT extends TwoNodes {
+  @Test
+  void readersFromBeforeTheSharingFollowTheArray() {
+    share(Box::new)
+        .locked(
+            alice,
+            box -> {
+              byte[] bytes = {1};
+              char[] chars = {'a'};
+              int[] ints = {1};
+              String[] names = {"a"};
+              ByteArrayInputStream in = new ByteArrayInputStream(bytes);
+              CharArrayReader reader = new CharArrayReader(chars);
+              IntStream stream = Arrays.stream(ints);
+              List<String> list = Library.asList(names);
+              box.value = new Object[] {bytes, chars, ints, names};
+              bytes[0] = 2;
+              chars[0] = 'b';
+              ints[0] = 2;
+              names[0] = "b";
+              assertThat(List.of(in.read(), (char) reader.read(), stream.sum(), list.get(0)))
+                  .containsExactly(2, 'b', 2, "b");
+              bytes[0] = 3;
+              assertThat(new ByteArrayInputStream(bytes).read()).isEqualTo(3);
+            });
+  }
+
+  @Test
+  void writersFromBeforeTheSharingThrow() {
+    share(Box::new)
+        .locked(
+            alice,
+            box -> {
+              String[] names = {"b", "a"};
+              List<String> list = Library.asList(names);
+              ByteBuffer buffer = ByteBuffer.allocate(8).putInt(7);
+              IntBuffer view = buffer.asIntBuffer();
+              box.value = new Object[] {names, buffer.array()};
+              List<Runnable> uses =
+                  List.of(
+                      () -> list.set(0, "c"),
+                      () -> list.sort(null),
+                      () -> view.put(0, 1),
+                      () -> new CRC32().update(buffer));
+              for (Runnable use : uses) {
+                assertThatThrownBy(use::run)
+                    .isInstanceOf(UnshareableException.class)
+                    .hasMessageContainingAll("wrapped it before", "clone()");
+              }
+              assertThat(Library.describe(box::get))
+                  .isEqualTo("[[b, a], [0, 0, 0, 7, 0, 0, 0, 0]]");
+            });
+  }
+
+  @Test
+  void anArrayThatAnUnguardedCalleeMayHaveKeptIsNotShared() {
+    share(Box::new)
+        .on(
+            alice,
+            box -> {
+              byte[] bytes = {1};
+              int[] ints = {1};
+              Object[] parameters = {"a"};
+              assertThatThrownBy(() -> Library.compress(bytes))
+                  .isInstanceOf(UnsatisfiedLinkError.class);
+              assertThatThrownBy(() -> Library.inspectNatively(ints))
+                  .isInstanceOf(UnsatisfiedLinkError.class);
+              new LogRecord(Level.INFO, "").setParameters(parameters);
+              assertThatThrownBy(() -> box.set(new Box(bytes)))
+                  .isInstanceOf(UnshareableException.class)
+                  .hasMessageContainingAll(
+                      "byte[]", "Box.value.value", "Library.compress", "clone");
+              assertThatThrownBy(() -> box.set(ints)).hasMessageContaining("Library.inspect");
+              assertThatThrownBy(() -> box.set(parameters))
+                  .hasMessageContaining("LogRecord.setParameters");
+              box.set(bytes.clone());
+            });
+  }
+
+  @Test
+  void nativeCodeGetsNothingShared() {
+    share(() -> new Box(new int[1]))
+        .on(
+            bob,
+            box -> {
+              assertThatThrownBy(() -> Library.inspectNatively(box.value))
+                  .isInstanceOf(UnshareableException.class)
+                  .hasMessageContainingAll("int[]", "Library.inspect", "clone()");
+              assertThatThrownBy(() -> Library.inspectNatively(box))
+                  .hasMessageContainingAll("Box", "native method", "copy");
+            });
+  }
+
+  @Test
+  void serializationSeesAnArrayInsideAnUnsharedCollection() {
+    share(() -> new int[] {1})
+        .locked(
+            alice,
+            numbers -> {
+              List<int[]> holder = List.of(numbers);
+              numbers[0] = 2;
+              ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+              new ObjectOutputStream(bytes).writeObject(holder);
+              Object copy =
+                  new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
+              assertThat((int[]) ((List<?>) copy).get(0)).containsExactly(2);
+            });
+  }
+
+  private static Method arraycopy() throws NoSuchMethodException {
+    return System.class.getMethod(
+        "arraycopy", Object.class, int.class, Object.class, int.class, int.class);
+  }
+
+  @Test
+  void reflectionGivesTheJdkNoSharedArray() {
+    share(() -> new byte[1])
+        .locked(
+            bob,
+            bytes -> {
+              assertThatThrownBy(() -> arraycopy().invoke(null, new byte[1], 0, bytes, 0, 1))
+                  .isInstanceOf(UnshareableException.class)
+                  .hasMessageContainingAll("System.arraycopy", "clone()");
+              assertThatThrownBy(
+                      () -> String.class.getConstructor(byte[].class).newInstance((Object) bytes))
+                  .isInstanceOf(UnshareableException.class);
+              List<Object> list = new ArrayList<>();
+              List.class.getMethod("add", Object.class).invoke(list, (Object) bytes);
+              assertThat(list.get(0) == bytes).isTrue();
+            });
+  }
+
+  @Test
+  void aWriteThatNoHookSawIsReportedAtTheNextShowing() {
+    share(() -> new Object[] {new int[2], new String[2]})
+        .locked(
+            alice,
+            arrays -> {
+              int[] ints = (int[]) arrays[0];
+              String[] names = (String[]) arrays[1];
+              MethodHandle copy = MethodHandles.publicLookup().unreflect(arraycopy());
+              copy.invokeWithArguments(new int[] {1}, 0, ints, 0, 1);
+              copy.invokeWithArguments(new String[] {"a"}, 0, names, 0, 1);
+              ints[1] = 2;
+              names[1] = "b";
+              for (Object array : arrays) {
+                assertThatThrownBy(() -> Array.get(array, 0))
+                    .isInstanceOf(UnshareableException.class)
+                    .hasMessageContainingAll(array.getClass().getTypeName(), "write is lost");
+              }
+              assertThat(Arrays.deepToString(arrays)).isEqualTo("[[0, 2], [null, b]]");
+            });
+  }
+
+  /** Sees only the JDK and its own URLs, as a plug-in's loader does. */
+  static class Isolating extends URLClassLoader {
+    Isolating(URL[] urls) {
+      super(urls, null);
+    }
+
+    @Override
+    public Class<?> loadClass(String name) throws ClassNotFoundException {
+      return name.startsWith("java.") ? Class.forName(name) : findClass(name);
+    }
+  }
+
+  @Test
+  void aLibraryWhoseLoaderHidesTheAgentIsWoven() {
+    Root<int[]> root = share(() -> new int[] {10});
+    root.locked(
+        bob,
+        numbers -> {
+          URL[] urls = {Library.class.getProtectionDomain().getCodeSource().getLocation()};
+          for (URLClassLoader loader :
+              List.of(new URLClassLoader(urls, null), new Isolating(urls))) {
+            try (loader) {
+              numbers[0] *= 2;
+              Class<?> library = loader.loadClass(Library.class.getName());
+              assertThat(library).isNotSameAs(Library.class);
+              library.getMethod("scribble", Object.class).invoke(null, (Object) numbers);
+            }
+          }
+        });
+    root.locked(alice, numbers -> assertThat(numbers[0]).isEqualTo(43));
+  }
+}
