@@ -16,6 +16,9 @@ enum Reach {
   /** A class in the named packages. Its instances can be shared. */
   INSTANCES;
 
+  /** It makes the collections that form binding stores in an application's objects. */
+  private static final String SPRINGS_COLLECTIONS = "org/springframework/core/CollectionFactory";
+
   private static final Set<String> JDK_PACKAGES = jdkPackages();
 
   static Reach of(Packages packages, String name, byte[] classFile) {
@@ -24,6 +27,9 @@ enum Reach {
     }
     if (packages.contain(name)) {
       return INSTANCES;
+    }
+    if (name.equals(SPRINGS_COLLECTIONS)) {
+      return CODE;
     }
     // Searching the bytes is far cheaper than parsing, and a false match only weaves more.
     String text = new String(classFile, StandardCharsets.ISO_8859_1);

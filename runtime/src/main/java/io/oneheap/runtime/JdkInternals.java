@@ -9,8 +9,8 @@ import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
 import org.jspecify.annotations.Nullable;
 
-/** The few things that no public API of the JDK can do. */
-final class JdkInternals {
+/** The few things that no public API of the JDK can do. Not for programs. */
+public final class JdkInternals {
   /** The JVM runs its ten slots in order. The application's hooks are slot 1, and have ended. */
   private static final int LAST_SHUTDOWN_SLOT = 9;
 
@@ -47,7 +47,7 @@ final class JdkInternals {
    * Brings all threads to a safepoint, which acts as a fence in each. {@link
    * Thread#getAllStackTraces} does so too, but walks every stack meanwhile.
    */
-  static void stopEveryThreadOnce() {
+  public static void stopEveryThreadOnce() {
     call(
         () ->
             MethodHandles.privateLookupIn(Thread.class, INSIDER)

@@ -1,9 +1,10 @@
 package io.oneheap.runtime.collections;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.JdkInternals;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Method;
-import java.util.AbstractList;
-import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.Enumeration;
@@ -14,18 +15,55 @@ import java.util.Map;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.TreeMap;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Guards what a plain {@link Shell} hands out. The JDK's views and iterators read their
  * collection's private state, which is empty once it is shared. So views and their entries move
- * over to the backing, and whatever has a position in the old state throws. Most sublists need no
- * guard: they see the clearing as a concurrent modification.
+ * over to the backing, and whatever has a position in the old state throws. Each looks again after
+ * its call, since another thread may share the collection at any moment.
  */
 final class Early {
+  private static final Pattern WRITES =
+      Pattern.compile(
+          "(add|and|clear|compute|flip|merge|offer|or|poll|pop|push|put|remove|replace|retain|set|sort|xor).*");
+
+  /** Spares a node the fences until it first shares a collection. */
+  private static volatile boolean fencing;
+
+  private static volatile boolean announced;
+
   private Early() {}
+
+  static boolean mayWrite(Method call) {
+    return WRITES.matcher(call.getName()).matches();
+  }
+
+  /** Precedes the sharing of a collection, which other threads may be writing. */
+  static void announce() {
+    if (!announced) {
+      fencing = true;
+      JdkInternals.stopEveryThreadOnce(); // A write that missed the flag is visible after this.
+      announced = true;
+    }
+  }
+
+  /**
+   * Follows a write. The sharer sets the backing and then compares the contents, so with a fence on
+   * each side one of the two sees the other.
+   */
+  static void fence() {
+    if (fencing) {
+      VarHandle.fullFence();
+    }
+  }
+
+  static void requirePlainAfterWrite(Shell shell) {
+    fence();
+    requirePlain(shell);
+  }
 
   /** Returns the name of the method here that guards the result of a JDK method, if one does. */
   static @Nullable String guardFor(Method call) {
@@ -36,6 +74,8 @@ final class Early {
       return "iterator";
     } else if (result == Enumeration.class) {
       return "enumeration";
+    } else if (call.getDeclaringClass() == ArrayList.class && call.getName().equals("subList")) {
+      return "subList"; // Other lists' sublists call the shell's methods.
     }
     boolean named =
         result == ListIterator.class
@@ -53,16 +93,14 @@ final class Early {
         && (Collection.class.isAssignableFrom(result) || Map.class.isAssignableFrom(result));
   }
 
-  /** The JDK's hashed and sorted iterators need no guard: they never end early, and fail fast. */
   static <E> Iterator<E> iterator(Iterator<E> plain, Shell shell) {
-    boolean mayEndEarly =
-        shell instanceof AbstractList
-            || shell instanceof ArrayDeque
-            || shell instanceof ConcurrentHashMap
-            || shell instanceof ConcurrentKeySet;
-    return mayEndEarly && !(plain instanceof EarlyIterator)
-        ? new EarlyIterator<>(plain, shell)
-        : plain;
+    return plain instanceof EarlyIterator || shell instanceof CopyOnWriteArrayList
+        ? plain
+        : new EarlyIterator<>(plain, shell);
+  }
+
+  static <E> List<E> subList(List<E> plain, Shell shell) {
+    return new EarlySubList<>(plain, shell);
   }
 
   static <E> ListIterator<E> listIterator(ListIterator<E> plain, Shell shell) {

@@ -107,7 +107,7 @@ final class EarlyEntries<K, V> extends EarlyView.OfSet<Map.Entry<K, V>> {
     public V setValue(V value) {
       if (shell.oneheapBacking() == null) {
         V replaced = plain.setValue(value);
-        Early.requirePlain(shell);
+        Early.requirePlainAfterWrite(shell);
         return replaced;
       }
       V previous = getValue();

@@ -4,14 +4,11 @@ import java.util.Enumeration;
 import java.util.Iterator;
 import java.util.ListIterator;
 
-/**
- * A plain collection's iterator, which throws once the collection is shared. It checks after it
- * ends or removes too, since another thread may share a concurrent collection at any moment.
- */
+/** A plain collection's iterator, which throws once the collection is shared. */
 @SuppressWarnings("JdkObsolete") // ConcurrentHashMap still hands out enumerations.
 class EarlyIterator<E> implements Iterator<E>, Enumeration<E> {
   private final Iterator<E> plain;
-  private final Shell shell;
+  final Shell shell;
 
   EarlyIterator(Iterator<E> plain, Shell shell) {
     this.plain = plain;
@@ -30,14 +27,16 @@ class EarlyIterator<E> implements Iterator<E>, Enumeration<E> {
   @Override
   public final E next() {
     Early.requirePlain(shell);
-    return plain.next();
+    E next = plain.next();
+    Early.requirePlain(shell);
+    return next;
   }
 
   @Override
   public final void remove() {
     Early.requirePlain(shell);
     plain.remove();
-    Early.requirePlain(shell);
+    Early.requirePlainAfterWrite(shell);
   }
 
   @Override
@@ -50,7 +49,6 @@ class EarlyIterator<E> implements Iterator<E>, Enumeration<E> {
     return next();
   }
 
-  /** The JDK's own checks catch the rest, because sharing clears the plain list. */
   static final class OfList<E> extends EarlyIterator<E> implements ListIterator<E> {
     private final ListIterator<E> positions;
 
@@ -66,7 +64,9 @@ class EarlyIterator<E> implements Iterator<E>, Enumeration<E> {
 
     @Override
     public E previous() {
-      return positions.previous();
+      E previous = positions.previous();
+      Early.requirePlain(shell);
+      return previous;
     }
 
     @Override
@@ -82,11 +82,13 @@ class EarlyIterator<E> implements Iterator<E>, Enumeration<E> {
     @Override
     public void set(E element) {
       positions.set(element);
+      Early.requirePlainAfterWrite(shell);
     }
 
     @Override
     public void add(E element) {
       positions.add(element);
+      Early.requirePlainAfterWrite(shell);
     }
   }
 }

@@ -104,8 +104,9 @@ final class EarlyProxy implements InvocationHandler {
     }
     Object result = Calls.invoke(plain, call, arguments);
     Class<?> type = call.getReturnType();
-    if (plain instanceof List && shell.oneheapBacking() != null) {
-      throw Early.sharedDuring("CopyOnWriteArrayList." + call.getName());
+    Early.fence();
+    if (shell.oneheapBacking() != null) {
+      throw Early.sharedDuring(call.getDeclaringClass().getSimpleName() + "." + call.getName());
     } else if (result == null) {
       return null;
     } else if (type == Iterator.class) {

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Iterator;
 import java.util.Set;
 import java.util.Spliterator;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,12 @@ class EarlyView<E> extends AbstractCollection<E> {
     return isPlain() ? plain : Contents.cast(again.get());
   }
 
+  final <T> T read(Function<Collection<E>, T> question) {
+    Collection<E> asked = now();
+    T answer = question.apply(asked);
+    return asked != plain || isPlain() ? answer : question.apply(now());
+  }
+
   @Override
   public Iterator<E> iterator() {
     return isPlain() ? Early.iterator(plain.iterator(), shell) : now().iterator();
@@ -43,12 +50,12 @@ class EarlyView<E> extends AbstractCollection<E> {
 
   @Override
   public final int size() {
-    return now().size();
+    return read(Collection::size);
   }
 
   @Override
   public final boolean contains(@Nullable Object element) {
-    return now().contains(element);
+    return read(now -> now.contains(element));
   }
 
   @Override
@@ -75,14 +82,18 @@ class EarlyView<E> extends AbstractCollection<E> {
     Collection<E> now = now();
     boolean changed = change.test(now);
     if (now == plain) {
-      Early.requirePlain(shell);
+      Early.requirePlainAfterWrite(shell);
     }
     return changed;
   }
 
   @Override
   public final void clear() {
-    now().clear();
+    change(
+        now -> {
+          now.clear();
+          return true;
+        });
   }
 
   /** As in the JDK, a map has just one view of its values. */
@@ -106,12 +117,12 @@ class EarlyView<E> extends AbstractCollection<E> {
     @Override
     @SuppressWarnings("UndefinedEquals")
     public final boolean equals(@Nullable Object other) {
-      return other == this || now().equals(other);
+      return other == this || read(now -> now.equals(other));
     }
 
     @Override
     public final int hashCode() {
-      return now().hashCode();
+      return read(Collection::hashCode);
     }
   }
 }

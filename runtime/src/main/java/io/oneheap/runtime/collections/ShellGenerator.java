@@ -42,7 +42,10 @@ import org.objectweb.asm.commons.GeneratorAdapter;
  *
  * <pre>{@code
  * R method(args) {
- *   if (backing == null) return Early.guard(super.method(args));
+ *   if (backing == null) {
+ *     R result = super.method(args);
+ *     if (backing == null) return Early.guard(result);   // or a write throws, and a read goes on
+ *   }
  *   return ((SlotList) backing).method(args);   // or throws, if the backing has no such method
  * }
  * }</pre>
@@ -57,18 +60,6 @@ final class ShellGenerator {
   private static final String SUBSTITUTE = "substitute";
   private static final String PROXIED = "proxied";
   private static final String UNGUARDED = "unguardedView";
-
-  /** The calls on a concurrent collection that are safe to make again. */
-  private static final Set<String> LOOKUPS =
-      Set.of(
-          "get",
-          "getOrDefault",
-          "contains",
-          "containsKey",
-          "size",
-          "isEmpty",
-          "iterator",
-          "mappingCount");
 
   private final Substitute substitute;
   private final Class<?> plainType;
@@ -104,7 +95,7 @@ final class ShellGenerator {
     String name = self.getInternalName();
     String[] interfaces = {SHELL.getInternalName()};
     out.visit(V17, ACC_PUBLIC | ACC_FINAL, name, null, plain.getInternalName(), interfaces);
-    int access = ACC_PRIVATE | ACC_TRANSIENT | (substitute.isConcurrent() ? ACC_VOLATILE : 0);
+    int access = ACC_PRIVATE | ACC_TRANSIENT | ACC_VOLATILE;
     out.visitField(access, BACKING, OBJECT.getDescriptor(), null, null);
     out.visitField(access, UNGUARDED, "Z", null, null);
     out.visitField(ACC_STATIC, SUBSTITUTE, OBJECT.getDescriptor(), null, null);
@@ -215,24 +206,32 @@ final class ShellGenerator {
     // A bridge method of the superclass would call back into this class, so go past it.
     Method narrowest = Objects.requireNonNull(target(plainType, method));
     callSuper(code, method.getName(), Type.getMethodDescriptor(narrowest));
-    if (substitute.isConcurrent()) {
-      checkStillPlain(code, method, shared);
-    }
+    checkStillPlain(code, method, shared);
     guardResult(code, method);
   }
 
   /** Another thread may have shared the collection in mid-call, and missed or hidden an entry. */
   private void checkStillPlain(GeneratorAdapter code, Method method, Label redo) {
     Label stillPlain = new Label();
+    if (Early.mayWrite(method) && !substitute.isConcurrent()) {
+      call(code, INVOKESTATIC, Type.getType(Early.class), "fence", "()V");
+    }
     loadBacking(code);
     code.ifNull(stillPlain);
-    if (LOOKUPS.contains(method.getName())) {
-      code.visitInsn(method.getReturnType() == long.class ? POP2 : POP);
+    if (isSafeToRedo(method)) {
+      code.visitInsn(Type.getReturnType(method).getSize() == 2 ? POP2 : POP);
       code.goTo(redo);
     } else {
       fail(code, "sharedDuring", method);
     }
     code.mark(stillPlain);
+  }
+
+  private static boolean isSafeToRedo(Method method) {
+    return !Early.mayWrite(method)
+        && method.getReturnType() != void.class
+        && Arrays.stream(method.getParameterTypes())
+            .noneMatch(type -> type.isAnnotationPresent(FunctionalInterface.class));
   }
 
   private void guardResult(GeneratorAdapter code, Method method) {

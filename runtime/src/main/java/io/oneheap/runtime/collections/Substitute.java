@@ -160,6 +160,7 @@ public final class Substitute implements Kind {
           "This ConcurrentHashMap has given out a KeySetView, which would not follow it into the"
               + " heap. Call keySet() with no argument, and declare the result as a Set.");
     }
+    Early.announce();
     return storage.values().apply((Shell) instance);
   }
 

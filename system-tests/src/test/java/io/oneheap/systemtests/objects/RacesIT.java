@@ -3,12 +3,17 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -60,6 +65,62 @@ class RacesIT extends TwoNodes {
                   .cause()
                   .isInstanceOf(UnshareableException.class)
                   .hasMessageContainingAll("byte[]", "while another was sharing it");
+            });
+  }
+
+  @Test
+  void aCollectionOrItsView() {
+    share(Box::new)
+        .on(
+            alice,
+            root -> {
+              for (int round = 0; round < ROUNDS; round++) {
+                List<Integer> list = new ArrayList<>(List.of(0));
+                race(root, list, value -> list.set(0, value), () -> list.get(0));
+                Map<String, Integer> map = new HashMap<>(Map.of("a", 0));
+                race(root, map, value -> map.put("a", value), () -> map.getOrDefault("a", -1));
+                List<Integer> whole = new ArrayList<>(List.of(0));
+                List<Integer> part = whole.subList(0, 1);
+                race(root, whole, value -> part.set(0, value), () -> whole.get(0));
+              }
+            });
+  }
+
+  /** The key holds the call up, as the scheduler could. */
+  private record Slow(CountDownLatch inside, CountDownLatch shared) {
+    @Override
+    public int hashCode() {
+      inside.countDown();
+      Uninterruptibles.awaitUninterruptibly(shared);
+      return "a".hashCode();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return "a".equals(other);
+    }
+  }
+
+  @Test
+  void aCallThatIsUnderWayWhileItsCollectionIsShared() {
+    share(Box::new)
+        .on(
+            alice,
+            root -> {
+              Map<Object, Integer> map = new HashMap<>(Map.of("a", 1));
+              Slow key = new Slow(new CountDownLatch(2), new CountDownLatch(1));
+              FutureTask<Integer> read = new FutureTask<>(() -> map.get(key));
+              FutureTask<Integer> write = new FutureTask<>(() -> map.put(key, 2));
+              new Thread(read).start();
+              new Thread(write).start();
+              key.inside().await();
+              root.set(map);
+              key.shared().countDown();
+              assertThatThrownBy(write::get)
+                  .cause()
+                  .isInstanceOf(ConcurrentModificationException.class)
+                  .hasMessageContaining("HashMap.put");
+              assertThat(read.get()).isEqualTo(1);
             });
   }
 

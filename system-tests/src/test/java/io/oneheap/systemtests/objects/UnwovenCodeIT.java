@@ -10,7 +10,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.CharArrayReader;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
-import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
@@ -162,6 +161,14 @@ class UnwovenCodeIT extends TwoNodes {
             });
   }
 
+  private static void copyUnseen(Object from, Object to) {
+    try {
+      MethodHandles.publicLookup().unreflect(arraycopy()).invokeWithArguments(from, 0, to, 0, 1);
+    } catch (Throwable e) {
+      throw new AssertionError(e);
+    }
+  }
+
   @Test
   void aWriteThatNoHookSawIsReportedAtTheNextShowing() {
     share(() -> new Object[] {new int[2], new String[2]})
@@ -170,9 +177,8 @@ class UnwovenCodeIT extends TwoNodes {
             arrays -> {
               int[] ints = (int[]) arrays[0];
               String[] names = (String[]) arrays[1];
-              MethodHandle copy = MethodHandles.publicLookup().unreflect(arraycopy());
-              copy.invokeWithArguments(new int[] {1}, 0, ints, 0, 1);
-              copy.invokeWithArguments(new String[] {"a"}, 0, names, 0, 1);
+              copyUnseen(new int[] {1}, ints);
+              copyUnseen(new String[] {"a"}, names);
               ints[1] = 2;
               names[1] = "b";
               for (Object array : arrays) {
