@@ -1,5 +1,7 @@
 package io.oneheap;
 
+import java.util.Map;
+
 /**
  * A node's counters since it connected.
  *
@@ -12,6 +14,10 @@ package io.oneheap;
  * @param bytesSent bytes of all frames sent, their headers included, apart from upkeep
  * @param bytesReceived bytes of all frames received
  * @param upkeepBytesSent bytes of the renewals and pings that a node sends even when idle
+ * @param callsSent {@link Delegated} calls that went to the stripe
+ * @param callsServed such calls, from any node, whose bodies this node ran and published
+ * @param hotLocks the plain locks that would gain from {@link Delegated}, by class and call site.
+ *     Each counts the times that it was found moving between nodes, at most four a second
  */
 public record NodeStatistics(
     long acquisitions,
@@ -22,4 +28,7 @@ public record NodeStatistics(
     long cachedBytes,
     long bytesSent,
     long bytesReceived,
-    long upkeepBytesSent) {}
+    long upkeepBytesSent,
+    long callsSent,
+    long callsServed,
+    Map<String, Long> hotLocks) {}

@@ -6,6 +6,7 @@ import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.UnshareableException;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Refusal;
 import java.util.function.Supplier;
@@ -60,6 +61,15 @@ final class Failures {
               "The thread may have seen another thread's changes, which were then refused. Take the"
                   + " lock again and repeat the work.";
         });
+  }
+
+  static Supplier<HeapException> lockInBody(String method) {
+    return () ->
+        new UnshareableException(
+            method
+                + " is @Delegated, so it cannot take another shared lock. Volatile fields, atomics"
+                + " and concurrent collections take one too. Move that out of the method, or remove"
+                + " the annotation. The thread's unpublished changes are dropped.");
   }
 
   static Supplier<HeapException> unavailable(String cause) {

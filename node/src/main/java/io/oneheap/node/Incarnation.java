@@ -26,6 +26,7 @@ final class Incarnation implements ToNode {
   final Batches batches;
   final Scans scans;
   final Moments moments;
+  final Sections sections;
   final Calls calls;
   final Desks desks;
   final HotLocks hotLocks;
@@ -53,7 +54,7 @@ final class Incarnation implements ToNode {
     scans = new Scans(link, cache);
     moments = new Moments(link, cache, copies);
     holdings = new Holdings(link, cache, environment.collector(), this::letGo);
-    Sections sections = new Sections(this, settings.timeLimit());
+    sections = new Sections(this, settings.timeLimit());
     calls = new Calls(this, sections, environment.clock());
     desks = new Desks(this, sections, environment.clock());
     hotLocks = new HotLocks(environment.clock().getAsLong());

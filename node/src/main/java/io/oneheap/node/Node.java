@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -262,6 +263,21 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#releaseUnchanged}. */
   public void releaseUnchanged(Strand strand, Handle handle) {
     runner.blockUntil(() -> core.releaseUnchanged(strand, handle));
+  }
+
+  /** See {@link NodeCore#call}. */
+  public @Nullable Object[] delegate(Handle lock, @Nullable Object[] arguments) {
+    Strand strand = strand();
+    return runner.block(() -> core.call(strand, lock, arguments));
+  }
+
+  /** Has threads of the node's own pass each run of delegated calls to {@code bodies}. */
+  public void serveCalls(Consumer<Run> bodies) {
+    new Workers(runner, strands::set, bodies).hire();
+  }
+
+  public HotLocks hotLocks() {
+    return core.hotLocks();
   }
 
   /** Returns up to {@code limit} of a concurrent map's buckets with ids above {@code after}. */

@@ -28,7 +28,7 @@ public final class NodeCore {
 
   public NodeCore(NodeSettings settings, Environment environment) {
     node = new Incarnation(settings, environment);
-    sections = new Sections(node, settings.timeLimit());
+    sections = node.sections;
   }
 
   public Strand newStrand(Runnable wake) {
@@ -77,6 +77,7 @@ public final class NodeCore {
   }
 
   public boolean acquire(Strand strand, Handle handle, Mode mode) {
+    sections.requireMayTake(strand, handle);
     Strand.Hold hold = strand.holdOn(handle);
     if (strand.isInSnapshot()) {
       return true;
@@ -100,7 +101,7 @@ public final class NodeCore {
 
   /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */
   public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
-    if (strand.holds(handle) || strand.isInSnapshot()) {
+    if (strand.holds(handle) || strand.isInSnapshot() || strand.body != null) {
       return acquire(strand, handle, mode);
     }
     return sections.mayGoOn(strand)
@@ -135,6 +136,25 @@ public final class NodeCore {
   /** Leaves a lock under which the strand wrote nothing, as if it had only been a read lock. */
   public boolean releaseUnchanged(Strand strand, Handle handle) {
     return strand.isInSnapshot() || sections.release(strand, handle, false);
+  }
+
+  /**
+   * Makes a delegated call, after saving all that the strand has written. The strand must not hold
+   * the lock. The arguments and the answer are slot values. An empty answer means that the call has
+   * no effect, and that the strand should take the lock and do the work itself.
+   */
+  public @Nullable Object @Nullable [] call(
+      Strand strand, Handle lock, @Nullable Object[] arguments) {
+    return node.calls.call(strand, lock, arguments);
+  }
+
+  /** Takes back the run that a worker has ended, if any, and gives it the next. */
+  public @Nullable Run nextRun(Strand worker, @Nullable Run ended) {
+    return node.desks.nextRun(worker, ended);
+  }
+
+  public HotLocks hotLocks() {
+    return node.hotLocks;
   }
 
   /**
@@ -269,7 +289,10 @@ public final class NodeCore {
         node.cache.bytes(),
         node.link.bytesSent,
         node.link.bytesReceived,
-        node.link.upkeepBytesSent);
+        node.link.upkeepBytesSent,
+        node.calls.sent(),
+        node.desks.served(),
+        node.hotLocks.samples());
   }
 
   public void tick() {
@@ -277,11 +300,12 @@ public final class NodeCore {
   }
 
   public boolean isUnflushed() {
-    return node.link.isUnflushed();
+    return node.link.isUnflushed() || node.desks.hasDue();
   }
 
   /** Brings the cache within its bound, and sends what has gathered. */
   public void flush() {
+    node.desks.advanceDue();
     node.cache.trim(node::letGo);
     node.copies.sendDrops();
     node.link.flush();

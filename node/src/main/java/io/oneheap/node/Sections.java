@@ -4,6 +4,7 @@ import io.oneheap.HeapException;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.function.Supplier;
 
 /** Decides when a strand may go on, when its release is complete, and how its section fails. */
@@ -55,6 +56,19 @@ final class Sections {
       }
     }
     return awaitResult(strand);
+  }
+
+  /** Publishes and waits as a release does, but leaves no lock. */
+  boolean saveAll(Strand strand) {
+    return (strand.awaitingResult || finish(strand, mayGoOn(strand) && publish(strand, Mode.WRITE)))
+        && awaitResult(strand);
+  }
+
+  /** The body of a delegated method that waited for another lock would hold up every caller. */
+  void requireMayTake(Strand strand, Handle handle) {
+    if (strand.body != null && !Objects.equals(handle, strand.bodyLock)) {
+      throw fail(strand, Failures.lockInBody(strand.body));
+    }
   }
 
   private boolean publish(Strand strand, Mode mode) {
@@ -158,7 +172,7 @@ final class Sections {
     }
   }
 
-  private String why() {
+  String why() {
     return node.isLeaving()
         ? "This node has left the heap."
         : "No server has served this node for "

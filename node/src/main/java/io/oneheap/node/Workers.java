@@ -1,0 +1,63 @@
+package io.oneheap.node;
+
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Consumer;
+
+/**
+ * The threads that run delegated bodies. A body may block, so one thread is always kept spare, and
+ * calls on other locks go on.
+ */
+final class Workers {
+  private static final int MAX_THREADS = 64;
+  private static final System.Logger LOG = System.getLogger(Workers.class.getName());
+
+  private final CoreRunner runner;
+  private final Consumer<Strand> adopt;
+  private final Consumer<Run> bodies;
+  private final AtomicInteger started = new AtomicInteger();
+  private final AtomicInteger spare = new AtomicInteger();
+
+  /** {@code adopt} makes a strand the current thread's. */
+  Workers(CoreRunner runner, Consumer<Strand> adopt, Consumer<Run> bodies) {
+    this.runner = runner;
+    this.adopt = adopt;
+    this.bodies = bodies;
+  }
+
+  void hire() {
+    if (started.get() < MAX_THREADS) {
+      spare.incrementAndGet();
+      String name = "oneheap-delegated-" + started.incrementAndGet();
+      Thread thread = new Thread(null, this::work, name, 0, false);
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  private void work() {
+    Strand own = runner.newStrand();
+    Run run = null;
+    while (true) {
+      Run ended = run;
+      run = runner.block(() -> runner.core().nextRun(own, ended));
+      serve(run);
+      adopt.accept(own);
+    }
+  }
+
+  private void serve(Run run) {
+    try {
+      if (spare.decrementAndGet() == 0) {
+        hire();
+      }
+      adopt.accept(run.strand());
+      bodies.accept(run);
+    } catch (RuntimeException | Error e) {
+      LOG.log(System.Logger.Level.WARNING, "Delegated calls go back to their callers.", e);
+      run.undo();
+    } finally {
+      Thread.interrupted(); // One body's flag is not the next one's.
+      spare.incrementAndGet();
+    }
+  }
+}
