@@ -93,7 +93,10 @@ class ConnectionsTest {
     node.pipe.send(greeting);
     stripe.settle();
 
-    assertThat(node.heard()).singleElement().asString().contains("rejected", "wire version 2");
+    assertThat(node.heard())
+        .singleElement()
+        .asString()
+        .contains("rejected", "wire version " + (Greeting.WIRE_VERSION + 1));
     assertThat(node.pipe.isClosed()).isTrue();
   }
 
