@@ -9,16 +9,21 @@ import java.util.concurrent.ConcurrentHashMap;
 /**
  * What customers can do. Any thread on any node may serve any session.
  *
- * <p>A session is always locked before a seat map, so no two requests deadlock. Leaving the inner
- * block saves everything written so far as one batch, so a seat and its cart never disagree.
+ * <p>A session is always locked before a seat map, so no two requests deadlock.
  */
 public final class BookingService {
   private final Map<Integer, Session> sessions;
   private final Map<Integer, SeatMap> seatMaps;
   private final Map<Integer, Fare> fares;
   private final Notice notice;
+  private final SeatStep seatStep;
 
   public BookingService(Heap heap) {
+    this(heap, SeatStep.DELEGATED);
+  }
+
+  public BookingService(Heap heap, SeatStep seatStep) {
+    this.seatStep = seatStep;
     sessions = heap.root("sessions", ConcurrentHashMap::new);
     seatMaps = heap.root("seatMaps", ConcurrentHashMap::new);
     fares = heap.root("fares", ConcurrentHashMap::new);
@@ -102,17 +107,11 @@ public final class BookingService {
     SeatMap seatMap = seatMap(preferred.train());
     synchronized (session) {
       session.showOn(page);
-      session.moveTo(step);
-      synchronized (seatMap) {
-        int number = seatMap.findFree(preferred.number());
-        if (number < 0 || !session.cartHasRoom()) {
-          return Optional.empty();
-        }
-        Seat seat = new Seat(preferred.train(), number);
-        seatMap.assign(number, id);
-        session.addToCart(seat);
-        return Optional.of(seat);
+      if (session.cartHasRoom()) {
+        return seatStep.take(session, id, step, seatMap, preferred);
       }
+      session.moveTo(step);
+      return Optional.empty();
     }
   }
 
@@ -126,11 +125,47 @@ public final class BookingService {
       if (!session.cartHas(seat)) {
         return false;
       }
-      synchronized (seatMap) {
-        seatMap.assign(seat.number(), SeatMap.FREE);
-        session.removeFromCart(seat);
-        return true;
+      seatStep.free(session, id, seatMap, seat);
+      return true;
+    }
+  }
+
+  /** Takes a free seat out of sale, or puts a blocked one back. */
+  public void toggleBlocked(SeatMap seatMap, int number) {
+    if (seatStep == SeatStep.DELEGATED) {
+      seatMap.toggleBlocked(number);
+      return;
+    }
+    synchronized (seatMap) {
+      seatMap.toggleBlocked(number);
+    }
+  }
+
+  /**
+   * Frees each seat that its session's cart lacks, and returns how many there were. Run it now and
+   * then, or after a node has died. It is safe beside other requests: they hold the session's lock
+   * from one save to the next, and a call from a node that has lost its locks never takes effect.
+   */
+  public int freeStrandedSeats(int train) {
+    SeatMap seatMap = seatMap(train);
+    int[] holders = seatMap.holders();
+    int freed = 0;
+    for (int number = 0; number < holders.length; number++) {
+      int id = holders[number];
+      if (id > 0 && freeIfStranded(seatMap, new Seat(train, number), id)) {
+        freed++;
       }
+    }
+    return freed;
+  }
+
+  private boolean freeIfStranded(SeatMap seatMap, Seat seat, int id) {
+    Session session = sessions.get(id);
+    if (session == null) {
+      return seatMap.free(seat.number(), id);
+    }
+    synchronized (session) {
+      return !session.cartHas(seat) && seatMap.free(seat.number(), id);
     }
   }
 

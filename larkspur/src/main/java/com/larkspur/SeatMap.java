@@ -1,6 +1,11 @@
 package com.larkspur;
 
-/** Who holds each seat of one train. Its monitor guards it. */
+import io.oneheap.Delegated;
+
+/**
+ * Who holds each seat of one train. Its monitor guards it. A delegated method is an ordinary one to
+ * a thread that holds that monitor already.
+ */
 public final class SeatMap {
   public static final int SEATS = 600;
 
@@ -30,6 +35,7 @@ public final class SeatMap {
   }
 
   /** Takes a free seat out of sale, or puts a blocked one back. A customer's seat stays theirs. */
+  @Delegated
   public synchronized void toggleBlocked(int number) {
     int holder = holders[number];
     if (holder == FREE || holder == BLOCKED) {
@@ -37,18 +43,30 @@ public final class SeatMap {
     }
   }
 
-  /** The first free seat from {@code preferred} on, wrapping around, or -1 if the train is full. */
-  int findFree(int preferred) {
+  /** Gives a session the first free seat from {@code preferred} on, or -1 if the train is full. */
+  @Delegated
+  synchronized int take(int preferred, int session) {
     for (int offset = 0; offset < SEATS; offset++) {
       int number = Math.floorMod(preferred + offset, SEATS);
       if (holders[number] == FREE) {
+        assign(number, session);
         return number;
       }
     }
     return -1;
   }
 
-  void assign(int number, int holder) {
+  /** Frees a seat, and returns true, if this session has it. */
+  @Delegated
+  synchronized boolean free(int number, int session) {
+    boolean held = holders[number] == session;
+    if (held) {
+      assign(number, FREE);
+    }
+    return held;
+  }
+
+  private void assign(int number, int holder) {
     freeCount += (holder == FREE ? 1 : 0) - (holders[number] == FREE ? 1 : 0);
     holders[number] = holder;
     revision++;

@@ -7,14 +7,22 @@ import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** The classes are plain Java, so they also run in one JVM with no agent. */
+@ParameterizedClass
+@EnumSource(SeatStep.class)
 class BookingServiceTest {
   private static final int TRAIN = 0;
   private static final Seat FIRST = new Seat(TRAIN, 0);
 
-  private final BookingService service = new BookingService(new UnsharedHeap());
+  private final BookingService service;
   private final RecordedPage page = new RecordedPage();
+
+  BookingServiceTest(SeatStep seatStep) {
+    service = new BookingService(new UnsharedHeap(), seatStep);
+  }
 
   @BeforeEach
   void openTwoSessions() {
@@ -45,6 +53,19 @@ class BookingServiceTest {
     assertThat(service.freeSeat(2, 0, FIRST, page)).isFalse();
     assertThat(service.seatMap(TRAIN).holders()).startsWith(1, SeatMap.BLOCKED, 2);
     assertThat(service.seatMap(TRAIN).freeCount()).isEqualTo(SeatMap.SEATS - 3);
+  }
+
+  @Test
+  void onlySeatsThatNoCartHasAreStranded() {
+    service.takeSeat(1, 0, FIRST, page);
+    service.seatMap(TRAIN).toggleBlocked(1);
+    service.seatMap(TRAIN).take(2, 1);
+    service.seatMap(TRAIN).take(3, 2);
+    service.close(2);
+
+    assertThat(service.freeStrandedSeats(TRAIN)).isEqualTo(2);
+    assertThat(service.seatMap(TRAIN).holders())
+        .startsWith(1, SeatMap.BLOCKED, SeatMap.FREE, SeatMap.FREE);
   }
 
   @Test

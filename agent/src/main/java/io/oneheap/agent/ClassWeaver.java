@@ -59,6 +59,7 @@ final class ClassWeaver {
 
   private void weaveOrRefuse(ClassNode node, MethodNode method) {
     if (method.instructions.size() == 0) {
+      DelegationWeaver.warnIfBodiless(node, method);
       return;
     }
     String refusal = refusals.get(method.name + method.desc);
@@ -67,8 +68,12 @@ final class ClassWeaver {
       return;
     }
     try {
+      boolean delegated = DelegationWeaver.check(method);
       weaveCode(node, method);
       ReflectionWeaver.weave(method);
+      if (delegated) {
+        DelegationWeaver.weave(node, method);
+      }
     } catch (UnweavableException e) {
       refuse(node, method, String.valueOf(e.getMessage()));
     }

@@ -25,7 +25,7 @@ public final class Demo {
   private Demo() {}
 
   /** Runs in a new directory under {@code parent}, and returns whether the audit passed. */
-  public static boolean run(Path parent, Consumer<String> out) {
+  public static boolean run(Path parent, boolean plain, Consumer<String> out) {
     out.accept(
         """
         Larkspur Rail books seats on %d nodes, which share %d sessions of 10 KB as plain Java \
@@ -33,7 +33,7 @@ public final class Demo {
         In mid-run a node is killed, and then the active server. Ctrl-C stops and cleans up.
         """
             .formatted(NODES, SESSIONS));
-    Result result = new Benchmark(settings(parent), out).run();
+    Result result = new Benchmark(settings(parent, plain), out).run();
     out.accept("");
     Report report = new Report(result, out);
     report.printFaults(result.headline());
@@ -46,12 +46,12 @@ public final class Demo {
     return result.passed();
   }
 
-  private static Settings settings(Path parent) {
+  private static Settings settings(Path parent, boolean plain) {
     // Six JVMs that each ran the optimising compiler would keep two cores busy for the whole demo.
     Jvm small =
         Jvm.current().plusOptions("-Xmx384m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
     long seed = ThreadLocalRandom.current().nextInt();
-    Scale scale = new Scale(NODES, THREADS, SESSIONS, seed, /* plain= */ true);
+    Scale scale = new Scale(NODES, THREADS, SESSIONS, seed, plain);
     return new Settings(
         WorkloadKind.BOOKING,
         scale,

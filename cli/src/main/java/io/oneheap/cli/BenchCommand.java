@@ -84,7 +84,9 @@ final class BenchCommand extends Subcommand {
       description = "Decides the data and the requests. Default: a fresh one.")
   long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
-  @Option(names = "--plain", description = "Uses plain `synchronized`, as every run does for now.")
+  @Option(
+      names = "--plain",
+      description = "Changes seat maps under plain `synchronized`, not with @Delegated methods.")
   boolean plain;
 
   @Option(

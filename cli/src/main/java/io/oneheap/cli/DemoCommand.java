@@ -15,8 +15,13 @@ final class DemoCommand extends Subcommand {
       description = "Where to make the temporary directory. Default: ${DEFAULT-VALUE}.")
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(
+      names = "--plain",
+      description = "Changes seat maps under plain `synchronized`, not with @Delegated methods.")
+  boolean plain;
+
   @Override
   boolean run() {
-    return Demo.run(parent, this::print);
+    return Demo.run(parent, plain, this::print);
   }
 }

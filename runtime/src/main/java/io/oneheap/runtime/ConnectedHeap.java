@@ -26,6 +26,7 @@ final class ConnectedHeap implements Heap {
     this.node = node;
     this.roots = new BucketTable(node, node.handle(ROOTS));
     this.types = new TypeTable(node);
+    node.serveCalls(Delegation::serve);
   }
 
   Node node() {

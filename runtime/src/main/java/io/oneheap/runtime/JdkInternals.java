@@ -7,6 +7,9 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** The few things that no public API of the JDK can do. Not for programs. */
@@ -22,6 +25,8 @@ public final class JdkInternals {
       unsafe("objectFieldOffset", methodType(long.class, Field.class));
   private static final MethodHandle PUT =
       unsafe("putReference", methodType(void.class, Object.class, long.class, Object.class));
+
+  private static final Map<Class<?>, MethodHandle> PUTS = new ConcurrentHashMap<>();
 
   private interface Call<T extends @Nullable Object> {
     T run() throws Throwable;
@@ -56,6 +61,26 @@ public final class JdkInternals {
                     "dumpThreads",
                     methodType(StackTraceElement[][].class, Thread[].class))
                 .invoke(new Thread[] {new Thread(null, null, "oneheap-unstarted", 0, false)}));
+  }
+
+  /** Sets any instance field, a record's too. The types are checked. */
+  static void set(Object instance, Field field, @Nullable Object value) {
+    Class<?> type = field.getType();
+    Object owner = field.getDeclaringClass().cast(instance);
+    if (type.isPrimitive()) {
+      call(
+          () ->
+              PUTS.computeIfAbsent(type, JdkInternals::put).invoke(owner, offsetOf(field), value));
+    } else {
+      call(() -> PUT.invoke(owner, offsetOf(field), type.cast(value)));
+    }
+  }
+
+  private static MethodHandle put(Class<?> primitive) {
+    String name = primitive.getName();
+    return unsafe(
+        "put" + name.substring(0, 1).toUpperCase(Locale.ROOT) + name.substring(1),
+        methodType(void.class, Object.class, long.class, primitive));
   }
 
   /** Ordinary shutdown hooks run all at once. This one runs when they have ended. */

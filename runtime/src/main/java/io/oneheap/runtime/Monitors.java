@@ -40,6 +40,9 @@ public final class Monitors {
     }
     Node node = Shared.node();
     StandIn standIn = new StandIn(node, node.strand(), handle);
+    if (node.hotLocks().isSought(handle) && standIn.strand().body() == null) {
+      HotLockAdvice.give(node, object);
+    }
     node.acquire(standIn.strand(), handle, Mode.WRITE);
     return standIn;
   }

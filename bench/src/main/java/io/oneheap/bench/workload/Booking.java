@@ -76,7 +76,14 @@ final class Booking implements Workload {
   private void auditTrain(int train, Expected expected, Findings findings) {
     Desk.Seats seats = desk.seats(train);
     findings.seatMap(train, seats, expected);
-    int[] holders = seats.holders();
+    // Only a delegated step that was cut short can strand a seat, and only one.
+    int stranded = scale.plain() || expected.inDoubt() == 0 ? 0 : desk.freeStrandedSeats(train);
+    if (stranded > expected.inDoubt()) {
+      findings.problem(
+          "stranded: train %d had %d seats in no cart, after %d steps in doubt"
+              .formatted(train, stranded, expected.inDoubt()));
+    }
+    int[] holders = (stranded == 0 ? seats : desk.seats(train)).holders();
     for (int number = 0; number < holders.length; number++) {
       if (holders[number] != SeatMap.FREE) {
         findings.inSeatMap(new Seat(train, number), holders[number]);

@@ -33,4 +33,9 @@ public interface Desk {
   IntConsumer blocker(int train);
 
   Seats seats(int train);
+
+  /** Frees the seats that a crash left in no cart, if that can happen, and returns how many. */
+  default int freeStrandedSeats(int train) {
+    return 0;
+  }
 }

@@ -52,12 +52,18 @@ final class HeapDesk implements Desk {
 
   @Override
   public IntConsumer blocker(int train) {
-    return service.seatMap(train)::toggleBlocked;
+    SeatMap seatMap = service.seatMap(train);
+    return number -> service.toggleBlocked(seatMap, number);
   }
 
   @Override
   public Seats seats(int train) {
     SeatMap seatMap = service.seatMap(train);
     return new Seats(seatMap.revision(), seatMap.freeCount(), seatMap.holders());
+  }
+
+  @Override
+  public int freeStrandedSeats(int train) {
+    return service.freeStrandedSeats(train);
   }
 }

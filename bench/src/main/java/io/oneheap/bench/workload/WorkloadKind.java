@@ -1,6 +1,7 @@
 package io.oneheap.bench.workload;
 
 import com.larkspur.BookingService;
+import com.larkspur.SeatStep;
 import io.oneheap.Heap;
 import java.util.List;
 import java.util.Locale;
@@ -43,7 +44,8 @@ public enum WorkloadKind {
   }
 
   public Workload open(Heap heap, Scale scale) {
-    BookingService service = new BookingService(heap);
+    BookingService service =
+        new BookingService(heap, scale.plain() ? SeatStep.PLAIN : SeatStep.DELEGATED);
     Desk desk = new HeapDesk(service);
     return switch (this) {
       case BOOKING -> Booking.atHome(desk, scale);

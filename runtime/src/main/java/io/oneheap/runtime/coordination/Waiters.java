@@ -50,7 +50,14 @@ public final class Waiters {
   /** Throws if nothing that this thread waited for could reach it. */
   public static void requireAbleToWait() {
     Strand strand = Shared.node().strand();
-    if (strand.isAtomic() || strand.isInSnapshot()) {
+    if (strand.body() != null) {
+      throw Shared.node()
+          .fail(
+              strand,
+              new UnshareableException(
+                  strand.body()
+                      + " is @Delegated, so it cannot wait. Remove the annotation. The thread's unpublished changes are dropped."));
+    } else if (strand.isAtomic() || strand.isInSnapshot()) {
       throw new UnshareableException(
           "Cannot wait inside "
               + (strand.isAtomic()

@@ -1,0 +1,35 @@
+package io.oneheap.runtime;
+
+import io.oneheap.Delegated;
+import io.oneheap.node.Node;
+
+/** Tells the user which plain lock keeps moving between nodes, and where it is taken. */
+final class HotLockAdvice {
+  private static final System.Logger LOG = System.getLogger(Delegated.class.getName());
+  private static final String OWN_CODE = HotLockAdvice.class.getPackageName();
+
+  private HotLockAdvice() {}
+
+  /** The current thread is about to take such a lock. */
+  static void give(Node node, Object monitor) {
+    String site =
+        StackWalker.getInstance()
+            .walk(frames -> frames.filter(f -> !f.getClassName().startsWith(OWN_CODE)).findFirst())
+            .map(
+                frame ->
+                    frame.getClassName()
+                        + "."
+                        + frame.getMethodName()
+                        + ":"
+                        + frame.getLineNumber())
+            .orElse("an unknown place");
+    String lock = monitor.getClass().getName() + " at " + site;
+    if (node.hotLocks().found(lock)) {
+      LOG.log(
+          System.Logger.Level.INFO,
+          "The lock of a {0} keeps moving between nodes. It would stay put if that work were a"
+              + " synchronized method of the locked object, marked @io.oneheap.Delegated.",
+          lock);
+    }
+  }
+}
