@@ -125,7 +125,7 @@ final class Copies {
     Slots slots =
         stamp == 0 && Ids.isMortal(id) ? Slots.COLLECTED : Slots.read(body, cache.handles::refer);
     Handle handle = cache.handle(id);
-    handle.type = type;
+    handle.type = slots == Slots.COLLECTED ? handle.type : type; // Its instance still needs that.
     handle.creation = Handle.Creation.SAVED;
     replace(handle, slots, stamp);
     follow(handle, slots);

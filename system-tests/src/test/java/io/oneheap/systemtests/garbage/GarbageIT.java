@@ -12,6 +12,7 @@ import io.oneheap.cluster.LocalServer;
 import io.oneheap.server.ServerStatus;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.systemtests.harness.TestNode;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -34,6 +35,8 @@ class GarbageIT {
   private static @Nullable Parcel kept;
 
   private static @Nullable Iterator<Parcel> iterator;
+
+  private static @Nullable Keepsakes keepsakes;
 
   static final class Parcel {
     String label;
@@ -58,6 +61,7 @@ class GarbageIT {
         heap -> {
           heap.root("kept", () -> parcel("kept"));
           heap.root("lost", () -> parcel("lost"));
+          heap.root("keepsakes", Keepsakes::make);
           heap.root("list", () -> new ArrayList<>(List.of(parcel("listed"))));
         });
     keeper.run(
@@ -67,8 +71,10 @@ class GarbageIT {
           iterator = list.iterator();
         });
     sleeper.run(heap -> kept = heap.root("lost", () -> parcel("another")));
+    sleeper.run(heap -> keepsakes = new Keepsakes(heap, heap.root("keepsakes", Keepsakes::make)));
     maker.run(
         heap -> {
+          heap.removeRoot("keepsakes");
           assertThat(heap.removeRoot("kept") && heap.removeRoot("lost")).isTrue();
           assertThat(heap.removeRoot("kept")).isFalse();
           List<Parcel> list = heap.root("list", ArrayList::new);
@@ -99,12 +105,14 @@ class GarbageIT {
           assertThatThrownBy(() -> shelf(heap).put("lost", lost))
               .isInstanceOf(BatchRefusedException.class)
               .hasMessageContaining("collected");
+          requireNonNull(keepsakes)
+              .assertNoUseIsSilentlyWrong(heap.root("anything", ConcurrentHashMap::new));
         });
   }
 
   @Test
   void aRemovedRootWithALargeMapIsFreedThoughIdleNodesHadCachedIt() {
-    TestNode writer = cluster.node();
+    TestNode writer = cluster.node("-XX:-UseSerialGC", "-XX:+UseG1GC");
     TestNode reader = cluster.node();
     writer.run(
         heap -> {
@@ -126,6 +134,15 @@ class GarbageIT {
           .isTrue();
     }
     reader.run(heap -> assertThat(items(heap)).isEmpty());
+    assertThat(writer.<Long>call(heap -> fullPausesOfG1())).isZero();
+  }
+
+  private static long fullPausesOfG1() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .filter(collector -> collector.getName().equals("G1 Old Generation"))
+        .findFirst()
+        .orElseThrow()
+        .getCollectionCount();
   }
 
   private static Parcel parcel(String label) {
