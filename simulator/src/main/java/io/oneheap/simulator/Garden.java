@@ -27,9 +27,9 @@ final class Garden {
   /**
    * A plant's handle, or a version of anything, that a node's program keeps.
    *
-   * @param incarnation while the node is in this one, what it keeps must not be collected
+   * @param tenure while the node is in this one, what it keeps must not be collected
    */
-  record Holding(Object kept, int incarnation) {
+  record Holding(Object kept, int tenure) {
     List<Handle> plants() {
       if (kept instanceof Handle plant) {
         return List.of(plant);
@@ -61,6 +61,7 @@ final class Garden {
 
   void open() {
     open = true;
+    simulation.world.afterEachEvent(() -> gardeners.forEach(each -> each.tenure.number()));
     simulation.world.afterEachEvent(() -> simulation.servers.forEach(this::checkNewVerdict));
   }
 
@@ -71,9 +72,10 @@ final class Garden {
   /** Gives a node gardeners, who share what they hold. */
   void tend(SimulatedNode node) {
     List<Holding> shed = new ArrayList<>();
+    Tenure tenure = new Tenure(simulation, node);
     List<Long> grown = new ArrayList<>();
     for (long count = open ? simulation.world.between(1, 2) : 0; count > 0; count--) {
-      gardeners.add(new Gardener(simulation, node, shed, grown));
+      gardeners.add(new Gardener(simulation, node, tenure, shed, grown));
     }
   }
 
@@ -86,8 +88,9 @@ final class Garden {
     return plants.get(plants.size() - 1);
   }
 
-  void checkKept(SimulatedNode node, Holding holding) {
-    if (holding.incarnation == node.incarnation() && node.hasLease()) {
+  void checkKept(Gardener gardener, Holding holding) {
+    SimulatedNode node = gardener.node;
+    if (holding.tenure == gardener.tenure.number() && node.hasLease()) {
       for (Ref plant : holding.plants()) {
         Promise.KEEPS_LIVE_OBJECTS.check(
             !condemned.contains(plant.id()), "%s is condemned, but %s holds it", plant, node);

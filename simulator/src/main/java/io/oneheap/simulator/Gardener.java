@@ -20,6 +20,7 @@ final class Gardener {
   private static final int VALUE = 2;
 
   final SimulatedNode node;
+  final Tenure tenure;
 
   private final Simulation simulation;
   private final World world;
@@ -41,11 +42,17 @@ final class Gardener {
 
   private @Nullable Handle locked;
 
-  Gardener(Simulation simulation, SimulatedNode node, List<Holding> shed, List<Long> grown) {
+  Gardener(
+      Simulation simulation,
+      SimulatedNode node,
+      Tenure tenure,
+      List<Holding> shed,
+      List<Long> grown) {
     this.simulation = simulation;
     this.world = simulation.world;
     this.garden = simulation.garden;
     this.node = node;
+    this.tenure = tenure;
     this.core = node.core;
     this.shed = shed;
     this.grown = grown;
@@ -67,8 +74,8 @@ final class Gardener {
   }
 
   void checkHoldings() {
-    shed.forEach(holding -> garden.checkKept(node, holding));
-    inHand.forEach(holding -> garden.checkKept(node, holding));
+    shed.forEach(holding -> garden.checkKept(this, holding));
+    inHand.forEach(holding -> garden.checkKept(this, holding));
   }
 
   private void nextJob() {
@@ -96,34 +103,34 @@ final class Gardener {
    * Reads a plant, its bucket or, given no plant, a bed. Passes on the version or a plant in it.
    */
   private void look(@Nullable Holding plant, Consumer<Holding> found) {
-    int now = node.incarnation();
+    int now = tenure.number();
     Handle handle = plant == null ? null : (Handle) plant.kept();
     if (plant == null || handle == null) {
       read(bed(), version -> found.accept(versionOrPlant(new Holding(version, now))));
     } else if (world.oneIn(3)) {
       read(
           node.handle(Garden.bucketOf(handle.id())),
-          version -> found.accept(versionOrPlant(new Holding(version, plant.incarnation()))));
+          version -> found.accept(versionOrPlant(new Holding(version, plant.tenure()))));
     } else {
       // Whatever the stripe still gives out is safe again, however old the reference was.
-      int since = grown.contains(handle.id()) ? plant.incarnation() : now;
+      int since = grown.contains(handle.id()) ? plant.tenure() : now;
       read(
           handle,
           version -> {
             Promise.KEEPS_LIVE_OBJECTS.check(
                 Long.valueOf(handle.id()).equals(version.get(0)), "%s has lost its name", handle);
-            garden.checkKept(node, new Holding(handle, since));
+            garden.checkKept(this, new Holding(handle, since));
             found.accept(versionOrPlant(new Holding(version, since)));
           });
     }
   }
 
   private Holding versionOrPlant(Holding version) {
-    garden.checkKept(node, version);
+    garden.checkKept(this, version);
     List<Handle> plants = version.plants();
     return plants.isEmpty() || world.oneIn(3)
         ? version
-        : new Holding(world.pick(plants), version.incarnation());
+        : new Holding(world.pick(plants), version.tenure());
   }
 
   private void read(Handle handle, Consumer<Slots> then) {
@@ -186,7 +193,7 @@ final class Gardener {
     long id = garden.newPlant();
     Holding child = world.oneIn(3) ? null : takePlant();
     Handle plant = core.create(id, 1, Slots.of(id, child == null ? null : child.kept(), null));
-    Holding holding = new Holding(plant, child == null ? node.incarnation() : child.incarnation());
+    Holding holding = new Holding(plant, child == null ? tenure.number() : child.tenure());
     grown.add(id);
     inHand.add(holding);
     shed.add(holding);
@@ -195,8 +202,7 @@ final class Gardener {
 
   /** Prefers what the node has kept through an expiry, since that may be garbage by now. */
   private @Nullable Holding takePlant() {
-    List<Holding> old =
-        shed.stream().filter(kept -> kept.incarnation() != node.incarnation()).toList();
+    List<Holding> old = shed.stream().filter(kept -> kept.tenure() != tenure.number()).toList();
     return shed.isEmpty() ? null : take(world.pick(old.isEmpty() || world.oneIn(4) ? shed : old));
   }
 
@@ -205,8 +211,8 @@ final class Gardener {
     if (plants.isEmpty()) {
       return null;
     }
-    Holding plant = new Holding(world.pick(plants), from.incarnation());
-    garden.checkKept(node, plant);
+    Holding plant = new Holding(world.pick(plants), from.tenure());
+    garden.checkKept(this, plant);
     inHand.add(plant);
     return plant;
   }
@@ -220,8 +226,8 @@ final class Gardener {
       boolean reading = failure instanceof CollectedException;
       simulation.trace.note(node, reading ? "gardener reads garbage" : "gardener stores garbage");
       Promise.KEEPS_LIVE_OBJECTS.check(
-          inHand.stream().anyMatch(holding -> holding.incarnation() != node.incarnation()),
-          "%s has kept its lease, yet lost one of %s",
+          inHand.stream().anyMatch(holding -> holding.tenure() != tenure.number()),
+          "%s was never away for longer than the grace, yet lost one of %s",
           node,
           inHand);
     }

@@ -62,6 +62,7 @@ final class RandomRun {
   /** Many cycles fit in a run with these, so it gets a garden. */
   private static GarbageSettings drawBriskCollection(World world) {
     long restNanos = world.pick(List.of(5, 30, 100)) * World.MILLISECOND;
-    return new GarbageSettings(world.pick(List.of(4, 32, 4096)), restNanos, 0, 0);
+    long graceNanos = world.pick(List.of(0, 0, 1, 4)) * World.SECOND;
+    return new GarbageSettings(world.pick(List.of(4, 32, 4096)), restNanos, 0, graceNanos);
   }
 }
