@@ -66,7 +66,9 @@ public final class ChaosCommand implements Callable<Integer> {
     out.println("Seed " + seed);
     for (int left = seconds; left > 0 && verdicts.broken().isEmpty(); left -= ROUND_SECONDS) {
       int length = Math.min(left, ROUND_SECONDS);
-      new Round(seed + left, verdicts, out).run(nemesis, Duration.ofSeconds(length));
+      // The killed nodes hold up collection for half a minute, so that is awaited once at most.
+      boolean awaitsFreeing = left == length && seconds >= ROUND_SECONDS;
+      new Round(seed + left, verdicts, out).run(nemesis, Duration.ofSeconds(length), awaitsFreeing);
     }
     verdicts.lines().forEach(out::println);
     boolean kept = verdicts.broken().isEmpty();

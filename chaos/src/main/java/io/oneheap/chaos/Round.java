@@ -38,13 +38,18 @@ final class Round {
     this.out = out;
   }
 
-  void run(Nemesis nemesis, Duration length) throws IOException {
+  void run(Nemesis nemesis, Duration length, boolean awaitsFreeing) throws IOException {
     Thread onInterrupt = new Thread(this::discard);
     Runtime.getRuntime().addShutdownHook(onInterrupt);
     out.println(length.toSeconds() + " s of faults on a new heap in " + directory);
-    try {
+    try (stage) {
       if (endure(nemesis, length)) {
         check();
+      }
+      if (awaitsFreeing && verdicts.broken().isEmpty()) {
+        out.println("Removing the root, and waiting for the garbage to go");
+        succeeds(
+            () -> verdicts.expect(Promise.FREED, stage.freesTheBank(), () -> "objects remain"));
       }
     } finally {
       removeHookOrAwaitExit(onInterrupt);
@@ -60,20 +65,18 @@ final class Round {
 
   /** Returns whether there is a final heap to check. It may outlast a crash, and explain it. */
   private boolean endure(Nemesis nemesis, Duration length) {
-    try (stage) {
-      if (!succeeds(stage::start)) {
-        return false;
-      }
-      long startNanos = System.nanoTime();
-      boolean recovered;
-      do {
-        recovered = succeeds(() -> nemesis.strike(stage, this::report));
-        if (recovered) {
-          verdicts.expect(Promise.RECOVERING, true, String::new);
-        }
-      } while (recovered && System.nanoTime() - startNanos < length.toNanos());
-      return succeeds(stage::audit);
+    if (!succeeds(stage::start)) {
+      return false;
     }
+    long startNanos = System.nanoTime();
+    boolean recovered;
+    do {
+      recovered = succeeds(() -> nemesis.strike(stage, this::report));
+      if (recovered) {
+        verdicts.expect(Promise.RECOVERING, true, String::new);
+      }
+    } while (recovered && System.nanoTime() - startNanos < length.toNanos());
+    return succeeds(stage::audit);
   }
 
   private boolean succeeds(Runnable step) {

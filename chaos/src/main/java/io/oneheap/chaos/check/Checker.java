@@ -15,6 +15,7 @@ public final class Checker {
     new WriteCheck(evidence, verdicts).run();
     new ReadCheck(evidence, verdicts).run();
     new EntryCheck(evidence, verdicts).run();
+    new QueueCheck(evidence, verdicts).run();
     new FaultCheck(history, verdicts).run();
   }
 }

@@ -19,7 +19,7 @@ record EntryCheck(Evidence evidence, Verdicts verdicts) {
     Map<Integer, List<Call>> byKey = new TreeMap<>();
     evidence.history.heap().entries().keySet().forEach(key -> byKey.put(key, new ArrayList<>()));
     for (Call call : evidence.history.calls()) {
-      if (!call.kind().usesLedgers()) {
+      if (call.kind().usesEntries()) {
         byKey.computeIfAbsent(call.targets().get(0), key -> new ArrayList<>()).add(call);
       }
     }

@@ -3,6 +3,7 @@ package io.oneheap.chaos.check;
 import io.oneheap.chaos.history.Call;
 import io.oneheap.chaos.history.Fault;
 import io.oneheap.chaos.history.History;
+import io.oneheap.chaos.history.Kind;
 import io.oneheap.chaos.history.Span;
 import java.util.concurrent.TimeUnit;
 
@@ -10,6 +11,9 @@ import java.util.concurrent.TimeUnit;
 record FaultCheck(History history, Verdicts verdicts) {
   void run() {
     for (Call call : history.calls()) {
+      if (call.kind() == Kind.WAIT && call.returned()) {
+        checkWake(call);
+      }
       boolean metFault = false;
       boolean excused = false;
       for (Fault fault : history.faults()) {
@@ -30,6 +34,14 @@ record FaultCheck(History history, Verdicts verdicts) {
     }
   }
 
+  private void checkWake(Call wait) {
+    long micros = wait.span().untilMicros() - wait.span().fromMicros();
+    verdicts.expect(
+        Promise.WOKEN,
+        micros < TimeUnit.MICROSECONDS.convert(Kind.WAIT_LIMIT),
+        () -> wait + " slept through its signal");
+  }
+
   private boolean excuses(Fault fault, Call call) {
     long sinceMicros = Math.min(fault.span().fromMicros(), call.span().fromMicros());
     long waitedMicros = call.span().untilMicros() - sinceMicros;
@@ -37,7 +49,7 @@ record FaultCheck(History history, Verdicts verdicts) {
       case LEASE_EXPIRED, REFUSED -> true;
       case UNAVAILABLE, OUTCOME_UNKNOWN ->
           waitedMicros >= TimeUnit.MICROSECONDS.convert(history.timeout());
-      case RETURNED, UNFINISHED, ABANDONED, UNEXPECTED -> false;
+      case RETURNED, UNFINISHED, ABANDONED, COLLECTED, UNEXPECTED -> false;
     };
   }
 

@@ -3,6 +3,8 @@ package io.oneheap.chaos.faults;
 import io.oneheap.chaos.history.Clock;
 import io.oneheap.chaos.load.AuditMain;
 import io.oneheap.chaos.load.LoadMain;
+import io.oneheap.chaos.load.RemovalMain;
+import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.Jvm;
@@ -29,6 +31,9 @@ public final class Stage implements AutoCloseable {
   public static final Duration TIMEOUT = Duration.ofSeconds(10);
 
   static final int SERVERS = 3;
+
+  /** More than a heap keeps for itself, which is mostly the table of types. */
+  private static final int OWN_OBJECTS = 64;
 
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final String WOVEN = LoadMain.class.getPackageName();
@@ -75,6 +80,17 @@ public final class Stage implements AutoCloseable {
     cluster().servers().forEach(LocalServer::thaw);
     whileOpen(cluster()::startAll);
     startNode(jvm, cluster().addresses(), AuditMain.class, directory.toString()).receive(PATIENCE);
+  }
+
+  /** Removes the bank after the audit. Returns whether every server then frees its objects. */
+  public boolean freesTheBank() {
+    startNode(jvm, cluster().addresses(), RemovalMain.class).receive(PATIENCE);
+    everyNode.forEach(NodeProcess::stop);
+    return Await.within(PATIENCE, () -> cluster().servers().stream().allMatch(Stage::isEmptied));
+  }
+
+  private static boolean isEmptied(LocalServer server) {
+    return server.status().filter(status -> status.contents().objects() < OWN_OBJECTS).isPresent();
   }
 
   @Override

@@ -13,9 +13,13 @@ import java.util.Map;
  * @param ledgers by number, the ids of the calls that appended to each, in order
  * @param balances by ledger, for those that have one
  * @param entries by key, the id of the call whose put is still there
+ * @param queue the ids of the parcels that are still in the queue
  */
 public record FinalHeap(
-    List<List<Long>> ledgers, Map<Integer, Long> balances, Map<Integer, Long> entries) {
+    List<List<Long>> ledgers,
+    Map<Integer, Long> balances,
+    Map<Integer, Long> entries,
+    List<Long> queue) {
   private static final String FILE = "final-heap.json";
 
   public static FinalHeap read(Path directory) throws IOException {

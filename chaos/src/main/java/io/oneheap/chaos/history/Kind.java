@@ -1,5 +1,7 @@
 package io.oneheap.chaos.history;
 
+import java.time.Duration;
+
 /** What a call does. */
 public enum Kind {
   /** Appends to one ledger under its lock, or to two under nested locks. */
@@ -10,12 +12,27 @@ public enum Kind {
   WATCH,
   /** Reads ledgers as of one moment, with {@code Heap.snapshot}. */
   SNAPSHOT,
-  /** Puts its id in a concurrent map, and sees what that displaced. */
+  /** Puts its id in a concurrent map or an atomic, and sees what that displaced. */
   PUT,
   /** Removes a concurrent map's key, and sees what it held. */
-  REMOVE;
+  REMOVE,
+  /** Waits for a signal, and then reads a ledger under the lock. */
+  WAIT,
+  /** Adds a parcel with its id to the queue. */
+  OFFER,
+  /** Takes a parcel from the queue, and sees its id. */
+  TAKE,
+  /** Looks into a parcel that was taken a while ago, and sees its id if all of it is there. */
+  OPEN;
+
+  /** A wait looks again after this long. No fault lasts half as long. */
+  public static final Duration WAIT_LIMIT = Duration.ofSeconds(60);
 
   public boolean usesLedgers() {
-    return this != PUT && this != REMOVE;
+    return !usesEntries() && this != OFFER && this != TAKE && this != OPEN;
+  }
+
+  public boolean usesEntries() {
+    return this == PUT || this == REMOVE;
   }
 }

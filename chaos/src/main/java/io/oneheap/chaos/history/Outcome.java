@@ -5,12 +5,14 @@ public enum Outcome {
   RETURNED,
   /** Its node died first. */
   UNFINISHED,
-  /** The caller threw from the body of {@code Heap.atomically}, to drop its own writes. */
+  /** The caller threw from the body of {@code Heap.atomically}, or gave up on a try. */
   ABANDONED,
   LEASE_EXPIRED,
   UNAVAILABLE,
   REFUSED,
   OUTCOME_UNKNOWN,
+  /** It met an object that was collected. No fault lasts long enough to excuse that. */
+  COLLECTED,
   /** An exception that no fault explains. The node's log has it. */
   UNEXPECTED;
 

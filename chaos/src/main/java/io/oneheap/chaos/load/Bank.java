@@ -16,6 +16,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * rest. The other ledgers are values of a concurrent map.
  */
 final class Bank {
+  static final String ROOT = "bank";
   static final int GROUP_SIZE = LoadMain.SEATS;
   static final int HOT_GROUP = 0;
   static final int FIRST_HOME_GROUP = 1;
@@ -32,6 +33,8 @@ final class Bank {
   /** By key, the id of the call that put it. */
   final Map<Integer, Long> entries = new ConcurrentHashMap<>();
 
+  final Annex annex = new Annex();
+
   private Bank() {
     for (int i = 0; i < ACCOUNTS; i++) {
       accounts[i] = new Account();
@@ -39,7 +42,7 @@ final class Bank {
   }
 
   static Bank of(Heap heap) {
-    return heap.root("bank", Bank::new);
+    return heap.root(ROOT, Bank::new);
   }
 
   /** Reads everything, under the locks. */
@@ -58,6 +61,9 @@ final class Bank {
       ledgers.add(page == null ? List.of() : page.ledger());
       remaining.put(key, Objects.requireNonNullElse(entries.get(key), Call.NOBODY));
     }
-    return new FinalHeap(ledgers, balances, remaining);
+    remaining.put(Annex.SWAP_KEY, annex.lastSwapper.get());
+    annex.audit(ledgers);
+    List<Long> queue = annex.queue.stream().map(parcel -> parcel.id).toList();
+    return new FinalHeap(ledgers, balances, remaining, queue);
   }
 }

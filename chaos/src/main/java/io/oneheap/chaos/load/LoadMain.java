@@ -24,19 +24,37 @@ public final class LoadMain {
 
   private static final Duration READER_PAUSE = Duration.ofMillis(4);
   private static final Duration POLL = Duration.ofMillis(10);
-  private static final List<Job> JOBS =
+  private static final List<Job<?>> JOBS =
       List.of(
-          new Job("mixer", 10, Duration.ZERO, Teller::mix),
-          new Job("home", 10, Duration.ZERO, Teller::workAtHome),
-          new Job("dawdler", 1, Duration.ZERO, Teller::dawdle),
-          new Job("own-reader", 1, READER_PAUSE, Teller::readOwnAccount),
-          new Job("own-watcher", 1, READER_PAUSE, Teller::watchOwnAccount),
-          new Job("watcher", 1, READER_PAUSE, Teller::watchAnyGroup));
+          new Job<>("mixer", 10, Duration.ZERO, Teller::new, Teller::mix),
+          new Job<>("home", 10, Duration.ZERO, Teller::new, Teller::workAtHome),
+          new Job<>("dawdler", 1, Duration.ZERO, Teller::new, Teller::dawdle),
+          new Job<>("own-reader", 1, READER_PAUSE, Teller::new, Teller::readOwnAccount),
+          new Job<>("own-watcher", 1, READER_PAUSE, Teller::new, Teller::watchOwnAccount),
+          new Job<>("watcher", 1, READER_PAUSE, Teller::new, Teller::watchAnyGroup),
+          new Job<>("clerk", 3, Duration.ZERO, Clerk::new, Clerk::mix),
+          new Job<>("waiter", 1, Duration.ZERO, Clerk::new, Clerk::awaitBell),
+          new Job<>(
+              "courier",
+              1,
+              READER_PAUSE,
+              (heap, recorder, random, seat) -> new Courier(heap, recorder, random),
+              Courier::work));
 
-  private record Job(String name, int threads, Duration pause, Consumer<Teller> step) {
-    void repeat(Teller teller) {
+  /** Makes the object through which one thread works. */
+  private interface Hire<T> {
+    T worker(Heap heap, Recorder recorder, Random random, int seat);
+  }
+
+  private record Job<T>(String name, int threads, Duration pause, Hire<T> hire, Consumer<T> step) {
+    Runnable forThread(Heap heap, Recorder recorder, Random random, int seat) {
+      T worker = hire.worker(heap, recorder, random, seat);
+      return () -> repeat(worker);
+    }
+
+    private void repeat(T worker) {
       while (true) {
-        step.accept(teller);
+        step.accept(worker);
         if (!pause.isZero()) {
           Await.sleep(pause);
         }
@@ -66,15 +84,14 @@ public final class LoadMain {
 
     Heap heap = Heap.connect();
     List<Recorder> recorders = new ArrayList<>();
-    for (Job job : JOBS) {
+    for (Job<?> job : JOBS) {
       for (int i = 0; i < job.threads; i++) {
         int thread = recorders.size();
         String name = "node-" + node + "-" + thread + "-" + job.name;
         Recorder recorder =
             new Recorder(new CallFile(directory, name), clock, Call.firstId(node, thread));
         recorders.add(recorder);
-        Teller teller = new Teller(heap, recorder, new Random(seeds.nextLong()), seat);
-        new Thread(() -> job.repeat(teller), name).start();
+        new Thread(job.forThread(heap, recorder, new Random(seeds.nextLong()), seat), name).start();
       }
     }
     while (true) {

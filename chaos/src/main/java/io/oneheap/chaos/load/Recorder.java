@@ -1,6 +1,7 @@
 package io.oneheap.chaos.load;
 
 import io.oneheap.BatchRefusedException;
+import io.oneheap.CollectedException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
@@ -14,7 +15,6 @@ import io.oneheap.chaos.history.Span;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
-import java.util.function.Consumer;
 
 /** Runs one thread's calls and writes down what each did. */
 final class Recorder {
@@ -22,6 +22,11 @@ final class Recorder {
   private final Clock clock;
   private long nextId;
   private volatile long servedSinceMicros = -1;
+
+  /** What a call does. */
+  interface Body {
+    void run(Attempt call) throws InterruptedException;
+  }
 
   Recorder(CallFile file, Clock clock, long firstId) {
     this.file = file;
@@ -34,13 +39,15 @@ final class Recorder {
     return servedSinceMicros;
   }
 
-  void call(Kind kind, List<Integer> targets, Consumer<Attempt> body) {
+  void call(Kind kind, List<Integer> targets, Body body) {
     Attempt attempt = new Attempt(nextId++, kind, targets);
     Outcome outcome = Outcome.RETURNED;
     try {
-      body.accept(attempt);
+      body.run(attempt);
     } catch (CancellationException e) {
       outcome = Outcome.ABANDONED;
+    } catch (InterruptedException e) {
+      throw new AssertionError("Nothing interrupts the load", e);
     } catch (RuntimeException e) {
       outcome = outcomeOf(e);
       System.err.println("Call " + attempt.id + " threw " + e);
@@ -55,7 +62,9 @@ final class Recorder {
   }
 
   private static Outcome outcomeOf(RuntimeException e) {
-    if (e instanceof LeaseExpiredException) {
+    if (e instanceof CollectedException || String.valueOf(e).contains("collected as garbage")) {
+      return Outcome.COLLECTED;
+    } else if (e instanceof LeaseExpiredException) {
       return Outcome.LEASE_EXPIRED;
     } else if (e instanceof HeapUnavailableException) {
       return Outcome.UNAVAILABLE;

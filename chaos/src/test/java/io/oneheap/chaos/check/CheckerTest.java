@@ -27,12 +27,69 @@ class CheckerTest {
     story.watch(3, empty(A), transfer.in(B), transfer.in(A));
     story.swap(1, Kind.PUT);
     story.swap(2, Kind.REMOVE);
+    Step offer = story.offer(1);
+    story.take(2, offer);
+    story.open(2, offer.in(0));
+    story.await(3, Duration.ofSeconds(1));
     story.blackOut(1);
     story.write(1, A).ending(Outcome.LEASE_EXPIRED).undone();
     Verdicts verdicts = story.verdicts();
-    assertThat(EnumSet.complementOf(EnumSet.of(Promise.RECOVERING)))
+    assertThat(EnumSet.complementOf(EnumSet.of(Promise.RECOVERING, Promise.FREED)))
         .allMatch(promise -> verdicts.cases(promise) > 0);
     assertBroken();
+  }
+
+  @Test
+  void aLostParcel() {
+    story.offer(1);
+    story.queue.clear();
+    assertBroken(Promise.QUEUED);
+  }
+
+  @Test
+  void aParcelMayGoWithANodeThatDiedTakingIt() {
+    story.take(2, story.offer(1)).ending(Outcome.UNFINISHED).seen = List.of();
+    assertBroken();
+  }
+
+  @Test
+  void aParcelTakenTwice() {
+    Step offer = story.offer(1);
+    story.take(2, offer);
+    story.take(3, offer);
+    assertBroken(Promise.QUEUED);
+  }
+
+  @Test
+  void aParcelThatOvertakes() {
+    story.offer(1);
+    story.take(2, story.offer(3));
+    assertBroken(Promise.QUEUED);
+  }
+
+  @Test
+  void aParcelThatArrivesThoughItsOfferGaveUp() {
+    story.offer(1).ending(Outcome.ABANDONED);
+    assertBroken(Promise.TRUTHFUL);
+  }
+
+  @Test
+  void aParcelThatLacksAPart() {
+    story.open(1, empty(0));
+    assertBroken(Promise.INTACT);
+  }
+
+  @Test
+  void noFaultExcusesACollectedObject() {
+    story.endanger(1);
+    story.open(1, empty(0)).ending(Outcome.COLLECTED);
+    assertBroken(Promise.INTACT, Promise.QUIET);
+  }
+
+  @Test
+  void aWaiterThatSleepsThroughItsSignal() {
+    story.await(1, Kind.WAIT_LIMIT);
+    assertBroken(Promise.WOKEN);
   }
 
   @Test

@@ -29,6 +29,7 @@ final class Story {
 
   final List<List<Long>> ledgers = List.of(new ArrayList<>(), new ArrayList<>());
   final Map<Integer, Long> balances = new HashMap<>();
+  final List<Long> queue = new ArrayList<>();
   long entry = Call.NOBODY;
   long nowMicros;
   private final List<Step> steps = new ArrayList<>();
@@ -106,6 +107,28 @@ final class Story {
     return step;
   }
 
+  Step offer(int node) {
+    Step step = new Step(node, Kind.OFFER, List.of(0), List.of());
+    queue.add(step.id);
+    return step;
+  }
+
+  Step take(int node, Step offer) {
+    queue.remove(Long.valueOf(offer.id));
+    return new Step(node, Kind.TAKE, List.of(0), List.of(offer.in(0)));
+  }
+
+  Step open(int node, Sighting seen) {
+    return new Step(node, Kind.OPEN, List.of(), List.of(seen));
+  }
+
+  Step await(int node, Duration time) {
+    Step step = new Step(node, Kind.WAIT, List.of(), List.of(end(A)));
+    pass(time);
+    step.span = new Span(step.span.fromMicros(), nowMicros);
+    return step;
+  }
+
   void pass(Duration time) {
     nowMicros += time.toNanos() / 1000;
   }
@@ -132,7 +155,7 @@ final class Story {
   Verdicts verdicts() {
     Verdicts verdicts = new Verdicts();
     List<Call> calls = steps.stream().map(Step::toCall).toList();
-    FinalHeap heap = new FinalHeap(ledgers, balances, Map.of(KEY, entry));
+    FinalHeap heap = new FinalHeap(ledgers, balances, Map.of(KEY, entry), queue);
     Checker.check(new History(calls, faults, heap, TIMEOUT), verdicts);
     return verdicts;
   }

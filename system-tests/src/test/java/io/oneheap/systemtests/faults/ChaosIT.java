@@ -24,7 +24,16 @@ class ChaosIT {
             .out();
 
     for (String promise :
-        List.of("saved", "once", "whole", "fresh", "exclusive", "quiet", "recovering")) {
+        List.of(
+            "saved",
+            "once",
+            "whole",
+            "fresh",
+            "exclusive",
+            "queued",
+            "woken",
+            "quiet",
+            "recovering")) {
       assertThat(out).containsPattern("kept +[\\d,]+ cases +" + promise);
     }
     assertThat(directoryNamedIn(out)).doesNotExist();
