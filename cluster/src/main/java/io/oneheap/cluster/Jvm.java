@@ -34,6 +34,11 @@ public record Jvm(Path javaHome, List<String> options, @Nullable String cpus) {
     return new Jvm(javaHome, Stream.concat(options.stream(), more.stream()).toList(), cpus);
   }
 
+  /** Adds options that those it has already override. */
+  Jvm withDefaults(List<String> defaults) {
+    return new Jvm(javaHome, defaults, cpus).plusOptions(options);
+  }
+
   public Jvm withCpus(@Nullable String list) {
     return new Jvm(javaHome, options, list);
   }

@@ -19,6 +19,9 @@ public final class LocalServer {
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(15);
 
+  /** A server's time goes mostly to cache misses, which huge pages make cheaper. */
+  private static final List<String> JVM_OPTIONS = List.of("-XX:+UseTransparentHugePages");
+
   private final int index;
   private final List<Address> addresses;
   private final ClusterSpec spec;
@@ -71,9 +74,12 @@ public final class LocalServer {
     Class<?> main = spec.detached() ? ServerMain.class : TetheredServer.class;
     ProcessBuilder launcher =
         spec.jvm()
+            .withDefaults(JVM_OPTIONS)
             .launcher(Jvm.ownClassPath(), main, arguments())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()));
+    // Lets the store's direct memory lie on huge pages too.
+    launcher.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     pidFile.write(
         (spec.detached() ? Processes.start(launcher) : Processes.startTethered(launcher)).pid());
   }

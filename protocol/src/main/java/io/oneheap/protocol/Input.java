@@ -43,7 +43,7 @@ public final class Input {
   /** Consumes {@code count} bytes and returns their offset in {@link #array}. */
   public int skip(long count) {
     if (count < 0 || count > remaining()) {
-      throw new MalformedException(count + " bytes wanted, " + remaining() + " left");
+      throw tooFew(count);
     }
     position += (int) count;
     return position - (int) count;
@@ -51,7 +51,10 @@ public final class Input {
 
   /** Reads an unsigned byte. */
   public int readByte() {
-    return bytes[skip(1)] & 0xFF;
+    if (position >= end) {
+      throw tooFew(1);
+    }
+    return bytes[position++] & 0xFF;
   }
 
   public boolean readBoolean() {
@@ -59,22 +62,33 @@ public final class Input {
   }
 
   public long readVar() {
+    int at = position;
+    if (at < end && bytes[at] >= 0) {
+      position = at + 1;
+      return bytes[at];
+    }
+    return readLongVar();
+  }
+
+  private long readLongVar() {
     long value = 0;
-    for (int shift = 0; shift < Long.SIZE; shift += 7) {
-      int next = readByte();
+    int at = position;
+    for (int shift = 0; shift < Long.SIZE && at < end; shift += 7) {
+      byte next = bytes[at++];
       value |= (long) (next & 0x7F) << shift;
-      if (next < 0x80) {
+      if (next >= 0) {
+        position = at;
         return value;
       }
     }
-    throw new MalformedException("a number runs past ten bytes");
+    throw new MalformedException("a number is cut short, or runs past ten bytes");
   }
 
   /** Reads a number that must lie between 0 and {@code max}. */
   public int readInt(int max) {
     long value = readVar();
     if (value < 0 || value > max) {
-      throw new MalformedException(value + " is not between 0 and " + max);
+      throw outOfRange(value, max);
     }
     return (int) value;
   }
@@ -108,5 +122,14 @@ public final class Input {
   public String readText() {
     Input text = readSized();
     return new String(bytes, text.position, text.remaining(), StandardCharsets.UTF_8);
+  }
+
+  // Making the messages here keeps the readers small enough for the compiler to inline.
+  private MalformedException tooFew(long count) {
+    return new MalformedException(count + " bytes wanted, " + remaining() + " left");
+  }
+
+  private static MalformedException outOfRange(long value, int max) {
+    return new MalformedException(value + " is not between 0 and " + max);
   }
 }

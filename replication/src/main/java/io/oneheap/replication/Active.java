@@ -6,6 +6,7 @@ import io.oneheap.replication.Message.Offer;
 import io.oneheap.replication.Message.Progress;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -106,9 +107,13 @@ final class Active {
     return true;
   }
 
-  /** Ends the block of this pass, so that it can be written and sent. */
-  void seal() {
+  /**
+   * Ends the block of this pass, so that it can be written and sent. Returns whether any was open.
+   */
+  boolean seal() {
+    long before = log.end();
     builder.flush();
+    return log.end() > before;
   }
 
   void send(List<Link> links) {
@@ -122,8 +127,9 @@ final class Active {
     if (feeds.size() < links.size()) {
       links.forEach(this::offer);
     }
+    Feed first = first();
     for (Feed feed : feeds) {
-      feed.send();
+      feed.send(feed == first);
       if (feed.isFollowed()) {
         needs[feed.link().peer()] = feed.needsFrom();
       }
@@ -133,6 +139,21 @@ final class Active {
       keepFrom = peer == context.self() ? keepFrom : Math.min(keepFrom, needs[peer]);
     }
     storage.setKeepFrom(keepFrom);
+  }
+
+  /**
+   * Returns the feed that gets each block at once: the one that has got furthest. A record needs
+   * only one mirror, so the other takes its blocks in bulk, and gets ahead only if this one stalls.
+   */
+  private @Nullable Feed first() {
+    Feed first = null;
+    for (Feed feed : feeds) {
+      first = first == null || feed.copied() > first.copied() ? feed : first;
+    }
+    if (first != null && feeds.get(0) != first) {
+      Collections.swap(feeds, 0, feeds.indexOf(first)); // So that it also wins a tie.
+    }
+    return first;
   }
 
   private void offer(Link link) {

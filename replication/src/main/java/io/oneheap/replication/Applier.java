@@ -17,13 +17,14 @@ final class Applier {
   private RecordReader records;
   private BlockReader reader;
   private Point applied = Point.ORIGIN;
+  private boolean behind;
 
   Applier(StateMachine machine, Log log, Snapshots snapshots, ReplicaSettings settings) {
     this.machine = machine;
     this.log = log;
     this.snapshots = snapshots;
     this.passBytes = (long) BLOCKS_PER_PASS * settings.blockBytes();
-    this.records = new RecordReader(machine::apply);
+    this.records = new RecordReader(machine::foresee, machine::apply);
     this.reader = log.reader(0);
   }
 
@@ -41,6 +42,11 @@ final class Applier {
     return !needsSnapshot() && reader.position() >= position;
   }
 
+  /** Returns whether the last pass ran out of time, rather than of blocks. */
+  boolean isBehind() {
+    return behind;
+  }
+
   long restoredBytes() {
     return restoring == null ? 0 : restoring.doneBytes();
   }
@@ -56,6 +62,7 @@ final class Applier {
   }
 
   void applyUpTo(long limit) {
+    behind = false;
     if (needsSnapshot()) {
       restore();
     }
@@ -70,6 +77,7 @@ final class Applier {
         applied = new Point(block.view(), block.end());
       }
     }
+    behind = !needsSnapshot();
   }
 
   private void restore() {
@@ -80,7 +88,7 @@ final class Applier {
     }
     if (reading.doneBytes() == reading.file().bytes()) {
       applied = reading.file().point();
-      records = new RecordReader(machine::apply);
+      records = new RecordReader(machine::foresee, machine::apply);
       reader = log.reader(applied.position());
       reading.close();
       restoring = null;
@@ -93,7 +101,7 @@ final class Applier {
       restoring.close();
     }
     applied = Point.ORIGIN;
-    records = new RecordReader((position, chunk) -> machine.restore(chunk));
+    records = new RecordReader(chunks -> {}, (position, chunk) -> machine.restore(chunk));
     machine.reset();
     restoring = snapshots.read();
     return restoring;

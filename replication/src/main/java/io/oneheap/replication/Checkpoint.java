@@ -52,7 +52,10 @@ final class Checkpoint {
         builder.flush();
       }
     }
-    draft.flush();
+    // Each write is forced, and the log's forces queue behind it, so small ones are gathered.
+    if (source == null || draft.addedBytes() - draft.forcedBytes() >= 2L * settings.blockBytes()) {
+      draft.flush();
+    }
     return !draft.isDone();
   }
 

@@ -18,6 +18,9 @@ final class Feed {
   /** A mirror that falls this many times the kept log behind is disconnected. */
   private static final int MAX_LAGS = 3;
 
+  /** How long blocks gather for a mirror that no record is waiting for. */
+  private static final long GATHER_NANOS = 1_000_000;
+
   private final Context context;
   private final Storage storage;
   private final Link link;
@@ -30,6 +33,9 @@ final class Feed {
 
   private boolean good;
   private long progressNanos;
+
+  /** When it last had nothing to send, or sent. */
+  private long sentNanos;
 
   Feed(Context context, Storage storage, Link link, long view) {
     this.context = context;
@@ -99,17 +105,22 @@ final class Feed {
     progressNanos = context.timing().nowNanos();
   }
 
-  void send() {
+  void send(boolean urgent) {
     if (isFollowed() && needsFrom() < storage.log.start()) {
       link.drop("the log that it needs is gone");
     }
+    Timing timing = context.timing();
+    if (!urgent && good && sent() < storage.log.end() && timing.since(sentNanos) < GATHER_NANOS) {
+      return;
+    }
+    sentNanos = timing.nowNanos();
     while (link.isUp() && sent() - forced < context.settings().windowBytes()) {
       Block block = next();
       if (block == null) {
         return;
       }
       if (block.position() == forced) {
-        progressNanos = context.timing().nowNanos();
+        progressNanos = timing.nowNanos();
       }
       link.send(block.bytes());
     }

@@ -4,6 +4,7 @@ import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.replication.Message.Busy;
 import io.oneheap.replication.Message.Hello;
 import io.oneheap.replication.Message.State;
 import java.util.Objects;
@@ -154,6 +155,9 @@ final class Link implements Connection.Listener {
   }
 
   private void receive(Message message) {
+    if (message instanceof Busy) {
+      return;
+    }
     if (!greeted && message instanceof Hello hello) {
       greet(hello);
       return;

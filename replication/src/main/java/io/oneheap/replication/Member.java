@@ -114,6 +114,7 @@ final class Member implements Link.Handler {
     settleRole();
     if (active != null) {
       active.save();
+      ship(active, links); // The disks work on this pass's records while it applies earlier ones.
     } else if (mirror != null) {
       mirror.flush(); // The active waits for this answer, so it goes before applying.
       storage.flush();
@@ -137,6 +138,13 @@ final class Member implements Link.Handler {
       active.send(links);
     }
     storage.advanceCheckpoint();
+  }
+
+  private void ship(Active leader, List<Link> links) {
+    if (leader.isServing() && leader.seal()) {
+      leader.send(links);
+      storage.flush();
+    }
   }
 
   /** Returns what has been found damaged beyond mending, if anything. */

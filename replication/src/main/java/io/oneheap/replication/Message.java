@@ -41,6 +41,9 @@ sealed interface Message {
   /** Blocks follow: the log's after {@code point}, or if there are snapshot bytes, a snapshot's. */
   record Start(long view, Point point, long snapshotBytes) implements Message {}
 
+  /** The sender is in one long pass. It says nothing else, and may come at any time. */
+  record Busy() implements Message {}
+
   /** The mirror has forced the log, or the snapshot that it is being sent, up to here. */
   record Progress(long view, long forced, boolean good) implements Message {}
 }

@@ -3,6 +3,7 @@ package io.oneheap.replication;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
+import io.oneheap.replication.Message.Busy;
 import io.oneheap.replication.Message.Canvass;
 import io.oneheap.replication.Message.Follow;
 import io.oneheap.replication.Message.Hello;
@@ -24,6 +25,7 @@ final class MessageCodec {
   private static final int FOLLOW = 21;
   private static final int START = 22;
   private static final int PROGRESS = 23;
+  private static final int BUSY = 24;
 
   private static final int MAX_SERVERS = 3;
 
@@ -54,6 +56,8 @@ final class MessageCodec {
       m.ends().forEach(end -> write(out, end));
     } else if (message instanceof Start m) {
       write(out.writeByte(START).writeVar(m.view()), m.point()).writeVar(m.snapshotBytes());
+    } else if (message instanceof Busy) {
+      out.writeByte(BUSY);
     }
     return out.toArray();
   }
@@ -70,6 +74,7 @@ final class MessageCodec {
           case FOLLOW -> new Follow(number(in), points(in));
           case START -> new Start(number(in), point(in), number(in));
           case PROGRESS -> new Progress(number(in), number(in), in.readBoolean());
+          case BUSY -> new Busy();
           default -> throw new MalformedException("unknown kind of message");
         };
     if (in.hasRemaining()) {

@@ -2,6 +2,9 @@ package io.oneheap.replication;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
 
 /** Takes consecutive blocks apart into their records. */
 final class RecordReader {
@@ -11,10 +14,16 @@ final class RecordReader {
     void accept(long position, Input record);
   }
 
+  private static final int FORESEEN_RECORDS = 64;
+
+  private final List<Input> next = new ArrayList<>(FORESEEN_RECORDS);
   private final Output parts = new Output();
+  private final Consumer<List<Input>> foresee;
   private final Sink sink;
 
-  RecordReader(Sink sink) {
+  /** {@code foresee} is shown small groups of whole records, before the sink is given them. */
+  RecordReader(Consumer<List<Input>> foresee, Sink sink) {
+    this.foresee = foresee;
     this.sink = sink;
   }
 
@@ -24,14 +33,20 @@ final class RecordReader {
       parts.writeBytes(payload);
       return;
     }
-    while (block.kind() == Block.RECORDS && payload.hasRemaining()) {
-      Input record = payload.readSized();
-      if (parts.size() > 0) {
-        record = parts.writeBytes(record).toInput();
-      }
+    if (block.kind() == Block.RECORDS && parts.size() > 0) {
+      Input record = parts.writeBytes(payload.readSized()).toInput();
       sink.accept(block.position() + payload.position(), record);
-      parts.clear();
     }
     parts.clear();
+    while (block.kind() == Block.RECORDS && payload.hasRemaining()) {
+      while (payload.hasRemaining() && next.size() < FORESEEN_RECORDS) {
+        next.add(payload.readSized());
+      }
+      foresee.accept(next);
+      for (Input record : next) {
+        sink.accept(block.position() + record.position() + record.remaining(), record);
+      }
+      next.clear();
+    }
   }
 }

@@ -123,6 +123,11 @@ public final class Replica {
     return link;
   }
 
+  /** Returns a frame that any thread may send to a peer, to stand in for a late heartbeat. */
+  public static byte[] busyFrame() {
+    return MessageCodec.encode(new Message.Busy());
+  }
+
   /** Runs the timers. A flush must follow. */
   public void tick() {
     if (!closed) {
@@ -146,6 +151,11 @@ public final class Replica {
     if (damage != null) {
       startAfresh(damage);
     }
+  }
+
+  /** Returns whether the last flush stopped applying only to keep its pass short. */
+  public boolean isBehind() {
+    return member.storage.applier.isBehind();
   }
 
   /** Does what a restart with an empty disk would. */

@@ -1,6 +1,7 @@
 package io.oneheap.replication;
 
 import io.oneheap.protocol.Input;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -11,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 public interface StateMachine {
   /** Applies the next saved record. Positions rise, with gaps, and are the same on every server. */
   void apply(long position, Input record);
+
+  /** Shows the records that are applied next, as a hint. It must change and consume nothing. */
+  default void foresee(List<Input> records) {}
 
   /** This server now serves {@code view}, and has applied every record of earlier views. */
   void activated(long view);
@@ -34,7 +38,7 @@ public interface StateMachine {
 
   /** The state as of one moment, read a little at a time while records go on being applied. */
   interface Snapshot {
-    /** Returns the next chunk, of about 1 MB if there is that much, or null after the last. */
+    /** Returns the next chunk, which should fit a block if it can, or null after the last. */
     byte @Nullable [] nextChunk();
 
     /** Called once, also when the snapshot is abandoned. */

@@ -39,7 +39,8 @@ class PeerTest {
           new Follow(5, List.of(Point.ORIGIN, START)),
           new Start(3, Point.ORIGIN, 0),
           new Start(3, START, 100),
-          new Progress(5, 41, true));
+          new Progress(5, 41, true),
+          new Message.Busy());
 
   private final SplittableRandom random = new SplittableRandom(1);
   private Rig rig;
@@ -85,6 +86,19 @@ class PeerTest {
   }
 
   @Test
+  void aPeerThatOnlySaysItIsBusyStaysConnected() {
+    Peer busy = connect(0);
+    Peer silent = connect(1);
+    for (int round = 0; round < 100; round++) {
+      busy.say(Replica.busyFrame());
+      rig.settle();
+    }
+
+    assertThat(silent.closed).isTrue();
+    assertThat(busy.closed).isFalse();
+  }
+
+  @Test
   void aPeerWithAnotherListOfServersIsRefused() {
     Peer peer = new Peer().say(new Hello(3, 0, 1, Rig.HEAP));
 
@@ -126,7 +140,7 @@ class PeerTest {
       } catch (MalformedException e) {
         continue;
       }
-      new RecordReader((position, record) -> records[0]++).read(accepted);
+      new RecordReader(group -> {}, (position, record) -> records[0]++).read(accepted);
     }
     assertThat(records[0]).isPositive();
   }

@@ -196,6 +196,9 @@ final class Active implements SavedState.Observer {
   }
 
   @Override
+  public void foresee(LongList ids) {}
+
+  @Override
   public void beforeBatch(Records.Batch batch) {
     moments.beforeBatch(batch);
   }

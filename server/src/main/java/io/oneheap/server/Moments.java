@@ -6,6 +6,8 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Want;
 import io.oneheap.store.ObjectStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
@@ -68,7 +70,9 @@ final class Moments {
     if (open.isEmpty()) {
       return;
     }
-    for (long id : ObjectStore.check(batch.changes()).toLongArray()) {
+    LongList changed = new LongArrayList();
+    ObjectStore.addChanged(batch.changes(), changed);
+    for (long id : changed.toLongArray()) {
       ArrayDeque<Past> kept = pastsById.computeIfAbsent(id, unused -> new ArrayDeque<>(1));
       if (kept.isEmpty() || kept.getLast().untilStamp() <= newestStamp) {
         ObjectStore.Version now = saved.store().read(id);

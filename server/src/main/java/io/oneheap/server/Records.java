@@ -3,6 +3,7 @@ package io.oneheap.server;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import org.jspecify.annotations.Nullable;
 
 /** The records in a stripe's log. Each begins with the format's version and its kind. */
 final class Records {
@@ -122,6 +123,12 @@ final class Records {
       case CALLS -> to.calls(in);
       default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
     }
+  }
+
+  /** Returns the changes of a record that is a batch, without consuming it. */
+  static @Nullable Input changesIn(Input record) {
+    Input in = record.duplicate();
+    return readKind(in) == BATCH ? readBatch(in).changes() : null;
   }
 
   private static Batch readBatch(Input in) {

@@ -7,8 +7,10 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.replication.StateMachine;
 import io.oneheap.store.ObjectStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -23,8 +25,16 @@ final class SavedState implements Records.Visitor {
   private static final int ANSWERS_CHUNK = 20;
   private static final int CHUNK_BYTES = 1 << 20;
 
+  /**
+   * A longer batch mostly creates objects, and reading it once more would cost more than it saves.
+   */
+  private static final int FORESEEN_BYTES = 1 << 10;
+
   /** Hears what each record did, once it has done it. */
   interface Observer {
+    /** A hint that these objects will change next. */
+    void foresee(LongList ids);
+
     /** The exception: this comes while the store still has what the batch will replace. */
     void beforeBatch(Records.Batch batch);
 
@@ -41,6 +51,7 @@ final class SavedState implements Records.Visitor {
 
   private final ObjectStore store;
   private final Counters counters;
+  private final LongList foreseen = new LongArrayList();
   private Roster roster = new Roster();
   private SavedAnswers answers = new SavedAnswers(roster);
   private long lastStamp;
@@ -76,6 +87,21 @@ final class SavedState implements Records.Visitor {
   /** Returns what is left of the {@link Grace}, or up to a second more. */
   long graceNanos() {
     return graceNanos;
+  }
+
+  /** Has the processor fetch what these records will change, for all of them at once. */
+  void foresee(List<Input> records, @Nullable Observer watching) {
+    foreseen.clear();
+    for (Input record : records) {
+      Input changes = record.remaining() < FORESEEN_BYTES ? Records.changesIn(record) : null;
+      if (changes != null) {
+        ObjectStore.addChanged(changes, foreseen);
+      }
+    }
+    store.warm(foreseen);
+    if (watching != null) {
+      watching.foresee(foreseen);
+    }
   }
 
   void apply(Input record, @Nullable Observer watching) {

@@ -143,6 +143,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     outboxes.flush();
   }
 
+  /** Returns whether the last flush left work for the next, which should follow without a wait. */
+  public boolean isBehind() {
+    return replica.isBehind();
+  }
+
   public ServerStatus status() {
     ReplicaStatus log = replica.status();
     String catchUp =
@@ -270,6 +275,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
       if (active != null) {
         active.log.recordApplied();
       }
+    }
+
+    @Override
+    public void foresee(List<Input> records) {
+      saved.foresee(records, active);
     }
 
     @Override

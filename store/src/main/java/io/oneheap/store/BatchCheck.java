@@ -5,28 +5,35 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 
 /** Checks what can be known of a batch without a store. */
 final class BatchCheck implements Changes.Visitor {
-  private final LongArrayList ids = new LongArrayList();
+  private final LongList ids;
 
-  private BatchCheck() {}
+  private BatchCheck(LongList ids) {
+    this.ids = ids;
+  }
+
+  static void addChanged(Input changes, LongList to) {
+    Changes.read(changes.duplicate(), new BatchCheck(to));
+  }
 
   static LongArrayList check(Input changes) {
     if (changes.remaining() > Limits.BATCH_BYTES) {
       throw new MalformedException("a batch is longer than " + Limits.BATCH_BYTES + " bytes");
     }
-    BatchCheck check = new BatchCheck();
-    Changes.read(changes.duplicate(), check);
-    long[] ids = check.ids.elements();
-    Arrays.sort(ids, 0, check.ids.size());
-    for (int i = 1; i < check.ids.size(); i++) {
+    LongArrayList changed = new LongArrayList(4);
+    addChanged(changes, changed);
+    long[] ids = changed.elements();
+    Arrays.sort(ids, 0, changed.size());
+    for (int i = 1; i < changed.size(); i++) {
       if (ids[i] == ids[i - 1]) {
         throw new MalformedException("a batch names object " + ids[i] + " twice");
       }
     }
-    return check.ids;
+    return changed;
   }
 
   @Override

@@ -11,7 +11,11 @@ record Cell(Region region, long start) implements Source {
   private static final int STAMP = 8;
   private static final int TYPE = 16;
   private static final int EPOCH = 20;
+
+  /** The body's size, and above it one bit that says it is known to hold no reference. */
   private static final int SIZE = 24;
+
+  private static final int LEAF = 1 << 30;
 
   /** The mark, and below it one bit for doubt. */
   private static final int GARBAGE = 28;
@@ -36,7 +40,16 @@ record Cell(Region region, long start) implements Source {
   /** Returns the bytes of the body. */
   @Override
   public int size() {
-    return region.getInt(start + SIZE);
+    return region.getInt(start + SIZE) & ~LEAF;
+  }
+
+  /** Returns whether the body was found to hold no reference, and has not changed since. */
+  boolean isLeaf() {
+    return (region.getInt(start + SIZE) & LEAF) != 0;
+  }
+
+  void setLeaf() {
+    region.putInt(start + SIZE, size() | LEAF);
   }
 
   /** Returns what a {@link Marking} last left here. It is this server's own, and never saved. */
@@ -57,6 +70,7 @@ record Cell(Region region, long start) implements Source {
     region.putLong(start + ID, id);
   }
 
+  /** Every change to the body must call this. */
   void setSize(int bodyBytes) {
     region.putInt(start + SIZE, bodyBytes);
   }

@@ -1,8 +1,7 @@
 package io.oneheap.store;
 
 import io.oneheap.protocol.Limits;
-import it.unimi.dsi.fastutil.HashCommon;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
@@ -30,12 +29,23 @@ final class Cells {
   /** An entry of the id table at its average load. */
   private static final int TABLE_BYTES = 32;
 
-  /** The id table grows one shard at a time, so that no rehash stalls the stripe. */
-  private static final int SHARD_BITS = 8;
+  private static final int LINE_BYTES = 64;
+
+  /** Past this much of a cell, the processor foresees a sequential read by itself. */
+  private static final int MAX_WARMED_BYTES = 24 * LINE_BYTES;
+
+  /** What more cells than this brought into the cache could be gone before its use. */
+  private static final int MAX_WARMED_CELLS = 256;
 
   private final Slabs slabs;
   private final @Nullable Region[] regions = new Region[SIZE_CLASSES];
-  private final @Nullable Long2LongOpenHashMap[] shards = new Long2LongOpenHashMap[1 << SHARD_BITS];
+  private final IdTable table = new IdTable();
+  private final long[] warming = new long[MAX_WARMED_CELLS];
+
+  /** Keeps the compiler from dropping the loads that {@link #warm} exists for. */
+  @SuppressWarnings("unused")
+  private long warmed;
+
   private long count;
   private long usedBytes;
 
@@ -62,11 +72,40 @@ final class Cells {
   }
 
   @Nullable Cell find(long id) {
-    Long2LongOpenHashMap shard = shards[shardOf(id)];
-    long address = shard == null ? -1 : shard.getOrDefault(id, -1L);
-    return address < 0
+    long address = table.get(id);
+    return address == IdTable.ABSENT
         ? null
-        : new Cell(region((int) address & ((1 << CLASS_BITS) - 1)), address >>> CLASS_BITS);
+        : new Cell(region(classAt(address)), address >>> CLASS_BITS);
+  }
+
+  /**
+   * Brings objects into the processor's cache. Finding one takes two misses, the second of which
+   * waits for the first. Taking each step for all the objects in turn lets their misses overlap.
+   */
+  void warm(LongList ids) {
+    int wanted = Math.min(ids.size(), MAX_WARMED_CELLS);
+    long sum = 0;
+    for (int i = 0; i < wanted; i++) {
+      sum += table.warm(ids.getLong(i));
+    }
+    int found = 0;
+    for (int i = 0; i < wanted; i++) {
+      warming[found] = table.get(ids.getLong(i));
+      found += warming[found] == IdTable.ABSENT ? 0 : 1;
+    }
+    for (int i = 0; i < found; i++) {
+      sum += region(classAt(warming[i])).getLong(warming[i] >>> CLASS_BITS);
+    }
+    for (int i = 0; i < found; i++) {
+      int sizeClass = classAt(warming[i]);
+      int bytes = Math.min(CELL_BYTES[sizeClass], MAX_WARMED_BYTES);
+      sum += region(sizeClass).touch(warming[i] >>> CLASS_BITS, bytes, LINE_BYTES);
+    }
+    warmed = sum;
+  }
+
+  private static int classAt(long address) {
+    return (int) address & ((1 << CLASS_BITS) - 1);
   }
 
   /** Returns a cell whose body, stamp, type and epoch are yet to be written. */
@@ -98,7 +137,7 @@ final class Cells {
   }
 
   void remove(Cell cell) {
-    shard(cell.id()).remove(cell.id());
+    table.remove(cell.id());
     free(cell);
   }
 
@@ -125,7 +164,7 @@ final class Cells {
 
   void clear() {
     Arrays.stream(regions).filter(Objects::nonNull).forEach(region -> region.truncate(0));
-    Arrays.fill(shards, null);
+    table.clear();
     count = 0;
     usedBytes = 0;
   }
@@ -135,19 +174,6 @@ final class Cells {
   }
 
   private void record(Cell cell, int sizeClass) {
-    shard(cell.id()).put(cell.id(), cell.start() << CLASS_BITS | sizeClass);
-  }
-
-  private Long2LongOpenHashMap shard(long id) {
-    Long2LongOpenHashMap shard = shards[shardOf(id)];
-    if (shard == null) {
-      shard = new Long2LongOpenHashMap(1);
-      shards[shardOf(id)] = shard;
-    }
-    return shard;
-  }
-
-  private static int shardOf(long id) {
-    return (int) (HashCommon.murmurHash3(id) >>> (Long.SIZE - SHARD_BITS));
+    table.put(cell.id(), cell.start() << CLASS_BITS | sizeClass);
   }
 }

@@ -20,6 +20,9 @@ import org.jspecify.annotations.Nullable;
  * exist, such as an empty bucket or a condemned object, reads as stamp 0, type 0 and no slots.
  */
 public final class ObjectStore {
+  /** The size of the buffers that a large store asks for. It never lets go of one. */
+  public static final int SLAB_BYTES = Slabs.BYTES;
+
   /**
    * A bucket that names no map is indexed under a well-known id, so it stays until it is emptied.
    */
@@ -160,6 +163,16 @@ public final class ObjectStore {
     return owners.isEmpty() ? NO_MAP : owners;
   }
 
+  /** Makes a use of these objects that follows soon several times quicker. It changes nothing. */
+  public void warm(LongList ids) {
+    cells.warm(ids);
+  }
+
+  /** Adds the ids of the objects that a checked batch changes, without consuming it. */
+  public static void addChanged(Input changes, LongList to) {
+    BatchCheck.addChanged(changes, to);
+  }
+
   /** Returns the stamp of an object's last change. */
   public long stamp(long id) {
     Cell cell = shown(id);
@@ -183,6 +196,20 @@ public final class ObjectStore {
     readBuffer.clear();
     cell.copy(0, cell.size(), readBuffer);
     return readBuffer.toInput();
+  }
+
+  /** Returns whether an object holds a reference. For most that hold none, it need not be read. */
+  public boolean hasReferences(long id) {
+    Cell cell = shown(id);
+    if (cell == null || cell.isLeaf()) {
+      return false;
+    }
+    boolean[] found = {false};
+    Body.skip(body(cell), ref -> found[0] = true);
+    if (!found[0]) {
+      cell.setLeaf();
+    }
+    return found[0];
   }
 
   /** Reports each id that an object refers to, in slot order. {@code to} may use the store. */
@@ -223,7 +250,7 @@ public final class ObjectStore {
   }
 
   /**
-   * Appends the snapshot's next chunk: at most about a megabyte and one more object.
+   * Appends the snapshot's next chunk: at most 128 KB and one more object.
    *
    * @return whether more chunks follow; if not, the snapshot has ended
    */

@@ -74,6 +74,17 @@ final class Region {
     slab(at).putInt(offset(at), value);
   }
 
+  /** Loads one byte in each {@code stride} of a range, as far as its first slab goes. */
+  int touch(long from, int count, int stride) {
+    ByteBuffer slab = slab(from);
+    int last = Math.min(offset(from) + count, BYTES) - 1;
+    int sum = slab.get(last);
+    for (int at = offset(from) + stride; at < last; at += stride) {
+      sum += slab.get(at);
+    }
+    return sum;
+  }
+
   void read(long from, int count, Output to) {
     int start = to.reserve(count);
     for (int done = 0; done < count; ) {

@@ -21,10 +21,12 @@ import io.oneheap.store.ObjectStore.Version;
 final class Snapshot {
   private static final int FORMAT_VERSION = 2;
   private static final Verdict.Fate[] FATES = Verdict.Fate.values();
-  private static final int CHUNK_BYTES = 1 << 20;
+
+  /** Requests wait while a chunk is made, which at this size takes about 50 µs. */
+  private static final int CHUNK_BYTES = 128 << 10;
 
   /** Bounds a chunk's time when the cursor meets only cells that are not owed. */
-  private static final int CHUNK_CELLS = 1 << 15;
+  private static final int CHUNK_CELLS = 1 << 12;
 
   private final Cells cells;
 

@@ -60,6 +60,16 @@ class ObjectStoreTest {
   }
 
   @Test
+  void objectFoundToHaveNoReferencesHasThemOnceOneIsSetInPlace() {
+    apply(new Batch().on(A).create(1, values(1, 2)));
+    assertThat(store.hasReferences(A)).isFalse();
+    assertThat(bytes(store.read(A).body())).isEqualTo(bytes(values(1, 2)));
+
+    apply(new Batch().on(A).set(0, new Ref(5)));
+    assertThat(store.hasReferences(A)).isTrue();
+  }
+
+  @Test
   void objectMayReachTheLimitButNotPassIt() {
     int lastSlot = Limits.OBJECT_BYTES - 5 - 1;
     apply(new Batch().on(A).create(1, Batch.body(1, List.of())).set(lastSlot, 7L));

@@ -3,13 +3,11 @@ package io.oneheap.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
 import io.netty.channel.SimpleChannelInboundHandler;
-import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.DecoderException;
 import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
@@ -19,16 +17,12 @@ import io.oneheap.protocol.net.Connection;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
-import java.util.Queue;
-import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
-/** One socket. Only its loop touches the channel or calls the listener. */
+/** One socket. Only its loop reads it, closes it or calls the listener. */
 @SuppressWarnings("FutureReturnValueIgnored")
 final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
   private static final System.Logger LOG = System.getLogger(SocketConnection.class.getName());
@@ -37,24 +31,21 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implem
 
   private final EventLoop loop;
   private final Listener listener;
-
-  /** All sends pass through here, so that one made on the loop cannot overtake an earlier one. */
-  private final Queue<byte[]> outbox = new ConcurrentLinkedQueue<>();
-
-  private final AtomicBoolean writeScheduled = new AtomicBoolean();
-  private final AtomicLong queuedBytes = new AtomicLong();
+  private final Executor writer;
   private volatile boolean closing;
-  private volatile boolean reading = true;
-  private @Nullable SocketChannel channel;
+  private volatile @Nullable Sender sender;
+  private @Nullable NioSocketChannel channel;
   private boolean ended;
 
-  SocketConnection(EventLoop loop, Listener listener) {
+  /** The socket is written by tasks given to {@code writer}, on any thread. */
+  SocketConnection(EventLoop loop, Listener listener, Executor writer) {
     this.loop = loop;
     this.listener = listener;
+    this.writer = writer;
   }
 
-  void attach(Channel socket) {
-    channel = (SocketChannel) socket;
+  void attach(NioSocketChannel socket) {
+    channel = socket;
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
     socket.config().setConnectTimeoutMillis(CONNECT_MILLIS);
     socket
@@ -85,7 +76,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implem
       return;
     }
     try {
-      Channel socket = new NioSocketChannel();
+      NioSocketChannel socket = new NioSocketChannel();
       attach(socket);
       loop.register(socket);
       socket
@@ -104,64 +95,16 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implem
 
   @Override
   public void send(byte[] frame) {
-    if (closing) {
-      return;
+    Sender open = sender;
+    if (open != null && !closing) {
+      open.send(frame);
     }
-    queuedBytes.addAndGet(FRAME_HEADER_BYTES + frame.length);
-    outbox.add(frame);
-    if (loop.inEventLoop()) {
-      write();
-    } else if (writeScheduled.compareAndSet(false, true)) {
-      later(loop, this::write);
-    }
-  }
-
-  private void write() {
-    writeScheduled.set(false);
-    if (channel == null) {
-      return;
-    }
-    for (byte[] frame = outbox.poll(); frame != null; frame = outbox.poll()) {
-      int bytes = FRAME_HEADER_BYTES + frame.length;
-      try {
-        channel
-            .write(channel.alloc().ioBuffer(bytes).writeInt(frame.length).writeBytes(frame))
-            .addListener(
-                written -> {
-                  queuedBytes.addAndGet(-bytes);
-                  if (!written.isSuccess()) {
-                    close();
-                  }
-                });
-      } catch (OutOfMemoryError e) {
-        // No later frame may follow one that was lost.
-        channel.close();
-        throw e;
-      }
-    }
-    channel.flush();
   }
 
   @Override
   public long queuedBytes() {
-    return queuedBytes.get();
-  }
-
-  void setReading(boolean wanted) {
-    if (reading != wanted) {
-      reading = wanted;
-      if (loop.inEventLoop()) {
-        updateReading();
-      } else {
-        later(loop, this::updateReading);
-      }
-    }
-  }
-
-  private void updateReading() {
-    if (channel != null) {
-      channel.config().setAutoRead(reading || closing);
-    }
+    Sender open = sender;
+    return open == null ? 0 : open.queuedBytes();
   }
 
   @Override
@@ -182,16 +125,17 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implem
     }
     ended = true;
     closing = true;
-    SocketChannel socket = channel;
+    NioSocketChannel socket = channel;
+    Sender open = sender;
+    if (open != null) {
+      open.finish();
+    }
     if (socket != null && socket.isActive()) {
-      write();
-      updateReading();
       socket.shutdownOutput();
       loop.schedule(() -> socket.close(), LINGER_MILLIS, TimeUnit.MILLISECONDS);
     } else if (socket != null) {
       socket.close();
     }
-    outbox.clear();
     try {
       listener.closed(this);
     } catch (RuntimeException e) {
@@ -202,6 +146,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implem
   @Override
   public void channelActive(ChannelHandlerContext context) {
     if (!closing) {
+      sender = new Sender((NioSocketChannel) context.channel(), writer, this::close);
       listener.opened(this);
     }
   }

@@ -1,14 +1,15 @@
 package io.oneheap.transport;
 
 import io.netty.bootstrap.ServerBootstrap;
-import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
 import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioServerSocketChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.netty.util.concurrent.EventExecutor;
 import io.oneheap.protocol.net.Address;
@@ -17,14 +18,16 @@ import io.oneheap.protocol.net.Network;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Frames over TCP, on daemon threads. Any thread may call it and its connections. Listeners run on
- * its threads, always the same one for a connection, and must not block.
+ * Frames over TCP, on daemon threads. Any thread may call it and its connections, and a send is
+ * written by the thread that makes it. Listeners run on its threads, always the same one for a
+ * connection, and must not block.
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class SocketNetwork implements Network, AutoCloseable {
@@ -40,15 +43,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
     resolver = Executors.newCachedThreadPool(new DefaultThreadFactory(threadName + "-dns", true));
   }
 
-  /**
-   * Pauses or resumes reading from one of this class's connections. Frames that are already read
-   * still reach the listener. A paused connection may not notice that its peer has closed.
-   */
-  public static void setReading(Connection connection, boolean reading) {
-    ((SocketConnection) connection).setReading(reading);
-  }
-
-  /** Returns the first of the threads. A send on a connection's own thread is written at once. */
+  /** Returns the first of the threads. */
   public ScheduledExecutorService loop() {
     return loops.iterator().next();
   }
@@ -59,16 +54,21 @@ public final class SocketNetwork implements Network, AutoCloseable {
    * @throws UncheckedIOException if the port is taken, or the host is not this machine
    */
   public void listen(Address address, Connection.Listener listener) {
+    listen(address, listener, loops, Runnable::run);
+  }
+
+  void listen(
+      Address address, Connection.Listener listener, EventLoopGroup readers, Executor writer) {
     ChannelFuture bound =
         new ServerBootstrap()
-            .group(loops)
+            .group(loops, readers)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
             .childHandler(
-                new ChannelInitializer<>() {
+                new ChannelInitializer<NioSocketChannel>() {
                   @Override
-                  protected void initChannel(Channel channel) {
-                    new SocketConnection(channel.eventLoop(), listener).attach(channel);
+                  protected void initChannel(NioSocketChannel channel) {
+                    new SocketConnection(channel.eventLoop(), listener, writer).attach(channel);
                   }
                 })
             .bind(new InetSocketAddress(address.host(), address.port()))
@@ -83,7 +83,12 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
   @Override
   public Connection dial(Address address, Connection.Listener listener) {
-    SocketConnection connection = new SocketConnection(loops.next(), listener);
+    return dial(address, listener, loops.next(), Runnable::run);
+  }
+
+  Connection dial(
+      Address address, Connection.Listener listener, EventLoop reader, Executor writer) {
+    SocketConnection connection = new SocketConnection(reader, listener, writer);
     connection.dial(address, resolver);
     return connection;
   }

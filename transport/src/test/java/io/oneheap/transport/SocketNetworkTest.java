@@ -1,6 +1,7 @@
 package io.oneheap.transport;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.protocol.Limits;
@@ -16,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.AfterEach;
@@ -29,6 +31,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 class SocketNetworkTest {
   private static final String CLOSED = "closed";
   private static final byte[] POISON = {-1};
+  private static final byte[] STALL = {-2};
 
   private final SocketNetwork servers = new SocketNetwork("server", 2);
   private final SocketNetwork nodes = new SocketNetwork("node", 1);
@@ -86,10 +89,12 @@ class SocketNetworkTest {
   void lastFrameArrivesThoughTheCloserHasUnreadInput() throws Exception {
     Connection dialled = dial();
     Connection accepted = server.next(Connection.class);
-    SocketNetwork.setReading(accepted, false);
+    dialled.send(STALL);
     dialled.send(new byte[8 << 20]);
+    server.next(byte[].class);
     accepted.send(new byte[] {7});
     accepted.close();
+    server.stall.countDown();
     assertThat(node.next(byte[].class)).containsExactly(7);
     assertThat(node.next(String.class)).isEqualTo(CLOSED);
   }
@@ -106,20 +111,50 @@ class SocketNetworkTest {
   }
 
   @Test
-  void pausedConnectionHoldsBackItsSender() throws Exception {
+  void busyReaderHoldsBackItsSenderAndThenGetsAllInOrder() throws Exception {
     Connection dialled = dial();
-    Connection accepted = server.next(Connection.class);
-    SocketNetwork.setReading(accepted, false);
+    server.next(Connection.class);
+    dialled.send(STALL);
+    server.next(byte[].class);
     for (int i = 0; i < 64; i++) {
-      dialled.send(new byte[1 << 20]);
+      dialled.send(ByteBuffer.allocate(i % 2 == 0 ? 2 << 20 : 4).putInt(i).array());
     }
     TimeUnit.MILLISECONDS.sleep(300);
     assertThat(dialled.queuedBytes()).isPositive();
-    SocketNetwork.setReading(accepted, true);
+    server.stall.countDown();
     for (int i = 0; i < 64; i++) {
-      server.next(byte[].class);
+      assertThat(ByteBuffer.wrap(server.next(byte[].class)).getInt()).isEqualTo(i);
     }
     assertThat(nodes.loop().submit(dialled::queuedBytes).get()).isZero();
+  }
+
+  @Test
+  void polledNetworkCallsOnlyItsOwnerAndKeepsOrderAcrossItsWriters() throws Exception {
+    int frames = 20_000;
+    Address polledAddress = freeAddress();
+    try (PolledNetwork polled = new PolledNetwork("polled")) {
+      Events owner = new Events();
+      polled.listen(polledAddress, owner);
+      nodes.dial(polledAddress, node);
+      node.next(Connection.class).send(new byte[] {7});
+      TimeUnit.MILLISECONDS.sleep(100);
+      assertThat(owner.heard).isEmpty();
+      while (owner.heard.size() < 2) {
+        polled.poll(1_000_000);
+      }
+      Connection accepted = owner.next(Connection.class);
+      for (int i = 0; i < frames; i++) {
+        accepted.send(ByteBuffer.allocate(4).putInt(i).array());
+        if (i % 10 == 0) {
+          polled.poll(0);
+        }
+      }
+      accepted.close();
+    }
+    for (int i = 0; i < frames; i++) {
+      assertThat(ByteBuffer.wrap(node.next(byte[].class)).getInt()).isEqualTo(i);
+    }
+    assertThat(node.next(String.class)).isEqualTo(CLOSED);
   }
 
   @ParameterizedTest
@@ -175,6 +210,7 @@ class SocketNetworkTest {
 
   private static final class Events implements Connection.Listener {
     final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
+    final CountDownLatch stall = new CountDownLatch(1);
 
     <T> T next(Class<T> kind) throws InterruptedException {
       return kind.cast(heard.take());
@@ -191,6 +227,9 @@ class SocketNetworkTest {
         throw new IllegalStateException("a failure that the test asked for");
       }
       heard.add(frame);
+      if (Arrays.equals(frame, STALL)) {
+        assertThatCode(stall::await).doesNotThrowAnyException();
+      }
     }
 
     @Override

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.replication.ReplicaStatus.Phase;
 import io.oneheap.simulator.world.FakeProcess.Death;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** When a view must change, and when it must not. Times are simulated. */
@@ -44,6 +45,19 @@ class ViewChangeTest extends Story {
     network.healAll();
     assertServiceIsUndisturbedFor(5 * SECOND);
     awaitHealth();
+  }
+
+  @Test
+  void whicheverMirrorFallsSilentTheOtherSavesInItsPlaceWithinAFewTicks() {
+    for (ToyServer mirror : List.of(b, c, b)) {
+      network.isolate(mirror.host());
+      for (int step = 0; step < 20; step++) {
+        int before = saved();
+        assertThat(await(() -> saved() > before)).isLessThan(50 * MILLISECOND);
+      }
+      network.healAll();
+      awaitHealth();
+    }
   }
 
   @Test
