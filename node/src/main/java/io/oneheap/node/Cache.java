@@ -1,6 +1,5 @@
 package io.oneheap.node;
 
-import it.unimi.dsi.fastutil.HashCommon;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.Consumer;
@@ -10,26 +9,41 @@ import org.jspecify.annotations.Nullable;
 /**
  * Bounds the bytes of the node's copies, and chooses which to evict.
  *
- * <p>A handle starts in a short queue, where the burst of reads that loaded it does not count as
- * use. It is then <i>watched</i> on probation. If it is used there it moves to the main queue, and
- * otherwise it is evicted, so a scan displaces only probation. Watching hides the handle's clean
- * version: the next read takes the slow path once, and the fast path needs no bookkeeping.
+ * <p>A handle starts on probation. It moves on to the main queue if there is room, or if it is in
+ * regular use, counting its uses before a recent eviction. Otherwise it is evicted. So a scan
+ * displaces only probation, and what is rarely used dies young, which costs the JVM's collector
+ * nothing. Probation is short, but grows while most of what it evicts comes back. In the main queue
+ * each use buys one more round.
  *
- * <p>An object that comes back soon after its eviction goes straight to the main queue. Without
- * that, a working set larger than probation could never displace an old one.
+ * <p>The cache hears of a use by <i>watching</i> a handle, which hides its clean version: the next
+ * read takes the slow path once, and the fast path needs no bookkeeping. The reads that follow
+ * closely belong to the same use, so a handle is watched again only after a short delay, and one in
+ * regular use only when its turn for eviction comes.
  */
 final class Cache {
-  private static final int FRESH_SHARE = 50;
-  private static final int PROBATION_SHARE = 10;
+  /** Probation always has room for what is fetched ahead of its use, up to a tenth of the cache. */
+  private static final int MIN_PROBATION = 4096;
+
+  private static final int REGULAR_USES = 3;
+
+  /** The delay ends after two ticks, or when this many handles, or this share, are in it. */
+  private static final int MAX_IN_USE = 1024;
+
+  private static final int IN_USE_SHARE = 50;
 
   final Handles handles;
-  private final ArrayDeque<Handle> fresh = new ArrayDeque<>();
   private final ArrayDeque<Handle> probation = new ArrayDeque<>();
   private final ArrayDeque<Handle> main = new ArrayDeque<>();
+  private final Ghosts ghosts = new Ghosts();
   private final long capacityBytes;
 
-  /** The ids of recent evictions, each overwriting whichever had its place. */
-  private long[] ghosts = new long[1];
+  /** The handles that will be watched again after the delay, oldest first. */
+  private final ArrayDeque<Handle> inUse = new ArrayDeque<>();
+
+  private int inUseAtLastTick;
+
+  /** How many handles probation may have, before its bounds are applied. */
+  private double probationTarget;
 
   private long bytes;
   private long evictions;
@@ -57,15 +71,40 @@ final class Cache {
     return handle;
   }
 
-  /** Notes a use, and brings an evicted or new handle in. */
+  /** Brings an evicted or new handle in. */
+  void admit(Handle handle) {
+    if (!handle.isCached()) {
+      handles.hold(handle);
+      probation.add(handle);
+      handle.uses = ghosts.uses(handle.id());
+      probationTarget += handle.uses > 0 ? 1 : 0;
+      handle.watched = true;
+      reweigh(handle);
+    }
+  }
+
+  /** Admits a handle, and notes a use. */
   void use(Handle handle) {
-    handle.watched = false;
     admit(handle);
+    if (handle.watched) {
+      handle.watched = false;
+      handle.uses = (byte) Math.min(REGULAR_USES, handle.uses + 1);
+      if (handle.uses < REGULAR_USES) {
+        inUse.add(handle);
+      } else {
+        reweigh(handle);
+      }
+    }
   }
 
   /** Recounts a cached handle whose copy has changed. */
   void reweigh(Handle handle) {
-    long weight = Handle.WEIGHT_BYTES + (handle.copy == null ? 0 : handle.copy.weightBytes());
+    Slots copy = handle.copy;
+    WireLeaf leaf = copy == null || handle.uses < REGULAR_USES ? null : copy.wireLeaf();
+    if (leaf != null) {
+      leaf.settle();
+    }
+    long weight = Handle.WEIGHT_BYTES + (copy == null ? 0 : copy.weightBytes());
     bytes += weight - handle.cachedBytes;
     handle.cachedBytes = weight;
   }
@@ -74,25 +113,41 @@ final class Cache {
     queues().forEach(queue -> queue.forEach(action));
   }
 
+  void tick() {
+    while (inUseAtLastTick > 0) {
+      endOldestUse();
+    }
+    inUseAtLastTick = inUse.size();
+  }
+
   /** Evicts down to the capacity. {@code letGo} frees a handle's state, or refuses if in use. */
   void trim(Predicate<Handle> letGo) {
-    handles.forgetCollected();
-    int count = fresh.size() + probation.size() + main.size();
+    handles.tidy();
+    int count = probation.size() + main.size();
     // Small queues are sized as shares of a full cache at the present average weight.
     double fullCount = (double) count * capacityBytes / Math.max(1, bytes);
-    while (fresh.size() > fullCount / FRESH_SHARE) {
-      watch(fresh.remove(), probation);
+    while (inUse.size() > Math.min(MAX_IN_USE, fullCount / IN_USE_SHARE)) {
+      endOldestUse();
     }
-    for (int steps = 3 * count; bytes > capacityBytes && steps > 0; steps--) {
-      boolean fromProbation = main.isEmpty() || probation.size() > fullCount / PROBATION_SHARE;
-      Handle handle = fromProbation ? probation.poll() : main.poll();
-      if (handle == null) {
-        watch(fresh.remove(), probation);
-      } else if (handle.watched && handle.pins == 0 && letGo.test(handle)) {
-        evict(handle, count);
+    double least = Math.min(MIN_PROBATION, fullCount / 10);
+    probationTarget = Math.max(least, Math.min(probationTarget, fullCount / 2));
+    for (int steps = (REGULAR_USES + 2) * count; bytes > capacityBytes && steps > 0; steps--) {
+      boolean onProbation = main.isEmpty() || probation.size() > probationTarget;
+      Handle handle = onProbation ? probation.remove() : main.remove();
+      boolean idle = handle.watched && handle.uses < (onProbation ? REGULAR_USES : 1);
+      if (idle && handle.pins == 0 && letGo.test(handle)) {
+        ghosts.add(handle.id(), handle.uses, count);
+        evict(handle);
+        probationTarget = Math.max(least, probationTarget - (onProbation ? 0.5 : 0));
       } else {
-        watch(handle, main);
+        handle.uses = (byte) Math.max(0, handle.uses - 1);
+        watch(handle);
+        main.add(handle);
       }
+    }
+    // Near the bound there is no room: whatever moved on now would displace another handle.
+    while (probation.size() > probationTarget && bytes < capacityBytes - capacityBytes / 100) {
+      main.add(probation.remove());
     }
   }
 
@@ -104,7 +159,7 @@ final class Cache {
   /** Goes once round each queue, a few handles at a time, and so leaves them in their order. */
   final class Pass {
     private int queue;
-    private int left = fresh.size();
+    private int left = probation.size();
 
     /** Evicts each handle whose state {@code letGo} frees. Returns whether the pass has ended. */
     boolean advance(int steps, Predicate<Handle> letGo) {
@@ -116,8 +171,7 @@ final class Cache {
         } else if (handle == null) {
           left = queues.get(queue).size();
         } else if (handle.pins == 0 && letGo.test(handle)) {
-          handle.clean = null;
-          evict(handle, 0);
+          evict(handle);
         } else {
           queues.get(queue).add(handle);
         }
@@ -127,35 +181,31 @@ final class Cache {
   }
 
   private List<ArrayDeque<Handle>> queues() {
-    return List.of(fresh, probation, main);
+    return List.of(probation, main);
   }
 
-  private void admit(Handle handle) {
-    if (!handle.isCached()) {
-      handles.hold(handle);
-      (ghosts[ghostIndex(handle)] == handle.id() ? main : fresh).add(handle);
-      reweigh(handle);
+  private void endOldestUse() {
+    Handle handle = inUse.remove();
+    inUseAtLastTick = Math.max(0, inUseAtLastTick - 1);
+    if (handle.isCached()) {
+      watch(handle);
     }
   }
 
-  private static void watch(Handle handle, ArrayDeque<Handle> queue) {
+  private static void watch(Handle handle) {
     handle.watched = true;
-    handle.clean = null;
-    queue.add(handle);
-  }
-
-  private int ghostIndex(Handle handle) {
-    return (int) HashCommon.mix(handle.id()) & (ghosts.length - 1);
-  }
-
-  private void evict(Handle handle, int cachedCount) {
-    if (ghosts.length < cachedCount / 2) {
-      ghosts = new long[Integer.highestOneBit(cachedCount)];
+    handle.close();
+    WireLeaf leaf = handle.copy == null ? null : handle.copy.wireLeaf();
+    if (leaf != null) {
+      leaf.shrink();
     }
-    ghosts[ghostIndex(handle)] = handle.id();
+  }
+
+  private void evict(Handle handle) {
     bytes -= handle.cachedBytes;
     handle.cachedBytes = 0;
     handle.watched = false;
+    handle.close();
     handles.holdWeakly(handle);
     evictions++;
   }

@@ -109,7 +109,7 @@ final class Copies {
     List<Want> wants = new ArrayList<>();
     for (Handle handle : handles) {
       if (handle.goodCopy() == null && fetches.putIfAbsent(handle, new ArrayList<>()) == null) {
-        cache.use(handle);
+        cache.admit(handle);
         handle.pins++;
         wants.add(Wants.of(handle));
       }
@@ -155,14 +155,14 @@ final class Copies {
     cache.forEach(
         handle -> {
           handle.followed = false;
-          handle.clean = null;
+          handle.close();
         });
     wakeAllWatchers();
   }
 
   /** Sends every read to the slow path, where it waits for the lease. */
   void hideAll() {
-    cache.forEach(handle -> handle.clean = null);
+    cache.forEach(Handle::close);
   }
 
   /** Notes that the stripe has the object. With {@code followed}, it is the image as created. */
@@ -192,8 +192,10 @@ final class Copies {
             && handle.overlays == null
             && (ceilingStamp == Long.MAX_VALUE || handle.isAsOldAs(ceilingStamp));
     Slots clean = same && !handle.watched && !lease.isSuspended() ? handle.goodCopy() : null;
-    if (handle.clean != clean) {
-      handle.clean = clean;
+    if (clean == null) {
+      handle.close();
+    } else {
+      handle.open(clean);
     }
   }
 

@@ -12,6 +12,7 @@ public final class Handle extends Ref {
   /** Estimates a handle, its table entry and its Java instance. */
   static final int WEIGHT_BYTES = 160;
 
+  private static final int[] NO_FIELDS = {};
   private static final AtomicReferenceFieldUpdater<Handle, Object> INSTANCE =
       AtomicReferenceFieldUpdater.newUpdater(Handle.class, Object.class, "instance");
 
@@ -29,7 +30,15 @@ public final class Handle extends Ref {
   private volatile @Nullable Runnable prerequisite;
 
   /** Non-null only while every thread would read exactly this. See {@link Copies#refresh}. */
-  volatile @Nullable Slots clean;
+  private volatile @Nullable Slots clean;
+
+  /** The first slots of {@link #clean}, or none. It saves a field's read two dependent loads. */
+  private volatile @Nullable Object[] cleanValues = Slots.NO_VALUES;
+
+  private volatile int[] fieldSlots = NO_FIELDS;
+
+  /** Its place in {@link Handles}, or -1 while it has none. */
+  int place = -1;
 
   int type;
   Creation creation;
@@ -64,6 +73,9 @@ public final class Handle extends Ref {
   /** Set by the cache and cleared by the next use, which is how the cache hears of one. */
   boolean watched;
 
+  /** How often the cache has heard of a use, less the times that this has been spared for it. */
+  byte uses;
+
   /** The last of this node's reports in answer to which the stripe called it unreachable. */
   int unreachableIn;
 
@@ -82,7 +94,23 @@ public final class Handle extends Ref {
   /** Gives a new object its first image, before any other thread can know of its handle. */
   void define(Slots image) {
     copy = image;
-    clean = image;
+    open(image);
+  }
+
+  /** Lets every thread read this version with no lock. */
+  void open(Slots version) {
+    if (clean != version) {
+      cleanValues = version.leadingValues();
+      clean = version;
+    }
+  }
+
+  /** Sends every read to the slow path. */
+  void close() {
+    if (clean != null) {
+      cleanValues = Slots.NO_VALUES;
+      clean = null;
+    }
   }
 
   /** Returns the object's type. It is known once the object has been read. */
@@ -93,6 +121,22 @@ public final class Handle extends Ref {
   /** Returns the version that every thread would read now, or null: then ask {@link Node#read}. */
   public @Nullable Slots clean() {
     return clean;
+  }
+
+  /**
+   * Returns the first slots of {@link #clean}, perhaps none, in an array that nobody may change.
+   */
+  public @Nullable Object[] cleanValues() {
+    return cleanValues;
+  }
+
+  /** Returns the slot of each of the instance's fields, or none until the runtime has said. */
+  public int[] fieldSlots() {
+    return fieldSlots;
+  }
+
+  public void fieldSlots(int[] slots) {
+    fieldSlots = slots;
   }
 
   /** Returns whether the node's cache holds this now. The answer may be slightly out of date. */

@@ -1,8 +1,10 @@
 package io.oneheap.node;
 
-import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongIterators;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.ref.ReferenceQueue;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -10,18 +12,33 @@ import org.jspecify.annotations.Nullable;
  * reference for each. An evicted one is held weakly, which keeps {@code ==} stable.
  */
 final class Handles {
-  private final Long2ObjectOpenHashMap<Handle> cached = new Long2ObjectOpenHashMap<>();
-  private final Long2ObjectOpenHashMap<WeakHandle> evicted = new Long2ObjectOpenHashMap<>();
+  /** One collection by the JVM can free a great many, and callers wait while they are forgotten. */
+  private static final int FORGOTTEN_AT_ONCE = 512;
+
+  private final Long2IntOpenHashMap places = new Long2IntOpenHashMap();
+
+  /**
+   * Each is a {@link Handle}, a {@link WeakHandle} or free. Places are given out in order: the
+   * JVM's collector rescans an old array around each store, which a hash table would scatter.
+   */
+  private @Nullable Object[] entries = new Object[16];
+
+  private int nextPlace;
+
+  /** Made for references, and held strongly for a moment: their copies often follow at once. */
+  private final List<Handle> referred = new ArrayList<>();
+
   private final ReferenceQueue<Handle> collected = new ReferenceQueue<>();
   private final LocalCollector collector;
 
   Handles(LocalCollector collector) {
     this.collector = collector;
+    places.defaultReturnValue(-1);
   }
 
   /** Returns a cached handle. Unlike {@link #find}, this never depends on the collector. */
   @Nullable Handle cached(long id) {
-    return cached.get(id);
+    return entry(id) instanceof Handle handle && handle.isCached() ? handle : null;
   }
 
   /** Returns the id's handle, or a new one that the caller must pass to {@link #hold}. */
@@ -35,38 +52,75 @@ final class Handles {
     Handle handle = existing(id);
     if (handle == null) {
       handle = new Handle(id, Handle.Creation.SAVED);
-      holdWeakly(handle);
+      hold(handle);
+      referred.add(handle);
     }
     return handle;
   }
 
   @Nullable Handle existing(long id) {
-    Handle handle = cached.get(id);
-    WeakHandle entry = handle == null ? evicted.get(id) : null;
-    return entry == null ? handle : entry.get();
+    Object entry = entry(id);
+    return entry instanceof WeakHandle weak ? weak.get() : (Handle) entry;
   }
 
   /** Returns the id of every handle, apart from new objects that no batch has carried. */
   long[] ids() {
-    forgetCollected();
-    long[] ids = cached.keySet().toArray(new long[cached.size() + evicted.size()]);
-    LongIterators.unwrap(evicted.keySet().iterator(), ids, cached.size(), evicted.size());
-    return ids;
+    forgetCollected(Integer.MAX_VALUE);
+    return places.keySet().toLongArray();
   }
 
   void hold(Handle handle) {
-    cached.put(handle.id(), handle);
-    evicted.remove(handle.id());
+    // A finalizer can bring back a handle whose place has gone to another.
+    Object entry = handle.place < 0 ? null : entries[handle.place];
+    if (entry != handle && !(entry instanceof WeakHandle weak && weak.refersTo(handle))) {
+      handle.place = freePlace();
+      int collectedPlace = places.put(handle.id(), handle.place);
+      if (collectedPlace >= 0) {
+        entries[collectedPlace] = null;
+      }
+    }
+    entries[handle.place] = handle;
   }
 
   void holdWeakly(Handle handle) {
-    cached.remove(handle.id());
-    evicted.put(handle.id(), collector.watch(handle, collected));
+    entries[handle.place] = collector.watch(handle, collected);
+    forgetCollected(2); // So forgetting keeps up with any rate of eviction.
   }
 
-  void forgetCollected() {
-    for (WeakHandle entry; (entry = (WeakHandle) collected.poll()) != null; ) {
-      evicted.remove(entry.id, entry);
+  /** Loosens the handles that never entered the cache, and forgets some that were collected. */
+  void tidy() {
+    for (Handle handle : referred) {
+      if (!handle.isCached()) {
+        holdWeakly(handle);
+      }
     }
+    referred.clear();
+    forgetCollected(FORGOTTEN_AT_ONCE);
+  }
+
+  private void forgetCollected(int limit) {
+    WeakHandle entry;
+    for (int done = 0; done < limit && (entry = (WeakHandle) collected.poll()) != null; done++) {
+      if (entries[entry.place] == entry) {
+        entries[entry.place] = null;
+        places.remove(entry.id);
+      }
+    }
+  }
+
+  private @Nullable Object entry(long id) {
+    int place = places.get(id);
+    return place < 0 ? null : entries[place];
+  }
+
+  private int freePlace() {
+    if (places.size() >= entries.length / 4 * 3) {
+      nextPlace = entries.length;
+      entries = Arrays.copyOf(entries, 2 * entries.length);
+    }
+    while (entries[nextPlace] != null) {
+      nextPlace = (nextPlace + 1) & (entries.length - 1);
+    }
+    return nextPlace;
   }
 }

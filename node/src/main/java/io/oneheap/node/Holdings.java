@@ -126,7 +126,7 @@ final class Holdings {
     }
     boolean unused = handle.watched;
     handle.watched = true;
-    handle.clean = null;
+    handle.close();
     return unused;
   }
 }

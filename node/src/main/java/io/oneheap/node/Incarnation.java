@@ -86,6 +86,7 @@ final class Incarnation implements ToNode {
       copies.hideAll();
     }
     stalls.wakeOverdue();
+    cache.tick();
     holdings.tick();
     calls.tick();
     desks.tick();

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,6 +107,35 @@ public final class Node implements AutoCloseable {
   public Slots read(Strand strand, Handle handle) {
     Slots clean = handle.clean();
     return clean != null ? clean : runner.block(() -> core.read(strand, handle));
+  }
+
+  /** Returns an object's latest version, as read under its own read lock. */
+  public Slots readLocked(Strand strand, long id) {
+    return readLocked(strand, () -> core.handle(id), lock -> lock);
+  }
+
+  /** Returns an object's latest version, as read under its guard. */
+  public Slots readGuarded(Strand strand, Handle object) {
+    return readLocked(strand, () -> core.guardOf(object), lock -> object);
+  }
+
+  private Slots readLocked(Strand strand, Supplier<Handle> locks, UnaryOperator<Handle> objects) {
+    Slots version =
+        runner.call(
+            () -> {
+              Handle lock = locks.get();
+              return core.tryReadLocked(strand, lock, objects.apply(lock));
+            });
+    if (version != null) {
+      return version;
+    }
+    Handle lock = runner.call(locks);
+    acquire(strand, lock, Mode.READ);
+    try {
+      return read(strand, objects.apply(lock));
+    } finally {
+      release(strand, lock);
+    }
   }
 
   /** Asks for copies without waiting for them. */

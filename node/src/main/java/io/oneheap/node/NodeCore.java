@@ -99,6 +99,27 @@ public final class NodeCore {
     }
   }
 
+  /**
+   * Does the work of taking a read lock, reading an object and releasing the lock, if none of them
+   * would wait or leave a trace. Otherwise it returns null, and need not be repeated.
+   */
+  public @Nullable Slots tryReadLocked(Strand strand, Handle lock, Handle object) {
+    boolean free =
+        !strand.isInSnapshot()
+            && strand.body == null
+            && sections.mayGoOn(strand)
+            && node.locks.isFreeFor(strand, lock, Mode.READ)
+            && lock.lock != null
+            && lock.lock.dependencies.newestUnsettled() == null;
+    if (!free) {
+      return null;
+    }
+    node.cache.use(lock);
+    node.cache.use(object);
+    node.copies.refresh(object);
+    return object.clean();
+  }
+
   /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */
   public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
     if (strand.holds(handle) || strand.isInSnapshot() || strand.body != null) {

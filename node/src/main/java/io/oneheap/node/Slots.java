@@ -9,7 +9,9 @@ import io.oneheap.protocol.Values;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.IntConsumer;
 import java.util.function.IntFunction;
@@ -22,13 +24,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>It is a tree with 64 children to a branch, and versions share what they have in common. An
  * object of up to 64 slots is one leaf. Changing one slot of a large one copies only the path to
- * it. A leaf is an {@code Object[]} of values or, if the body is packed, a {@code byte[]}.
+ * it. A leaf is an {@code Object[]} of values or, if the body is packed, a {@code byte[]}. A small
+ * object that came from the stripe is a {@link WireLeaf} instead.
  */
 public final class Slots {
   private static final int BITS = 6;
   private static final int FAN = 1 << BITS;
   private static final int MASK = FAN - 1;
-  private static final Object[] NO_VALUES = {};
+  static final Object[] NO_VALUES = {};
+
+  /** A body of fewer bytes would be no smaller as a {@link WireLeaf}. */
+  private static final int MIN_WIRE_LEAF_BYTES = 64;
+
   private static final VarHandle SHORTS = view(short[].class);
   private static final VarHandle INTS = view(int[].class);
   private static final VarHandle LONGS = view(long[].class);
@@ -38,7 +45,7 @@ public final class Slots {
 
   private final Object root;
 
-  /** The first leaf of a body of values, which is all that a plain object has. */
+  /** The first leaf of a body of decoded values, which is all that a plain object has. */
   private final @Nullable Object[] first;
 
   private final int length;
@@ -46,13 +53,17 @@ public final class Slots {
   private final byte width;
   private final long weight;
 
+  /** See {@link #references}. Threads that race to fill it find equal, immutable lists. */
+  private @Nullable List<Handle> references;
+
   private Slots(Object root, int length, int width, long weight) {
     this.root = root;
     this.length = length;
     this.shift = (byte) shiftFor(length);
     this.width = (byte) width;
     this.weight = weight;
-    this.first = width == Body.VALUES ? (Object[]) node(0, 0) : NO_VALUES;
+    this.first =
+        width == Body.VALUES && root instanceof Object[] ? (Object[]) node(0, 0) : NO_VALUES;
   }
 
   /** Returns a body of these values. */
@@ -95,7 +106,9 @@ public final class Slots {
   static Slots read(Input in, LongFunction<Handle> handles) {
     int width = Body.readWidth(in);
     int length = Body.readLength(in);
-    if (width == Body.VALUES) {
+    if (width == Body.VALUES && length <= FAN && in.remaining() >= MIN_WIRE_LEAF_BYTES) {
+      return new Slots(new WireLeaf(in, length, handles), length, width, 0);
+    } else if (width == Body.VALUES) {
       return values(length, slot -> Values.read(in, handles));
     }
     Object root =
@@ -140,6 +153,41 @@ public final class Slots {
     return slot < length ? ((Object[]) node(0, slot))[slot & MASK] : null;
   }
 
+  /** Returns the first slots of a body of values, in an array that nobody may change. */
+  @Nullable Object[] leadingValues() {
+    return root instanceof WireLeaf leaf ? leaf.values() : first;
+  }
+
+  /** Returns what the first 64 slots refer to, directly or inside values. It decodes nothing. */
+  List<Handle> references() {
+    if (root instanceof WireLeaf leaf) {
+      return leaf.references();
+    }
+    List<Handle> known = references;
+    if (known == null) {
+      List<Handle> found = new ArrayList<>(0);
+      for (Object value : first) {
+        addReferences(value, found);
+      }
+      known = List.copyOf(found);
+      references = known;
+    }
+    return known;
+  }
+
+  private static void addReferences(@Nullable Object value, List<Handle> found) {
+    if (value instanceof Handle handle) {
+      found.add(handle);
+    } else if (value instanceof Composite composite) {
+      composite.parts().forEach(part -> addReferences(part, found));
+    }
+  }
+
+  /** Returns the leaf that can change between bytes and values, if this has one. */
+  @Nullable WireLeaf wireLeaf() {
+    return root instanceof WireLeaf leaf ? leaf : null;
+  }
+
   /** Returns a slot of a packed body, extended with its sign. */
   public long bits(int slot) {
     byte[] leaf = (byte[]) node(0, Objects.checkIndex(slot, length));
@@ -178,16 +226,38 @@ public final class Slots {
 
   /** Estimates the heap that this keeps alive. */
   long weightBytes() {
-    return 48 + (long) length * (width == Body.VALUES ? 4 : width) + weight;
+    long slots = (long) length * (width == Body.VALUES ? 4 : width);
+    return 56 + (root instanceof WireLeaf leaf ? leaf.weightBytes() : slots + weight);
+  }
+
+  /** Returns an equal version with an ordinary leaf, whose weight is exact. */
+  private Slots unwired(WireLeaf leaf) {
+    @Nullable Object[] values = leaf.values();
+    long sum = 0;
+    for (Object value : values) {
+      sum += weigh(value);
+    }
+    Slots plain = new Slots(values, length, width, sum);
+    plain.references = leaf.references();
+    return plain;
   }
 
   /** Applies {@link io.oneheap.protocol.Changes.Visitor#set}. */
   Slots with(int slot, @Nullable Object value) {
-    if (slot >= length) {
+    if (root instanceof WireLeaf leaf) {
+      return unwired(leaf).with(slot, value);
+    } else if (slot >= length) {
       return splice(length, 0, slot + 1 - length).with(slot, value);
     }
-    long gained = width == Body.VALUES ? weigh(value) - weigh(get(slot)) : 0;
-    return new Slots(copyPath(root, shift, slot, value), length, width, weight + gained);
+    Object old = width == Body.VALUES ? get(slot) : null;
+    long gained = width == Body.VALUES ? weigh(value) - weigh(old) : 0;
+    Slots next = new Slots(copyPath(root, shift, slot, value), length, width, weight + gained);
+    next.references = mayRefer(old) || mayRefer(value) ? null : references;
+    return next;
+  }
+
+  private static boolean mayRefer(@Nullable Object value) {
+    return value instanceof Ref || value instanceof Composite;
   }
 
   private Object copyPath(Object node, int level, int slot, @Nullable Object value) {
@@ -205,6 +275,9 @@ public final class Slots {
 
   /** Applies {@link io.oneheap.protocol.Changes.Visitor#splice}. */
   Slots splice(int wantedIndex, int wantedRemoved, int inserted) {
+    if (root instanceof WireLeaf leaf) {
+      return unwired(leaf).splice(wantedIndex, wantedRemoved, inserted);
+    }
     int index = Math.min(wantedIndex, length);
     int removed = Math.min(wantedRemoved, length - index);
     long lost = 0;
@@ -240,7 +313,7 @@ public final class Slots {
 
   /** Returns the branch, or at level 0 the leaf, that holds a slot. */
   private Object node(int level, int slot) {
-    Object node = root;
+    Object node = root instanceof WireLeaf leaf ? leaf.values() : root;
     for (int at = shift; at > level; at -= BITS) {
       node = ((Object[]) node)[(slot >>> at) & MASK];
     }

@@ -1,7 +1,5 @@
 package io.oneheap.node;
 
-import io.oneheap.protocol.Body;
-import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.Want;
 import java.util.ArrayList;
 import java.util.List;
@@ -12,7 +10,6 @@ import java.util.List;
  */
 final class Wants {
   private static final int MAX_NEIGHBOURS = 32;
-  private static final int MAX_SLOTS_SEARCHED = 64;
 
   private Wants() {}
 
@@ -39,16 +36,9 @@ final class Wants {
     found.add(start);
     for (int i = 0; i < found.size(); i++) {
       Slots slots = found.get(i).copy;
-      if (slots == null || slots.width() != Body.VALUES) {
-        continue;
-      }
-      int end = Math.min(slots.length(), MAX_SLOTS_SEARCHED);
-      for (int slot = 0; slot < end && found.size() < MAX_NEIGHBOURS; slot++) {
-        if (slots.get(slot) instanceof Ref ref) {
-          Handle neighbour = ref instanceof Handle known ? known : cache.peek(ref.id());
-          if (neighbour != null && neighbour.copy != null && !found.contains(neighbour)) {
-            found.add(neighbour);
-          }
+      for (Handle neighbour : slots == null ? List.<Handle>of() : slots.references()) {
+        if (found.size() < MAX_NEIGHBOURS && neighbour.copy != null && !found.contains(neighbour)) {
+          found.add(neighbour);
         }
       }
     }

@@ -2,6 +2,8 @@ package io.oneheap.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.Arrays;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -13,7 +15,7 @@ class CacheTest {
   @Test
   void aScanTenTimesTheCacheLeavesTheHotSetInPlace() {
     for (int round = 0; round < 3; round++) {
-      LongStream.rangeClosed(1, 520).forEach(this::use); // The last 20 are still fresh.
+      LongStream.rangeClosed(1, 520).forEach(this::use);
     }
     for (long id = 1_000; id < 11_000; id++) {
       use(id);
@@ -39,11 +41,48 @@ class CacheTest {
     Handle pinned = cache.handle(1);
     pinned.pins++;
     Handle idle = cache.handle(2);
-    LongStream.range(10, 5_000).forEach(this::use);
+    for (long id = 10; id < 10_000; id++) {
+      for (int uses = 0; uses < 3; uses++) {
+        use(id);
+        cache.tick();
+        cache.tick();
+      }
+    }
 
     assertThat(pinned.isCached()).isTrue();
     assertThat(idle.isCached()).isFalse();
     assertThat(cache.handle(2)).isSameAs(idle);
+  }
+
+  @Test
+  void whatIsUsedInBurstsIsSoonFetchedOnlyOnce() {
+    LongStream.range(100_000, 101_000).forEach(this::use);
+    int misses = 0;
+    for (long id = 1_000; id < 21_000; id++) {
+      misses = id == 20_000 ? 0 : misses;
+      for (long lag : new long[] {0, 110, 220}) { // Further apart than the shortest probation.
+        misses += cache.peek(id - lag) == null ? 1 : 0;
+        use(id - lag);
+      }
+    }
+
+    assertThat(misses).isBetween(1_000, 1_100);
+  }
+
+  @Test
+  void aSkewedLoadHitsNearlyAsOftenAsTheBestFixedChoice() {
+    double[] cumulative = new double[10_000];
+    Arrays.setAll(cumulative, rank -> Math.pow(rank + 1, -0.99));
+    Arrays.parallelPrefix(cumulative, Double::sum);
+    Random random = new Random(1);
+    int hits = 0;
+    for (int read = -200_000; read < 100_000; read++) {
+      long id = Math.abs(Arrays.binarySearch(cumulative, random.nextDouble(cumulative[9_999])));
+      hits += read >= 0 && cache.peek(id) != null ? 1 : 0;
+      use(id);
+    }
+
+    assertThat(hits / 100_000.0).isGreaterThan(cumulative[999] / cumulative[9_999] - 0.05);
   }
 
   private void use(long id) {

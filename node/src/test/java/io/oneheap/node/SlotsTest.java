@@ -2,6 +2,7 @@ package io.oneheap.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Output;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -50,8 +51,32 @@ class SlotsTest {
       slots.write(out);
       Slots decoded = Slots.read(out.toInput(), id -> Handle.create(id, 1));
       assertThat(contents(decoded)).isEqualTo(twin);
-      assertThat(decoded.weightBytes()).isEqualTo(slots.weightBytes());
+      assertThat(decoded.splice(0, 0, 0).weightBytes()).isEqualTo(slots.weightBytes());
     }
+  }
+
+  @Test
+  void aWireLeafKeepsItsValuesAndHandlesThroughShrinkingAndSettling() {
+    Handle child = Handle.create(7, 1);
+    Object[] values = {"x".repeat(100), 1L << 40, child, new Composite(3, "part", child)};
+    Output out = new Output();
+    Slots.of(values).write(out);
+    Slots slots = Slots.read(out.toInput(), id -> child);
+    WireLeaf leaf = slots.wireLeaf();
+    long asBytes = slots.weightBytes();
+
+    assertThat(slots.references()).containsExactly(child, child);
+    assertThat(contents(slots)).containsExactly(values);
+    assertThat(slots.get(0)).isSameAs(slots.get(0));
+    leaf.shrink();
+    assertThat(contents(slots)).containsExactly(values);
+    leaf.settle();
+    leaf.shrink();
+    assertThat(contents(slots)).containsExactly(values);
+    assertThat(slots.get(2)).isSameAs(child);
+    assertThat(slots.weightBytes()).isGreaterThan(asBytes);
+    assertThat(slots.with(1, 2L).references()).containsExactly(child, child);
+    assertThat(slots.with(2, null).references()).containsExactly(child);
   }
 
   @Test

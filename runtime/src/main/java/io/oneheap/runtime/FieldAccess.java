@@ -87,7 +87,7 @@ public final class FieldAccess {
   }
 
   public static @Nullable Object getObject(Handle handle, int number) {
-    return Shared.load(Shared.read(handle), layoutOf(handle).slot(number));
+    return Shared.load(box(handle, number));
   }
 
   /** A string is stored as it is, so its reads need none of the code for references. */
@@ -95,8 +95,20 @@ public final class FieldAccess {
     return box(handle, number);
   }
 
+  /** The compiler copies this into every read of a field, so each instruction counts many times. */
   private static @Nullable Object box(Handle handle, int number) {
-    return Shared.read(handle).get(layoutOf(handle).slot(number));
+    int[] slots = handle.fieldSlots();
+    @Nullable Object[] values = handle.cleanValues();
+    int slot = number < slots.length ? slots[number] : Integer.MAX_VALUE;
+    return slot < values.length ? values[slot] : SlowRead.of(handle, number);
+  }
+
+  /** Reads a field's slot value through the node. */
+  static @Nullable Object slotValue(Handle handle, int number) {
+    if (handle.fieldSlots().length == 0) {
+      handle.fieldSlots(layoutOf(handle).slots());
+    }
+    return Shared.read(handle).get(handle.fieldSlots()[number]);
   }
 
   public static boolean getBoolean(Handle handle, int number) {

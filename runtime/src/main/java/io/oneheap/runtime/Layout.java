@@ -138,6 +138,11 @@ final class Layout implements Kind {
     return slots[number];
   }
 
+  /** Returns the slot of each field, in an array that nobody may change. */
+  int[] slots() {
+    return slots;
+  }
+
   boolean isVolatile(int number) {
     return Modifier.isVolatile(fields[number].getModifiers());
   }

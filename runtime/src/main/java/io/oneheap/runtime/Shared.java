@@ -41,7 +41,7 @@ public final class Shared {
   /** Returns one version of an object. It may wait for a copy. */
   public static Slots read(Handle handle) {
     Slots clean = handle.clean();
-    return clean != null ? clean : SlowRead.of(handle);
+    return clean != null ? clean : node().read(node().strand(), handle);
   }
 
   /** Returns the Java value in a slot, fit for any caller. */
@@ -51,11 +51,12 @@ public final class Shared {
 
   /** Returns the Java value in a slot, for woven code: an array is not shown. */
   static @Nullable Object load(Slots version, int slot) {
-    Object value = version.get(slot);
+    return load(version.get(slot));
+  }
+
+  static @Nullable Object load(@Nullable Object value) {
     if (value instanceof Handle handle) {
       return instanceOf(handle);
-    } else if (value instanceof Ref) {
-      return instanceOf(node().resolve(version, slot));
     }
     return value instanceof Composite composite ? instanceOf(composite) : value;
   }

@@ -1,16 +1,15 @@
 package io.oneheap.runtime;
 
 import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.Slots;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import org.jspecify.annotations.Nullable;
 
 /**
- * The read that has to ask the node, kept out of line. All field reads share one branch profile, so
- * the compiler takes this path for hot everywhere and would copy it into each of them. It cannot
- * see through a method handle that is not a constant.
+ * The read of a field that has to ask the node, kept out of line. All field reads share one branch
+ * profile, so the compiler takes this path for hot everywhere and would copy it into each of them.
+ * It cannot see through a method handle that is not a constant.
  */
 final class SlowRead {
   @SuppressWarnings("FieldCanBeFinal") // Being final would make it a constant.
@@ -18,9 +17,9 @@ final class SlowRead {
 
   private SlowRead() {}
 
-  static Slots of(Handle handle) {
+  static @Nullable Object of(Handle handle, int number) {
     try {
-      return (Slots) read.invokeExact(handle);
+      return (Object) read.invokeExact(handle, number);
     } catch (RuntimeException | Error e) {
       throw e;
     } catch (Throwable checked) {
@@ -28,17 +27,15 @@ final class SlowRead {
     }
   }
 
-  static Slots read(Handle handle) {
-    Node node = Shared.node();
-    return node.read(node.strand(), handle);
-  }
-
   private static MethodHandle find() {
     try {
       return MethodHandles.lookup()
-          .findStatic(SlowRead.class, "read", MethodType.methodType(Slots.class, Handle.class));
+          .findStatic(
+              FieldAccess.class,
+              "slotValue",
+              MethodType.methodType(Object.class, Handle.class, int.class));
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("SlowRead.read", e);
+      throw new LinkageError("FieldAccess.slotValue", e);
     }
   }
 }

@@ -20,11 +20,13 @@ final class Census {
   /** What an idle core may keep: connections, cache, idle grants, scratch and old results. */
   private static final Set<String> LASTING =
       Set.of(
-          "Cache.fresh",
           "Cache.probation",
           "Cache.main",
-          "Handles.cached",
-          "Handles.evicted",
+          "Ghosts.newer",
+          "Ghosts.older",
+          "Handles.places",
+          "Slots.references",
+          "WireLeaf.references",
           "Locks.all",
           "StripeLink.lines",
           "Batches.recalledRefusals",

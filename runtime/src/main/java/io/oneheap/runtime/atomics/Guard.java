@@ -40,14 +40,7 @@ public final class Guard implements AutoCloseable {
   /** Returns an object's latest version. While the grant is here, that sends nothing. */
   public static Slots read(Handle object) {
     Node node = Shared.node();
-    Strand strand = node.strand();
-    Handle lock = node.guardOf(object);
-    node.acquire(strand, lock, Mode.READ);
-    try {
-      return node.read(strand, object);
-    } finally {
-      node.release(strand, lock);
-    }
+    return node.readGuarded(node.strand(), object);
   }
 
   /** Writes one slot, and returns when that and the thread's earlier writes are saved. */

@@ -90,7 +90,7 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
   private Slots lookUp(Object key) {
     Strand strand = reader();
     long hash = KeyHash.of(key);
-    return hash == KeyHash.NONE ? Slots.of() : table.read(strand, table.bucket(hash));
+    return hash == KeyHash.NONE ? Slots.of() : table.read(strand, hash);
   }
 
   private int find(Slots version, Object key) {

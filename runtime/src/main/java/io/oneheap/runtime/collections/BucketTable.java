@@ -40,7 +40,7 @@ public final class BucketTable {
 
   /** Returns the slot value under a name, with a reference as its handle, or null. */
   public @Nullable Object get(Strand strand, String name) {
-    return valueOf(read(strand, bucket(StableHash.ofText(name))), name);
+    return valueOf(read(strand, StableHash.ofText(name)), name);
   }
 
   /** Returns the slot value under a name. If there is none, saves one made for the partition. */
@@ -149,13 +149,10 @@ public final class BucketTable {
     return strand.isAtomic() ? node.draftedBuckets(strand) : List.of();
   }
 
-  Slots read(Strand strand, Handle bucket) {
-    node.acquire(strand, bucket, Mode.READ);
-    try {
-      return readLocked(strand, bucket);
-    } finally {
-      node.release(strand, bucket);
-    }
+  Slots read(Strand strand, long keyHash) {
+    Slots version = node.readLocked(strand, bucketId(keyHash));
+    node.requireUncollected(strand, map);
+    return version;
   }
 
   /** Runs {@code change} under a bucket's write lock, and publishes what the strand has written. */
