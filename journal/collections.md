@@ -67,14 +67,36 @@ function that takes another lock, so it waits only for the first and adds those 
 
 ## What a subclass cannot do
 
-`PriorityQueue` was written, as a sorted list, and then withdrawn. Its `spliterator()` is final and reads the
-private array, so any caller would have seen a shared queue as empty. Rewriting woven call sites would not
-reach libraries. `EnumMap` and `BitSet` read the private state of their arguments in the same way, and
-`EnumSet` cannot be extended. All four are refused, with a remedy.
+`PriorityQueue.spliterator()` is final and reads the private array. `EnumMap`, `EnumSet` and `BitSet` read the
+private state of their arguments, and `EnumSet` cannot be extended. Rewriting woven call sites would not reach
+libraries, so all four were refused at first. The options, weighed but not timed:
+
+| Option | Verdict |
+|---|---|
+| Find all four by identity, as the atomics are | Every instance in the JVM pays a lookup, and inherited methods such as `stream` cannot be made to read one version |
+| Subclasses, and rewrite only the JDK's methods that get past them | Chosen. An argument that is shared is replaced by a copy. Only `EnumSet` is found by identity |
+
+A priority queue could be a sorted list, which ships exactly one element. It is the JDK's heap instead, which
+ships up to 17 of 100,000 but gives ties and iteration the order that one JVM would, and moves no other slots.
+
+An enum map's entries are in no order. Sorting them by ordinal would have broken when a deploy reorders the
+constants. Asking that question showed that a `TreeSet` of constants did break, silently; it now throws.
 
 The JDK's synchronized wrappers lock a real monitor in code that is not woven, so woven code gets a proxy
 that takes the shared lock. One handler serves all eight interfaces and their views, on any JDK. The price is a
 reflective call on each use, shared or not, which has not been timed.
+
+## Lambdas as comparators
+
+| Option | Verdict |
+|---|---|
+| Make every lambda serializable | It is found again by a name such as `lambda$new$0`, which in the next version may be another lambda: a silently wrong order |
+| Store the target method's name | The same for lambdas, and the heap could make a node call any method |
+| Hash the class file when the lambda is shared | A deploy may have replaced the jar under the running JVM |
+| The weaver moves each creation into a method, marked with a hash of the code | Chosen. It costs nothing at run time, and a node can make only what its own code makes |
+
+The JDK's combinators are taken apart by their captured fields, which are found by looking for marked arguments in a
+sample. The same access to private fields replaced a trick that found what an unmodifiable view wraps.
 
 ## Measurements
 

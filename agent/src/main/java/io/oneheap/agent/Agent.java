@@ -42,7 +42,12 @@ public final class Agent {
       Set<Module> to = Set.of(loader.getUnnamedModule());
       Map<String, Set<Module>> exports = Map.of("jdk.internal.access", to, "jdk.internal.misc", to);
       instrumentation.redefineModule(
-          Object.class.getModule(), Set.of(), exports, Map.of("java.lang", to), Set.of(), Map.of());
+          Object.class.getModule(),
+          Set.of(),
+          exports,
+          Map.of("java.lang", to, "java.util", to),
+          Set.of(),
+          Map.of());
       Object insider = loader.loadClass(Insider.class.getName()).getConstructor().newInstance();
       return (Lookup) ((Supplier<?>) insider).get();
     }

@@ -126,7 +126,7 @@ final class AtomicWeaver {
     code.arrayStore(OBJECT);
   }
 
-  private static InsnList generate(MethodNode method, Consumer<GeneratorAdapter> body) {
+  static InsnList generate(MethodNode method, Consumer<GeneratorAdapter> body) {
     MethodNode piece = new MethodNode();
     body.accept(new GeneratorAdapter(piece, method.access, method.name, method.desc));
     return piece.instructions;

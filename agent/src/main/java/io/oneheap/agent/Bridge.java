@@ -28,6 +28,9 @@ enum Bridge {
   FOR_SERIALIZATION(Function.class),
   SHOW(Consumer.class),
   REFUSE(BiConsumer.class),
+  BACKING(Function.class),
+  READABLE(Function.class),
+  REQUIRE_PLAIN(BiConsumer.class),
   FIND_CLASS(BiFunction.class);
 
   private static final String CLASS = "java/lang/OneHeapBridge";

@@ -48,6 +48,9 @@ final class ClassWeaver {
     ClassNode node = new ClassNode();
     SerializationWeaver serialization = new SerializationWeaver(hierarchy, outline);
     reader.accept(serialization.keepingVersionUid(node), ClassReader.EXPAND_FRAMES);
+    if (outline.reach() == Reach.INSTANCES) {
+      OrderWeaver.weave(node);
+    }
     MethodReferences.expose(node, hierarchy);
     node.methods.forEach(method -> weaveOrRefuse(node, method));
     if (outline.shareable()) {

@@ -61,7 +61,7 @@ final class CollectionWeaver {
     TypeInsnNode creation = unconstructed.peek();
     if (creation != null && creation.desc.equals(call.owner)) {
       unconstructed.pop();
-      String shell = shellFor(call.owner, call.desc);
+      String shell = shellFor(call.owner);
       if (shell != null) {
         creation.desc = shell;
         call.owner = shell;
@@ -72,7 +72,7 @@ final class CollectionWeaver {
   private static Handle substitute(Handle target) {
     String owner = null;
     if (target.getTag() == H_NEWINVOKESPECIAL) {
-      owner = shellFor(target.getOwner(), target.getDesc());
+      owner = shellFor(target.getOwner());
     } else if (target.getTag() == H_INVOKESTATIC
         && isHooked(target.getOwner(), target.getName(), target.getDesc())) {
       owner = HOOKS;
@@ -82,9 +82,9 @@ final class CollectionWeaver {
         : new Handle(target.getTag(), owner, target.getName(), target.getDesc(), false);
   }
 
-  private static @Nullable String shellFor(String owner, String constructor) {
+  private static @Nullable String shellFor(String owner) {
     String substitute = CoordinationCatalog.substituteFor(owner);
-    return substitute != null ? substitute : Substitute.shellFor(owner, constructor);
+    return substitute != null ? substitute : Substitute.shellFor(owner);
   }
 
   private static boolean isHooked(String owner, String name, String descriptor) {

@@ -78,6 +78,16 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
   }
 
   @Override
+  public synchronized void watchPeers(Class<?> collection) {
+    try {
+      PeerWeaver.connect();
+      change(PeerWeaver.classesFor(collection), classFile -> rewrite(classFile, PeerWeaver::weave));
+    } catch (Throwable e) {
+      throw cannot(collection, e, "Use a TreeMap or a TreeSet");
+    }
+  }
+
+  @Override
   public synchronized void watchArrays(Class<?> arrayType, int sort) {
     int mask = sorts | 1 << sort;
     if (mask == sorts) {

@@ -6,13 +6,15 @@ import io.oneheap.node.Slots;
 import io.oneheap.runtime.atomics.AtomicCatalog;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.util.EnumSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The handles of shared arrays, atomics and plain objects, which have no field to hold one.
+ * The handles of shared arrays, atomics, enum sets and plain objects, which have no field to hold
+ * one.
  *
  * <p>This table holds an instance weakly and its handle strongly. If the handle held the instance
  * too, neither could ever be collected. So it holds an {@link Anchor}, which is strong only while
@@ -87,7 +89,9 @@ final class Identities {
       return findArray(object);
     }
     Class<?> type = object.getClass();
-    boolean possible = anyPlainObjects && (type == Object.class || AtomicCatalog.covers(type));
+    boolean possible =
+        anyPlainObjects
+            && (type == Object.class || AtomicCatalog.covers(type) || object instanceof EnumSet);
     return possible ? lookUp(object) : null;
   }
 

@@ -20,7 +20,11 @@ import org.jspecify.annotations.Nullable;
 final class Kinds {
   private static final List<Catalog> CATALOGS =
       List.of(
-          new JdkValues(), new CoordinationCatalog(), new CollectionCatalog(), new AtomicCatalog());
+          new JdkValues(),
+          new CoordinationCatalog(),
+          new CollectionCatalog(),
+          new AtomicCatalog(),
+          new LambdaKind.Finder());
 
   private static final Map<String, Integer> TYPES_BY_NAME = new ConcurrentHashMap<>();
   private static final Map<Integer, Object> KINDS_BY_TYPE = new ConcurrentHashMap<>();
@@ -165,8 +169,8 @@ final class Kinds {
     if (remedy != null) {
       return remedy;
     } else if (type.isHidden()) {
-      return "A lambda has no class that another node could load. Use a named class or an enum, or"
-          + " mark the field transient.";
+      return "A lambda can be shared only if it is a Comparator, a Function, or a ToIntFunction or its kin,"
+          + " in the agent's packages. Use a named class or an enum, or mark the field transient.";
     } else if (isJdk(type)) {
       return "OneHeap does not track this JDK class. If it is immutable, call Heap.registerValue. If not, keep its data in a class of your own, or mark"
           + " the field transient so that it stays on this node.";

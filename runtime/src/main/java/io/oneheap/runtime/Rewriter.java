@@ -8,6 +8,9 @@ public interface Rewriter {
   /** Diverts the shared instances of one of the JDK's atomic classes to the runtime. */
   void divert(Class<?> atomic);
 
+  /** Keeps one of the JDK's collection classes from the private state of shared instances. */
+  void watchPeers(Class<?> collection);
+
   /** Adds a sort to {@link SharedSorts}, and guards the JDK's classes that keep such arrays. */
   void watchArrays(Class<?> arrayType, int sort);
 }

@@ -1,8 +1,14 @@
 package io.oneheap.runtime.collections;
 
+import org.jspecify.annotations.Nullable;
+
 /** What a shared {@link Shell} forwards to. It has a public method for each of the shell's. */
 interface Backing {
   Contents contents();
+
+  default boolean isBackingOf(@Nullable Object collection) {
+    return collection instanceof Shell shell && shell.oneheapBacking() == this;
+  }
 
   /** Saves those of a shell's plain contents that the first version left out. */
   default void saveRemainder(Shell shell) {}

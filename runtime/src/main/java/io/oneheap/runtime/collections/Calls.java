@@ -14,10 +14,7 @@ final class Calls {
     try {
       return method.invoke(target, arguments);
     } catch (InvocationTargetException e) {
-      if (e.getCause() instanceof Error error) {
-        throw error;
-      }
-      throw e.getCause() instanceof RuntimeException thrown ? thrown : new IllegalStateException(e);
+      throw causeOf(e);
     } catch (IllegalAccessException e) {
       throw new LinkageError("cannot call " + method, e);
     }
@@ -33,12 +30,28 @@ final class Calls {
     }
   }
 
-  /** Calls a constructor that does not throw for these arguments. */
   static Object construct(Constructor<?> constructor, Object... arguments) {
     try {
       return constructor.newInstance(arguments);
+    } catch (InvocationTargetException e) {
+      throw causeOf(e);
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot call " + constructor, e);
     }
+  }
+
+  static Constructor<?> constructor(Class<?> type, Class<?>... parameters) {
+    try {
+      return type.getConstructor(parameters);
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("cannot create a " + type.getName(), e);
+    }
+  }
+
+  private static RuntimeException causeOf(InvocationTargetException e) {
+    if (e.getCause() instanceof Error error) {
+      throw error;
+    }
+    return e.getCause() instanceof RuntimeException thrown ? thrown : new IllegalStateException(e);
   }
 }

@@ -5,31 +5,22 @@ import io.oneheap.runtime.Kind;
 import io.oneheap.runtime.ValueKind;
 import java.util.BitSet;
 import java.util.Collection;
-import java.util.EnumMap;
 import java.util.EnumSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The collections that can be shared, and what to do about those that cannot. */
 public final class CollectionCatalog implements Catalog {
   private static final List<CollectionValue> VALUES =
-      Stream.of(Immutable.ALL, ReadOnlyView.ALL, Ordering.ALL)
-          .<CollectionValue>flatMap(List::stream)
-          .toList();
-
-  private static final Map<Class<?>, String> ALTERNATIVES =
-      Map.of(
-          EnumMap.class, "a TreeMap, which keeps the same order",
-          EnumSet.class, "a TreeSet, which keeps the same order",
-          BitSet.class, "a boolean[], a long[] or a TreeSet<Integer>",
-          PriorityQueue.class, "a PriorityBlockingQueue");
+      Stream.of(Immutable.ALL, ReadOnlyView.ALL).<CollectionValue>flatMap(List::stream).toList();
 
   @Override
   public @Nullable Kind kindOf(Class<?> type) {
+    if (EnumSet.class.isAssignableFrom(type)) {
+      return EnumSetKind.INSTANCE;
+    }
     return Shell.class.isAssignableFrom(type)
         ? kindNamed(type.getSuperclass().getName())
         : Synchronized.kindOf(type);
@@ -37,8 +28,7 @@ public final class CollectionCatalog implements Catalog {
 
   @Override
   public @Nullable Kind kindNamed(String name) {
-    return Synchronized.ALL.stream()
-        .<Kind>map(kind -> kind)
+    return Stream.<Kind>concat(Synchronized.ALL.stream(), Stream.of(EnumSetKind.INSTANCE))
         .filter(kind -> kind.name().equals(name))
         .findAny()
         .orElse(Substitute.named(name));
@@ -46,34 +36,32 @@ public final class CollectionCatalog implements Catalog {
 
   @Override
   public @Nullable ValueKind valueKindOf(Class<?> type) {
-    return VALUES.stream().filter(kind -> kind.covers(type)).findAny().orElse(null);
+    return Stream.concat(VALUES.stream(), Ordering.candidatesFor(type))
+        .filter(kind -> kind.covers(type))
+        .findAny()
+        .orElse(null);
   }
 
   @Override
   public @Nullable ValueKind valueKindNamed(String name) {
-    return VALUES.stream().filter(kind -> kind.name().equals(name)).findAny().orElse(null);
+    return Stream.concat(VALUES.stream(), Ordering.candidatesFor(name))
+        .filter(kind -> kind.name().equals(name))
+        .findAny()
+        .orElse(null);
   }
 
   @Override
   public @Nullable String remedyFor(Class<?> type) {
-    if (type == LinkedHashMap.class) {
-      return "It keeps access order, in which every read is a write, or was created outside the"
-          + " woven packages. Store a copy in insertion order: new LinkedHashMap<>(it).";
-    }
-    String alternative =
-        ALTERNATIVES.get(EnumSet.class.isAssignableFrom(type) ? EnumSet.class : type);
-    if (alternative != null) {
-      return "The JDK reads its private state directly, so changes to it cannot be tracked. Use "
-          + alternative
-          + ".";
-    }
     for (Class<?> base = type; base != null; base = base.getSuperclass()) {
       if (Substitute.named(base.getName()) != null) {
         String name = base.getSimpleName();
         return base == type
             ? ("It was created outside the woven packages, where changes to it cannot be tracked."
-                    + " Store a copy, new %s<>(it), or add its creator to the agent's packages.")
-                .formatted(name)
+                    + " Store a copy, %s, or add its creator to the agent's packages.")
+                .formatted(
+                    type == BitSet.class
+                        ? "BitSet.valueOf(it.toLongArray())"
+                        : "new " + name + "<>(it)")
             : "Keep the elements in a field that holds a plain %s, and do not extend it."
                 .formatted(name);
       }

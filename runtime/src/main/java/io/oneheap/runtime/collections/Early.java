@@ -2,9 +2,11 @@ package io.oneheap.runtime.collections;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.JdkInternals;
+import io.oneheap.runtime.Shared;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.Enumeration;
@@ -12,11 +14,13 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -134,6 +138,28 @@ final class Early {
     if (shell.oneheapBacking() != null) {
       throw outdated();
     }
+  }
+
+  /** Throws unless a plain collection's Java values are {@code now} those that were shared. */
+  static void requireUnchanged(String name, @Nullable Object[] now, @Nullable Object[] shared) {
+    if (now.length != shared.length
+        || !IntStream.range(0, now.length).allMatch(i -> isImageOf(now[i], shared[i]))) {
+      throw new UnshareableException(
+          "One thread changed a "
+              + name
+              + " while another was sharing it, and the change is lost. Share a collection before"
+              + " other threads use it, or hold its lock while you share it.");
+    }
+  }
+
+  private static boolean isImageOf(@Nullable Object value, @Nullable Object slotValue) {
+    return Shared.isSlotValue(value)
+        ? Objects.equals(value, slotValue)
+        : value == Shared.decode(slotValue);
+  }
+
+  static Iterator<Long> words(long[] bits) {
+    return Arrays.stream(bits).iterator();
   }
 
   static RuntimeException outdated() {

@@ -6,11 +6,11 @@ import java.util.Spliterator;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A {@link HashedMap} in insertion order. Entries are linked both ways by slot number, in a ring
- * through the header, so a removal in the middle ships a few slots and shifts none.
+ * A {@link HashedMap} in insertion order, or its reverse. Entries are linked both ways by slot
+ * number, in a ring through the header, so a removal in the middle ships a few slots and shifts
+ * none.
  */
-final class LinkedMap<K extends @Nullable Object, V extends @Nullable Object>
-    extends HashedMap<K, V> {
+class LinkedMap<K extends @Nullable Object, V extends @Nullable Object> extends HashedMap<K, V> {
   /** The header has the shape of an entry, and is the ring's end. */
   private static final int END = 0;
 
@@ -18,8 +18,11 @@ final class LinkedMap<K extends @Nullable Object, V extends @Nullable Object>
   private static final int AFTER = BEFORE + 1;
   private static final int LINKED_SLOTS = AFTER + 1;
 
-  LinkedMap(Contents contents, @Nullable HashedMap<K, V> live) {
+  final boolean backwards;
+
+  LinkedMap(Contents contents, @Nullable HashedMap<K, V> live, boolean backwards) {
     super(contents, LINKED_SLOTS, LINKED_SLOTS, live);
+    this.backwards = backwards;
   }
 
   static @Nullable Object[] image(@Nullable Object[] pairs) {
@@ -33,7 +36,17 @@ final class LinkedMap<K extends @Nullable Object, V extends @Nullable Object>
 
   @Override
   SharedMap<K, V> oneVersion() {
-    return new LinkedMap<>(contents.oneVersion(), live);
+    return new LinkedMap<>(contents.oneVersion(), live, backwards);
+  }
+
+  /** Returns this map in the other direction. */
+  LinkedMap<K, V> turned() {
+    return new LinkedMap<>(contents, live, !backwards);
+  }
+
+  /** Returns the link that leads onwards in this view, or else the other. */
+  private int direction(boolean onwards) {
+    return onwards == backwards ? BEFORE : AFTER;
   }
 
   @Override
@@ -48,7 +61,7 @@ final class LinkedMap<K extends @Nullable Object, V extends @Nullable Object>
 
   @Override
   int after(Slots version, int entry) {
-    return orAbsent(link(version, entry + AFTER));
+    return orAbsent(link(version, entry + direction(true)));
   }
 
   @Override
@@ -61,8 +74,8 @@ final class LinkedMap<K extends @Nullable Object, V extends @Nullable Object>
 
   @Override
   int delete(Slots version, int entry) {
-    int next = link(version, entry + AFTER);
-    join(link(version, entry + BEFORE), next);
+    int next = link(version, entry + direction(true));
+    unlink(version, entry);
     Slots unlinked = contents.read();
     int moved = unlinked.length() - LINKED_SLOTS;
     super.delete(unlinked, entry);
@@ -84,27 +97,27 @@ final class LinkedMap<K extends @Nullable Object, V extends @Nullable Object>
   // These are SequencedMap's, from Java 21 on.
 
   public Map.@Nullable Entry<K, V> firstEntry() {
-    return atEnd(AFTER, false);
+    return atEnd(direction(true), false);
   }
 
   public Map.@Nullable Entry<K, V> lastEntry() {
-    return atEnd(BEFORE, false);
+    return atEnd(direction(false), false);
   }
 
   public Map.@Nullable Entry<K, V> pollFirstEntry() {
-    return atEnd(AFTER, true);
+    return atEnd(direction(true), true);
   }
 
   public Map.@Nullable Entry<K, V> pollLastEntry() {
-    return atEnd(BEFORE, true);
+    return atEnd(direction(false), true);
   }
 
   public @Nullable V putFirst(K key, V value) {
-    return putAtEnd(key, value, true);
+    return putAtEnd(key, value, direction(true));
   }
 
   public @Nullable V putLast(K key, V value) {
-    return putAtEnd(key, value, false);
+    return putAtEnd(key, value, direction(false));
   }
 
   private Map.@Nullable Entry<K, V> atEnd(int direction, boolean remove) {
@@ -112,16 +125,31 @@ final class LinkedMap<K extends @Nullable Object, V extends @Nullable Object>
     return copyOf(version, orAbsent(link(version, END + direction)), remove);
   }
 
-  private @Nullable V putAtEnd(K key, V value, boolean first) {
+  private @Nullable V putAtEnd(K key, V value, int direction) {
     V previous = put(key, value);
+    moveToEnd(key, direction);
+    return previous;
+  }
+
+  final void makeNewest(@Nullable Object key) {
+    moveToEnd(key, BEFORE);
+  }
+
+  /** Moves a present key to where {@code direction} leads from the header. */
+  private void moveToEnd(@Nullable Object key, int direction) {
     Slots version = contents.read();
     int entry = find(version, key);
+    int neighbour = link(version, END + direction);
+    if (entry != neighbour) {
+      unlink(version, entry);
+      join(direction == AFTER ? END : neighbour, entry);
+      join(entry, direction == AFTER ? neighbour : END);
+      contents.reordered();
+    }
+  }
+
+  private void unlink(Slots version, int entry) {
     join(link(version, entry + BEFORE), link(version, entry + AFTER));
-    int neighbour = link(contents.read(), END + (first ? AFTER : BEFORE));
-    join(first ? END : neighbour, entry);
-    join(entry, first ? neighbour : END);
-    contents.reordered();
-    return previous;
   }
 
   private void join(int before, int after) {

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The keys of a {@link LinkedMap}, with the methods that SequencedSet has from Java 21 on. */
 final class LinkedSet<E extends @Nullable Object> extends SharedSet<E> {
-  private final LinkedMap<E, Boolean> linked;
+  final LinkedMap<E, Boolean> linked;
 
   LinkedSet(LinkedMap<E, Boolean> map) {
     super(map);

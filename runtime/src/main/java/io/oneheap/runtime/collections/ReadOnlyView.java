@@ -3,17 +3,17 @@ package io.oneheap.runtime.collections;
 import static io.oneheap.runtime.collections.Contents.cast;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.PrivateFields;
 import io.oneheap.runtime.Shareable;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
-import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.BiConsumer;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -32,28 +32,17 @@ record ReadOnlyView(Class<?> type, Function<Object, Object> wrap) implements Col
           of(new TreeMap<>(), wrapped -> Collections.unmodifiableSortedMap(cast(wrapped))),
           of(new TreeMap<>(), wrapped -> Collections.unmodifiableNavigableMap(cast(wrapped))));
 
+  /** The fields of the wrappers' base classes, which are found on first use. */
+  private static final class Wrapped {
+    static final VarHandle COLLECTION =
+        PrivateFields.find(Collections.unmodifiableCollection(List.of()).getClass(), "c");
+    static final VarHandle MAP =
+        PrivateFields.find(Collections.unmodifiableMap(Map.of()).getClass(), "m");
+  }
+
   /** The classes are private, so they are known by their instances. */
   private static ReadOnlyView of(Object sample, Function<Object, Object> wrap) {
     return new ReadOnlyView(wrap.apply(sample).getClass(), wrap);
-  }
-
-  /**
-   * Finds what a wrapper wraps, which is private. The wrapper passes this to its collection's
-   * {@code forEach}, and a shell answers by calling {@link #found}.
-   */
-  static final class Probe
-      implements Consumer<@Nullable Object>, BiConsumer<@Nullable Object, @Nullable Object> {
-    private @Nullable Shareable wrapped;
-
-    void found(Shareable collection) {
-      wrapped = collection;
-    }
-
-    @Override
-    public void accept(@Nullable Object element) {}
-
-    @Override
-    public void accept(@Nullable Object key, @Nullable Object value) {}
   }
 
   @Override
@@ -68,18 +57,13 @@ record ReadOnlyView(Class<?> type, Function<Object, Object> wrap) implements Col
 
   @Override
   public @Nullable Object[] parts(Object view) {
-    Probe probe = new Probe();
-    if (view instanceof Map<?, ?> map) {
-      map.forEach(probe);
-    } else {
-      ((Collection<?>) view).forEach(probe);
-    }
-    if (probe.wrapped == null) {
+    Object wrapped = (view instanceof Map ? Wrapped.MAP : Wrapped.COLLECTION).get(view);
+    if (!(wrapped instanceof Shareable || wrapped instanceof EnumSet)) {
       throw new UnshareableException(
           "An unmodifiable view can be shared only if it wraps a whole collection that woven code"
               + " created with `new`. Store a copy, as List.copyOf makes.");
     }
-    return new Object[] {probe.wrapped};
+    return new Object[] {wrapped};
   }
 
   @Override

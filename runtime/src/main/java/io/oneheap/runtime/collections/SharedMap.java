@@ -82,7 +82,7 @@ abstract class SharedMap<K extends @Nullable Object, V extends @Nullable Object>
   }
 
   @Override
-  public final void putAll(Map<? extends K, ? extends V> source) {
+  public void putAll(Map<? extends K, ? extends V> source) {
     putPairs(pairs(source));
   }
 
@@ -141,7 +141,7 @@ abstract class SharedMap<K extends @Nullable Object, V extends @Nullable Object>
 
   @Override
   public final boolean equals(@Nullable Object other) {
-    return oneVersion().hasEntriesOf(other);
+    return isBackingOf(other) || oneVersion().hasEntriesOf(other);
   }
 
   private boolean hasEntriesOf(@Nullable Object other) {

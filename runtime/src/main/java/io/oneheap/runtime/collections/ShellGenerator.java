@@ -14,16 +14,18 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.V17;
 
-import io.oneheap.runtime.Shareable;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -53,7 +55,6 @@ import org.objectweb.asm.commons.GeneratorAdapter;
 final class ShellGenerator {
   private static final Type OBJECT = Type.getType(Object.class);
   private static final Type SHELL = Type.getType(Shell.class);
-  private static final Type PROBE = Type.getType(ReadOnlyView.Probe.class);
   private static final Type METHOD = Type.getType(Method.class);
   private static final Type METHODS = Type.getType(Method[].class);
   private static final String BACKING = "backing";
@@ -78,14 +79,13 @@ final class ShellGenerator {
     self = Type.getObjectType(name.replace('.', '/'));
   }
 
-  /** Defines the class, and returns its constructor of an empty collection. */
-  static Constructor<?> define(Substitute substitute) {
+  static Class<?> define(Substitute substitute) {
     ShellGenerator generator = new ShellGenerator(substitute);
     try {
       Class<?> type = MethodHandles.lookup().defineClass(generator.write());
       type.getDeclaredField(SUBSTITUTE).set(null, substitute);
       type.getDeclaredField(PROXIED).set(null, generator.proxied.toArray(Method[]::new));
-      return type.getConstructor();
+      return type;
     } catch (ReflectiveOperationException e) {
       throw new LinkageError("cannot generate a shareable " + substitute.name(), e);
     }
@@ -122,7 +122,8 @@ final class ShellGenerator {
     // concurrent list does so under a lock that other nodes do not know.
     boolean sequence =
         List.class.isAssignableFrom(plainType) || Deque.class.isAssignableFrom(plainType);
-    return !Modifier.isStatic(method.getModifiers())
+    // The agent changes the one final method, in PriorityQueue. See Peers.
+    return (method.getModifiers() & (Modifier.STATIC | Modifier.FINAL)) == 0
         && method.getDeclaringClass() != Object.class
         && !(sequence && !substitute.isConcurrent() && method.getName().equals("reversed"));
   }
@@ -156,6 +157,10 @@ final class ShellGenerator {
             Method entries = ownEntrySet();
             callSuper(code, entries.getName(), Type.getMethodDescriptor(entries));
             code.visitMethodInsn(INVOKEINTERFACE, "java/util/Set", "iterator", iterator, true);
+          } else if (plainType == BitSet.class) {
+            callSuper(code, "toLongArray", "()[J");
+            call(
+                code, INVOKESTATIC, Type.getType(Early.class), "words", "([J)Ljava/util/Iterator;");
           } else {
             callSuper(code, "iterator", iterator);
           }
@@ -171,9 +176,6 @@ final class ShellGenerator {
   }
 
   private void override(GeneratorAdapter code, Method method) {
-    if (method.getName().equals("forEach") && method.getParameterCount() == 1) {
-      answerProbe(code);
-    }
     Label shared = new Label();
     loadBacking(code);
     code.ifNonNull(shared);
@@ -183,20 +185,6 @@ final class ShellGenerator {
     onceShared(code, method);
   }
 
-  private static void answerProbe(GeneratorAdapter code) {
-    Label ordinary = new Label();
-    code.loadArg(0);
-    code.instanceOf(PROBE);
-    code.ifZCmp(GeneratorAdapter.EQ, ordinary);
-    code.loadArg(0);
-    code.checkCast(PROBE);
-    code.loadThis();
-    String descriptor = Type.getMethodDescriptor(Type.VOID_TYPE, Type.getType(Shareable.class));
-    call(code, INVOKEVIRTUAL, PROBE, "found", descriptor);
-    code.returnValue();
-    code.mark(ordinary);
-  }
-
   private void whilePlain(GeneratorAdapter code, Method method, Label shared) {
     if (method.getReturnType() == KeySetView.class) {
       code.loadThis();
@@ -204,7 +192,8 @@ final class ShellGenerator {
       code.putField(self, UNGUARDED, Type.BOOLEAN_TYPE);
     }
     // A bridge method of the superclass would call back into this class, so go past it.
-    Method narrowest = Objects.requireNonNull(target(plainType, method));
+    Method narrowest =
+        Objects.requireNonNull(target(plainType, method, method.getParameterTypes()));
     callSuper(code, method.getName(), Type.getMethodDescriptor(narrowest));
     checkStillPlain(code, method, shared);
     guardResult(code, method);
@@ -256,9 +245,17 @@ final class ShellGenerator {
   }
 
   private void onceShared(GeneratorAdapter code, Method method) {
-    Method target = target(substitute.backingType(), method);
+    Class<?>[] erased = method.getParameterTypes();
+    Arrays.setAll(erased, i -> erased[i] == Enum.class ? Object.class : erased[i]);
+    Method target = target(substitute.backingType(), method, erased);
     if (method.getName().equals("clone")) {
       copy(code, self);
+    } else if (target == null && isLinkedView(method)) {
+      loadBacking(code);
+      code.push(method.getName());
+      String descriptor = Type.getMethodDescriptor(OBJECT, OBJECT, Type.getType(String.class));
+      call(code, INVOKESTATIC, Type.getType(SequencedView.class), "of", descriptor);
+      code.checkCast(Type.getReturnType(method));
     } else if (target == null) {
       fail(code, "notOnceShared", method);
     } else {
@@ -270,10 +267,15 @@ final class ShellGenerator {
     }
   }
 
+  private boolean isLinkedView(Method method) {
+    return (plainType == LinkedHashMap.class || plainType == LinkedHashSet.class)
+        && SequencedView.isSequenced(method.getReturnType());
+  }
+
   /** Returns the method that can do the work of {@code call}, with the narrowest result, if any. */
-  private static @Nullable Method target(Class<?> type, Method call) {
+  private static @Nullable Method target(Class<?> type, Method call, Class<?>[] parameters) {
     try {
-      Method found = type.getMethod(call.getName(), call.getParameterTypes());
+      Method found = type.getMethod(call.getName(), parameters);
       return call.getReturnType().isAssignableFrom(found.getReturnType()) ? found : null;
     } catch (NoSuchMethodException absent) {
       return null;
@@ -288,11 +290,11 @@ final class ShellGenerator {
   }
 
   private void copy(GeneratorAdapter code, Type into) {
-    code.newInstance(into);
-    code.dup();
     code.loadThis();
-    Type source = Type.getType(substitute.copySource());
-    call(code, INVOKESPECIAL, into, "<init>", Type.getMethodDescriptor(Type.VOID_TYPE, source));
+    code.push(into);
+    String descriptor = Type.getMethodDescriptor(OBJECT, SHELL, Type.getType(Class.class));
+    call(code, INVOKESTATIC, Type.getType(Blanks.class), "copy", descriptor);
+    code.checkCast(into);
   }
 
   private void loadBacking(GeneratorAdapter code) {

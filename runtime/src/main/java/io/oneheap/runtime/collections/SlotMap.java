@@ -28,6 +28,9 @@ abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Object>
   /** Returns the key's entry, or a negative number that {@link #insert} understands. */
   abstract int find(Slots version, @Nullable Object key);
 
+  /** Throws unless a key that is absent may be put. */
+  void requireInsertable(Slots version, @Nullable Object key) {}
+
   /** Makes room for an absent key and returns its entry. */
   abstract int insert(Slots version, int notFound);
 
@@ -82,7 +85,7 @@ abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Object>
   }
 
   @Override
-  public final @Nullable V getOrDefault(@Nullable Object key, @Nullable V absent) {
+  public @Nullable V getOrDefault(@Nullable Object key, @Nullable V absent) {
     Slots version = contents.read();
     int entry = find(version, key);
     return entry < 0 ? absent : contents.get(version, entry + VALUE);
@@ -93,6 +96,7 @@ abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Object>
     Slots version = contents.read();
     int entry = find(version, key);
     if (entry < 0) {
+      requireInsertable(version, key);
       @Nullable Object[] pair = contents.encodeAll(new @Nullable Object[] {key, value});
       fill(insert(version, entry), pair[0], pair[1]);
       return null;
@@ -112,6 +116,8 @@ abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Object>
     for (int i = 0; i < pairs.length; i += 2) {
       if (find(before, pairs[i]) >= 0) {
         stored[i] = null; // The map keeps its own key, so this one need not become shared.
+      } else {
+        requireInsertable(before, pairs[i]);
       }
     }
     stored = contents.encodeAll(stored);
@@ -175,7 +181,7 @@ abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Object>
   }
 
   @Override
-  final Cursor<K, V> cursor() {
+  Cursor<K, V> cursor() {
     return new SlotCursor();
   }
 

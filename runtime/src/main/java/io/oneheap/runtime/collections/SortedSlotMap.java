@@ -41,14 +41,6 @@ final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable Object
     this.descending = descending;
   }
 
-  /** Returns the slots of a map of these alternating keys and values, which are in order. */
-  static @Nullable Object[] values(@Nullable Comparator<?> order, @Nullable Object[] pairs) {
-    @Nullable Object[] slots = new Object[HEADER_SLOTS + pairs.length];
-    slots[COMPARATOR] = order;
-    System.arraycopy(pairs, 0, slots, HEADER_SLOTS, pairs.length);
-    return slots;
-  }
-
   @Override
   SharedMap<K, V> oneVersion() {
     return new SortedSlotMap<>(contents.oneVersion(), range, descending);

@@ -8,8 +8,10 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.SortedSet;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -26,7 +28,14 @@ record Storage(
     Class<? extends Backing> backingType,
     Function<Contents, Backing> back,
     Function<Shell, @Nullable Object[]> values,
-    UnaryOperator<@Nullable Object[]> image) {
+    BiFunction<Shell, @Nullable Object[], @Nullable Object[]> image) {
+
+  private Storage(
+      Class<? extends Backing> backingType,
+      Function<Contents, Backing> back,
+      Function<Shell, @Nullable Object[]> slots) {
+    this(backingType, back, slots, (shell, values) -> values);
+  }
 
   static final Storage LIST = sequence(SlotList.class, SlotList::new);
   static final Storage LINKED_LIST =
@@ -35,25 +44,43 @@ record Storage(
   static final Storage LOCKING_LIST = sequence(LockingList.class, LockingList::new);
 
   static final Storage HASHED =
-      new Storage(HashedMap.class, HashedMap::new, Storage::pairs, HashedMap::image);
+      new Storage(
+          HashedMap.class,
+          HashedMap::new,
+          Storage::pairs,
+          (shell, pairs) -> HashedMap.image(pairs));
 
   static final Storage LINKED =
       new Storage(
-          LinkedMap.class, slots -> new LinkedMap<>(slots, null), Storage::pairs, LinkedMap::image);
+          AccessedMap.class,
+          AccessedMap::new,
+          Storage::pairs,
+          (map, pairs) -> AccessedMap.image(pairs, Blanks.keepsAccessOrder(map)));
 
   static final Storage SORTED =
       new Storage(
           SortedSlotMap.class,
           SortedSlotMap::new,
-          sorted -> SortedSlotMap.values(comparator(sorted), pairs(sorted)),
-          UnaryOperator.identity());
+          sorted -> headed(comparator(sorted), pairs(sorted)));
+
+  static final Storage BY_CONSTANT =
+      new Storage(
+          EnumSlotMap.class,
+          EnumSlotMap::new,
+          map -> EnumSlotMap.values(Blanks.keyTypeOf(map), pairs(map)));
+
+  static final Storage HEAP =
+      new Storage(
+          SlotHeap.class, SlotHeap::new, queue -> headed(comparator(queue), elements(queue)));
+
+  static final Storage BITS = new Storage(SlotBits.class, SlotBits::new, Storage::elements);
 
   static final Storage BUCKETS =
       new Storage(
           BucketMap.class,
           BucketMap::new,
           collection -> BucketMap.requireKeys(pairs(collection)),
-          pairs -> new Object[0]);
+          (map, pairs) -> new Object[0]);
 
   static final Storage HASHED_SET = HASHED.keys(SharedSet.class, map -> new SharedSet<>(cast(map)));
   static final Storage LINKED_SET = LINKED.keys(LinkedSet.class, map -> new LinkedSet<>(cast(map)));
@@ -63,7 +90,7 @@ record Storage(
       SORTED.keys(SortedKeys.class, map -> new SortedKeys<>(cast(map), true));
 
   private static Storage sequence(Class<? extends Backing> type, Function<Contents, Backing> back) {
-    return new Storage(type, back, Storage::elements, UnaryOperator.identity());
+    return new Storage(type, back, Storage::elements);
   }
 
   /** Returns this way to keep a map, used for a set. */
@@ -72,9 +99,19 @@ record Storage(
   }
 
   private static @Nullable Comparator<?> comparator(Object sorted) {
+    if (sorted instanceof PriorityQueue<?> queue) {
+      return queue.comparator();
+    }
     return sorted instanceof SortedMap<?, ?> map
         ? map.comparator()
         : ((SortedSet<?>) sorted).comparator();
+  }
+
+  static @Nullable Object[] headed(@Nullable Object header, @Nullable Object[] rest) {
+    @Nullable Object[] slots = new Object[1 + rest.length];
+    slots[0] = header;
+    System.arraycopy(rest, 0, slots, 1, rest.length);
+    return slots;
   }
 
   private static @Nullable Object[] elements(Shell shell) {

@@ -4,11 +4,12 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Slots;
 import io.oneheap.runtime.Kind;
-import io.oneheap.runtime.Shared;
 import java.lang.reflect.Constructor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -17,6 +18,7 @@ import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -24,7 +26,6 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -39,6 +40,8 @@ public final class Substitute implements Kind {
   static final Substitute CONCURRENT_SET =
       new Substitute(ConcurrentKeySet.class, Storage.BUCKET_SET);
 
+  static final Substitute BIT_SET = new Substitute(BitSet.class, Storage.BITS);
+
   static final List<Substitute> ALL =
       List.of(
           ARRAY_LIST,
@@ -48,19 +51,20 @@ public final class Substitute implements Kind {
           LINKED_SET,
           CONCURRENT_MAP,
           CONCURRENT_SET,
+          BIT_SET,
+          new Substitute(EnumMap.class, Storage.BY_CONSTANT),
+          new Substitute(PriorityQueue.class, Storage.HEAP),
           new Substitute(LinkedList.class, Storage.LINKED_LIST),
           new Substitute(ArrayDeque.class, Storage.DEQUE),
           new Substitute(CopyOnWriteArrayList.class, Storage.LOCKING_LIST),
           new Substitute(TreeMap.class, Storage.SORTED),
           new Substitute(TreeSet.class, Storage.SORTED_SET));
 
-  /** A LinkedHashMap that is made this way may change on every read, so it stays the JDK's own. */
-  private static final String ACCESS_ORDERED = "(IFZ)V";
-
   private static final double LOAD_FACTOR = 0.75;
 
   private final Class<?> plainType;
   private final Storage storage;
+  private volatile @Nullable Class<?> shellType;
   private volatile @Nullable Constructor<?> emptyShell;
 
   private Substitute(Class<?> plainType, Storage storage) {
@@ -71,14 +75,10 @@ public final class Substitute implements Kind {
   /**
    * Returns the internal name of the class to create in place of the one named, or null if there is
    * none. That class exists from then on.
-   *
-   * @param constructor the descriptor of the constructor that is called
    */
-  public static @Nullable String shellFor(String internalName, String constructor) {
+  public static @Nullable String shellFor(String internalName) {
     Substitute substitute = internalName.startsWith("java/util/") ? named(internalName) : null;
-    return substitute == null || constructor.equals(ACCESS_ORDERED)
-        ? null
-        : substitute.shellType().getName().replace('.', '/');
+    return substitute == null ? null : substitute.shellType().getName().replace('.', '/');
   }
 
   /** Takes a binary or an internal class name. */
@@ -96,7 +96,8 @@ public final class Substitute implements Kind {
   }
 
   Class<?> shellType() {
-    return emptyShell().getDeclaringClass();
+    Class<?> made = shellType;
+    return made != null ? made : generate();
   }
 
   /** Returns the parameter type of the constructor that copies a collection of this class. */
@@ -115,7 +116,12 @@ public final class Substitute implements Kind {
   /** Returns a new, empty and unshared collection. */
   @SuppressWarnings("TypeParameterUnusedInFormals")
   <T> T create() {
-    return Contents.cast(Calls.construct(emptyShell()));
+    Constructor<?> constructor = emptyShell;
+    if (constructor == null) {
+      constructor = Calls.constructor(shellType());
+      emptyShell = constructor;
+    }
+    return Contents.cast(Calls.construct(constructor));
   }
 
   /** Returns a new hashed collection that holds {@code expected} entries without growing. */
@@ -124,24 +130,23 @@ public final class Substitute implements Kind {
     if (expected < 0) {
       throw new IllegalArgumentException("Negative number of entries: " + expected);
     }
-    try {
-      int capacity = isConcurrent() ? expected : (int) Math.ceil(expected / LOAD_FACTOR);
-      return Contents.cast(shellType().getConstructor(int.class).newInstance(capacity));
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot create a shareable " + name(), e);
-    }
+    int capacity = isConcurrent() ? expected : (int) Math.ceil(expected / LOAD_FACTOR);
+    return Contents.cast(Calls.construct(Calls.constructor(shellType(), int.class), capacity));
   }
 
-  private Constructor<?> emptyShell() {
-    Constructor<?> made = emptyShell;
-    return made != null ? made : generate();
+  private synchronized Class<?> generate() {
+    if (shellType == null) {
+      shellType = ShellGenerator.define(this);
+    }
+    return shellType;
   }
 
-  private synchronized Constructor<?> generate() {
-    if (emptyShell == null) {
-      emptyShell = ShellGenerator.define(this);
+  private void watchPeers() {
+    if (plainType == BitSet.class
+        || plainType == EnumMap.class
+        || plainType == PriorityQueue.class) {
+      Peers.watch(plainType);
     }
-    return emptyShell;
   }
 
   Backing back(Handle handle) {
@@ -160,6 +165,7 @@ public final class Substitute implements Kind {
           "This ConcurrentHashMap has given out a KeySetView, which would not follow it into the"
               + " heap. Call keySet() with no argument, and declare the result as a Set.");
     }
+    watchPeers();
     Early.announce();
     return storage.values().apply((Shell) instance);
   }
@@ -167,17 +173,17 @@ public final class Substitute implements Kind {
   @Override
   public String step(int index) {
     boolean sorted = copySource() == SortedMap.class || copySource() == SortedSet.class;
-    if (sorted && index == 0) {
+    if ((sorted || plainType == PriorityQueue.class) && index == 0) {
       return ".comparator()";
     } else if (Map.class.isAssignableFrom(plainType)) {
-      return index % 2 == (sorted ? 1 : 0) ? "[key]" : "[value]";
+      return index % 2 == (sorted || plainType == EnumMap.class ? 1 : 0) ? "[key]" : "[value]";
     }
     return Set.class.isAssignableFrom(plainType) ? "[element]" : Kind.super.step(index);
   }
 
   @Override
   public Slots image(Object instance, @Nullable Object[] values) {
-    return Slots.of(storage.image().apply(values));
+    return Slots.of(storage.image().apply((Shell) instance, values));
   }
 
   @Override
@@ -186,15 +192,9 @@ public final class Substitute implements Kind {
       return;
     }
     Shell shell = (Shell) instance;
-    boolean missedChange = !isImageOf(shell, values);
+    @Nullable Object[] now = storage.values().apply(shell);
     shell.oneheapClearPlain();
-    if (missedChange) {
-      throw new UnshareableException(
-          "One thread changed a "
-              + name()
-              + " while another was sharing it, and the change is lost. Share a collection before"
-              + " other threads use it, or hold its lock while you share it.");
-    }
+    Early.requireUnchanged(name(), now, values);
   }
 
   @Override
@@ -209,14 +209,9 @@ public final class Substitute implements Kind {
     shell.oneheapClearPlain();
   }
 
-  private boolean isImageOf(Shell shell, @Nullable Object[] values) {
-    @Nullable Object[] now = storage.values().apply(shell);
-    return now.length == values.length
-        && IntStream.range(0, now.length).allMatch(i -> now[i] == Shared.decode(values[i]));
-  }
-
   @Override
   public Object newShell(Slots version) {
-    return create();
+    watchPeers();
+    return Blanks.shellFor(this, version);
   }
 }

@@ -9,6 +9,7 @@ import io.oneheap.runtime.Shared;
 import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
@@ -56,7 +57,7 @@ record Synchronized(Class<?> type, UnaryOperator<Object> jdk) implements Kind {
   /** A collection that could never be shared gets the JDK's own wrapper. */
   static <T> T wrap(Class<?> type, T collection) {
     return cast(
-        collection instanceof Shell
+        collection instanceof Shell || collection instanceof EnumSet
             ? SynchronizedProxy.around(type, collection, null)
             : nearestTo(type).jdk.apply(collection));
   }

@@ -64,11 +64,6 @@ final class SynchronizedProxy implements InvocationHandler {
       return arguments[0] == proxy;
     } else if (name.equals("hashCode") && type == Collection.class) {
       return System.identityHashCode(proxy);
-    } else if (name.equals("forEach") && arguments[0] instanceof ReadOnlyView.Probe probe) {
-      if (proxy instanceof Shareable wrapper) {
-        probe.found(wrapper);
-      }
-      return null;
     }
     Object wrapper = owner == null ? proxy : owner;
     Object monitor = Objects.requireNonNull(Monitors.monitorFor(wrapper));

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.Handle;
 import io.oneheap.runtime.Shared;
+import io.oneheap.runtime.collections.BinaryHeap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -49,7 +50,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   }
 
   public @Nullable Comparator<? super E> comparator() {
-    return elements instanceof BinaryHeap<E> heap ? heap.order : null;
+    return elements instanceof BinaryHeap<E> heap ? heap.comparator() : null;
   }
 
   @Override
@@ -176,7 +177,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   @Override
   public @Nullable Object[] oneheapParts() {
     // The guard is first, so any change to the elements after they are read moves its number.
-    Object stored = elements instanceof BinaryHeap<E> heap ? heap.list : elements;
+    Object stored = elements instanceof BinaryHeap<E> heap ? heap.list() : elements;
     return new @Nullable Object[] {guard, stored, capacity, fair, comparator()};
   }
 

@@ -9,6 +9,7 @@ import static org.objectweb.asm.Opcodes.V17;
 import static org.objectweb.asm.commons.Method.getMethod;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.collections.BinaryHeap;
 import io.oneheap.runtime.collections.Substitute;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
@@ -60,7 +61,7 @@ final class QueueSubstitute {
       new ClassValue<>() {
         @Override
         protected Constructor<?> computeValue(Class<?> plain) {
-          String name = requireNonNull(Substitute.shellFor(Type.getInternalName(plain), "()V"));
+          String name = requireNonNull(Substitute.shellFor(Type.getInternalName(plain)));
           try {
             return Class.forName(name.replace('/', '.')).getConstructor();
           } catch (ReflectiveOperationException e) {

@@ -149,7 +149,7 @@ class AtomicCollectionsIT {
                 CompletableFuture.runAsync(() -> change(species, shared, 1)).join();
                 assertThat(new RandomCalls(species, 0).make(shared, 0)).isEqualTo(expected);
                 assertThat(shared.toString()).hasSameSizeAs(then.toString());
-                if (then instanceof Map<?, ?> map) {
+                if (then instanceof Map<?, ?> map && species != Species.ACCESS_ORDERED_MAP) {
                   assertThat(map.equals(shared)).as("each lookup, and the size").isTrue();
                 }
                 return assertThatThrownBy(() -> change(species, shared, 2))

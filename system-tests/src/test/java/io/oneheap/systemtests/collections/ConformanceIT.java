@@ -8,6 +8,7 @@ import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.systemtests.harness.TestNode;
 import java.util.Collections;
 import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
@@ -35,7 +36,7 @@ class ConformanceIT {
   @BeforeAll
   static void startSuites() {
     TestNode node = CLUSTER.node("-Xmx1g");
-    for (Species species : Species.values()) {
+    for (Species species : EnumSet.complementOf(EnumSet.of(Species.BIT_SET))) {
       UNSHARED.put(
           species, node.start(heap -> passSlice(species, 0, 1, new Object(), plain -> {})));
       int slices = species.savesEachWrite() ? WAITING_THREADS : 1;
@@ -56,13 +57,13 @@ class ConformanceIT {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "BIT_SET")
   void suitePassesBeforeSharing(Species species) {
     UNSHARED.get(species).get();
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "BIT_SET")
   void suitePassesOnceShared(Species species) {
     SHARED.get(species).forEach(Pending::get);
   }

@@ -9,8 +9,10 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.lang.reflect.Proxy;
+import java.time.Month;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -21,10 +23,13 @@ import java.util.Map;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.IntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
+import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -35,9 +40,6 @@ import org.junit.jupiter.params.provider.EnumSource;
  * JDK's own. So a method that a later JDK adds is checked with no change here.
  */
 class EveryMethodIT {
-  private static final Set<String> LINKED_VIEWS =
-      Set.of("reversed", "sequencedKeySet", "sequencedValues", "sequencedEntrySet");
-
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
   private static TestNode node;
 
@@ -56,18 +58,14 @@ class EveryMethodIT {
           Shelf shelf = Shelf.of(heap, species.name());
           Class<?> jdkClass = species.create().getClass().getSuperclass();
           Set<String> refused = new TreeSet<>();
-          for (Method method : jdkClass.getMethods()) {
-            if (Modifier.isStatic(method.getModifiers())
-                || method.getDeclaringClass() == Object.class) {
-              continue;
-            }
-            String expected =
-                outcome(species, fill(jdkClass.getConstructor().newInstance()), method);
-            assertThat(outcome(species, fill(species.create()), method))
+          for (Method method : instanceMethods(jdkClass)) {
+            String expected = outcome(species, fill(species, plain(species, jdkClass)), method);
+            assertThat(outcome(species, fill(species, species.create()), method))
                 .as("%s, unshared", method)
                 .isEqualTo(expected);
             synchronized (shelf) {
-              String actual = outcome(species, shelf.share(fill(species.create())), method);
+              String actual =
+                  outcome(species, shelf.share(fill(species, species.create())), method);
               if (actual.contains(UnshareableException.class.getName())) {
                 refused.add(method.getName());
               } else {
@@ -76,24 +74,90 @@ class EveryMethodIT {
             }
           }
           assertThat(refused)
-              .isSubsetOf(
-                  switch (species) {
-                    case LINKED_HASH_MAP, LINKED_HASH_SET -> LINKED_VIEWS;
-                    case CONCURRENT_HASH_MAP -> Set.of("keySet");
-                    default -> Set.<String>of();
-                  });
+              .isSubsetOf(species == Species.CONCURRENT_HASH_MAP ? Set.of("keySet") : Set.of());
         });
   }
 
-  @SuppressWarnings("unchecked")
-  private static Object fill(Object collection) {
-    for (int number : List.of(3, 2, 5)) {
-      if (collection instanceof Map) {
-        ((Map<Integer, Integer>) collection).put(number, 2 * number - 2);
-      } else {
-        ((Collection<Integer>) collection).add(number);
+  /** Views of views, and their own methods, which no other test reaches on Java 17. */
+  @ParameterizedTest
+  @EnumSource(
+      names = {"LINKED_HASH_MAP", "LINKED_HASH_SET", "ACCESS_ORDERED_MAP", "COPY_ON_WRITE_LIST"})
+  void sequencedViewsDoWhatTheJdksDo(Species species) {
+    Assumptions.assumeTrue(node.call(heap -> Runtime.version().feature()) >= 21);
+    node.run(
+        heap -> {
+          Shelf shelf = Shelf.of(heap, species.name());
+          Class<?> jdkClass = species.create().getClass().getSuperclass();
+          List<List<Method>> paths = pathsToViews(jdkClass, 3);
+          assertThat(paths).hasSizeGreaterThan(2);
+          synchronized (shelf) {
+            for (List<Method> path : paths) {
+              for (Method method : instanceMethods(path.get(path.size() - 1).getReturnType())) {
+                if (method.equals(Collection.class.getMethod("hashCode"))) {
+                  continue; // A map's values hash by identity.
+                }
+                Object plain = fill(species, plain(species, jdkClass));
+                String expected = outcome(species, follow(plain, path), method) + plain;
+                if (expected.contains("ClassCastException")) {
+                  continue; // The sample argument is not an entry.
+                }
+                Object shared = fill(species, species.create());
+                Object early = follow(shared, path);
+                shelf.share(shared);
+                assertThat(outcome(species, early, method) + shared)
+                    .as("%s, %s", path, method)
+                    .isEqualTo(expected);
+              }
+            }
+          }
+        });
+  }
+
+  private static List<List<Method>> pathsToViews(Class<?> type, int depth) {
+    List<List<Method>> paths = new ArrayList<>();
+    for (Method step : depth == 0 ? List.<Method>of() : instanceMethods(type)) {
+      if (step.getName().matches("reversed|sequenced.*") && !step.isBridge()) {
+        paths.add(List.of(step));
+        for (List<Method> rest : pathsToViews(step.getReturnType(), depth - 1)) {
+          paths.add(Stream.concat(Stream.of(step), rest.stream()).toList());
+        }
       }
     }
+    return paths;
+  }
+
+  private static Object follow(Object collection, List<Method> path)
+      throws ReflectiveOperationException {
+    Object view = collection;
+    for (Method step : path) {
+      view = step.invoke(view);
+    }
+    return view;
+  }
+
+  private static List<Method> instanceMethods(Class<?> type) {
+    return Arrays.stream(type.getMethods())
+        .filter(method -> !Modifier.isStatic(method.getModifiers()))
+        .filter(method -> method.getDeclaringClass() != Object.class)
+        .toList();
+  }
+
+  /** Reflection gives the JDK's own class. */
+  private static Object plain(Species species, Class<?> jdkClass)
+      throws ReflectiveOperationException {
+    return switch (species) {
+      case ENUM_SET, LARGE_ENUM_SET -> species.create();
+      case ENUM_MAP -> jdkClass.getConstructor(Class.class).newInstance(Month.class);
+      case ACCESS_ORDERED_MAP ->
+          jdkClass
+              .getConstructor(int.class, float.class, boolean.class)
+              .newInstance(16, 0.75f, true);
+      default -> jdkClass.getConstructor().newInstance();
+    };
+  }
+
+  private static Object fill(Species species, Object collection) {
+    List.of(3, 2, 5).forEach(number -> species.add(collection, number));
     return collection;
   }
 
@@ -103,7 +167,9 @@ class EveryMethodIT {
     // ConcurrentHashMap calls functions from several threads.
     List<String> heard = Collections.synchronizedList(new ArrayList<>());
     Object[] arguments =
-        Arrays.stream(method.getParameterTypes()).map(type -> argument(type, heard)).toArray();
+        Arrays.stream(method.getParameterTypes())
+            .map(type -> argument(species, type, heard))
+            .toArray();
     Object result;
     try {
       result = method.invoke(collection, arguments);
@@ -116,7 +182,12 @@ class EveryMethodIT {
     return text(species, result) + text(species, heard) + text(species, collection);
   }
 
-  private static Object argument(Class<?> type, List<String> heard) {
+  private static Object argument(Species species, Class<?> type, List<String> heard) {
+    if (type == BitSet.class) {
+      return BitSet.valueOf(new long[] {0b1100, 1});
+    } else if (species.isOfConstants() && type.isAssignableFrom(Month.class)) {
+      return species.element(2);
+    }
     Map<Class<?>, Object> samples =
         Map.of(
             int.class,
@@ -132,9 +203,9 @@ class EveryMethodIT {
             Object[].class,
             new Object[0],
             Collection.class,
-            List.of(2, 7),
+            List.of(species.element(2), species.element(7)),
             Map.class,
-            Map.of(2, 7, 7, 2),
+            new TreeMap<>(Map.of(species.element(2), 7, species.element(7), 2)),
             Comparator.class,
             Comparator.reverseOrder(),
             IntFunction.class,
@@ -178,6 +249,10 @@ class EveryMethodIT {
       return text(species, Spliterators.spliteratorUnknownSize(iterator, 0));
     } else if (result instanceof Spliterator<?> spliterator) {
       return text(species, StreamSupport.stream(spliterator, false));
+    } else if (result instanceof IntStream bits) {
+      return text(species, bits.boxed());
+    } else if (result instanceof long[] || result instanceof byte[]) {
+      return Arrays.deepToString(new Object[] {result});
     } else if (result instanceof Stream<?> stream) {
       Stream<String> texts = stream.sequential().map(String::valueOf);
       return (species.isOrdered() ? texts : texts.sorted()).toList().toString();

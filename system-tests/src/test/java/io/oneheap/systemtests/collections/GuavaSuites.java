@@ -2,12 +2,16 @@ package io.oneheap.systemtests.collections;
 
 import com.google.common.collect.testing.ConcurrentMapTestSuiteBuilder;
 import com.google.common.collect.testing.FeatureSpecificTestSuiteBuilder;
+import com.google.common.collect.testing.Helpers;
 import com.google.common.collect.testing.ListTestSuiteBuilder;
 import com.google.common.collect.testing.MapTestSuiteBuilder;
 import com.google.common.collect.testing.NavigableMapTestSuiteBuilder;
 import com.google.common.collect.testing.NavigableSetTestSuiteBuilder;
 import com.google.common.collect.testing.QueueTestSuiteBuilder;
+import com.google.common.collect.testing.SampleElements;
 import com.google.common.collect.testing.SetTestSuiteBuilder;
+import com.google.common.collect.testing.TestMapGenerator;
+import com.google.common.collect.testing.TestSetGenerator;
 import com.google.common.collect.testing.TestStringListGenerator;
 import com.google.common.collect.testing.TestStringMapGenerator;
 import com.google.common.collect.testing.TestStringQueueGenerator;
@@ -24,10 +28,13 @@ import com.google.common.collect.testing.testers.CollectionAddTester;
 import com.google.common.collect.testing.testers.CollectionSpliteratorTester;
 import com.google.common.collect.testing.testers.ListListIteratorTester;
 import com.google.common.collect.testing.testers.ListSubListTester;
+import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Queue;
@@ -35,6 +42,8 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.IntFunction;
 import junit.framework.Test;
 import junit.framework.TestSuite;
 
@@ -100,10 +109,15 @@ final class GuavaSuites {
     if (species.create() instanceof List) {
       features.add(ListFeature.GENERAL_PURPOSE);
     }
-    if (species.isOrdered()) {
+    if (species.isOfConstants()) {
+      features.add(isMap ? MapFeature.RESTRICTS_KEYS : CollectionFeature.RESTRICTS_ELEMENTS);
+    }
+    if (species.isOrdered()
+        && species != Species.PRIORITY_QUEUE
+        && species != Species.ACCESS_ORDERED_MAP) {
       features.add(CollectionFeature.KNOWN_ORDER);
     }
-    if (!species.isConcurrent() && species != Species.ARRAY_DEQUE) {
+    if (!species.isConcurrent() && !species.isOfConstants() && species != Species.ARRAY_DEQUE) {
       features.add(MapFeature.FAILS_FAST_ON_CONCURRENT_MODIFICATION);
       features.add(CollectionFeature.FAILS_FAST_ON_CONCURRENT_MODIFICATION);
     }
@@ -122,30 +136,103 @@ final class GuavaSuites {
       case COPY_ON_WRITE_LIST ->
           ListTestSuiteBuilder.using(new Lists()).suppressing(ITERATES_A_SNAPSHOT);
       case ARRAY_LIST, LINKED_LIST, SYNCHRONIZED_LIST -> ListTestSuiteBuilder.using(new Lists());
-      case ARRAY_DEQUE -> QueueTestSuiteBuilder.using(new Queues());
+      case ARRAY_DEQUE, PRIORITY_QUEUE -> QueueTestSuiteBuilder.using(new Queues());
       case HASH_SET, LINKED_HASH_SET, KEY_SET -> SetTestSuiteBuilder.using(new Sets());
       case TREE_SET, SYNCHRONIZED_TREE_SET -> NavigableSetTestSuiteBuilder.using(new SortedSets());
-      case HASH_MAP, LINKED_HASH_MAP, SYNCHRONIZED_MAP -> MapTestSuiteBuilder.using(new Maps());
+      case ENUM_SET, LARGE_ENUM_SET -> SetTestSuiteBuilder.using(new EnumSets());
+      case ENUM_MAP -> MapTestSuiteBuilder.using(new EnumMaps());
+      case BIT_SET -> throw new IllegalArgumentException("A BitSet is not a collection");
+      case HASH_MAP, LINKED_HASH_MAP, ACCESS_ORDERED_MAP, SYNCHRONIZED_MAP ->
+          MapTestSuiteBuilder.using(new Maps());
       case TREE_MAP -> NavigableMapTestSuiteBuilder.using(new SortedMaps());
       case CONCURRENT_HASH_MAP ->
           ConcurrentMapTestSuiteBuilder.using(new Maps()).suppressing(ENTRY_SET_CANNOT_ADD);
     };
   }
 
-  private <C extends Collection<String>> C filled(String[] elements) {
+  private <E, C extends Collection<E>> C filled(E[] elements) {
     C collection = species.create();
     Collections.addAll(collection, elements);
     whenFilled.accept(collection);
     return collection;
   }
 
-  private <M extends Map<String, String>> M filled(Map.Entry<String, String>[] entries) {
+  private <K, M extends Map<K, String>> M filledMap(Map.Entry<K, String>[] entries) {
     M map = species.create();
-    for (Map.Entry<String, String> entry : entries) {
+    for (Map.Entry<K, String> entry : entries) {
       map.put(entry.getKey(), entry.getValue());
     }
     whenFilled.accept(map);
     return map;
+  }
+
+  private <E> SampleElements<E> samples(IntFunction<E> sample) {
+    return new SampleElements<>(
+        sample.apply(1), sample.apply(0), sample.apply(9), sample.apply(3), sample.apply(7));
+  }
+
+  private static <E> List<E> byOrdinal(List<E> elements, Function<E, Object> constant) {
+    return elements.stream()
+        .sorted(Comparator.comparingInt(each -> ((Enum<?>) constant.apply(each)).ordinal()))
+        .toList();
+  }
+
+  /** guava-testlib's own enum is outside the woven packages. */
+  private final class EnumSets implements TestSetGenerator<Object> {
+    @Override
+    public SampleElements<Object> samples() {
+      return GuavaSuites.this.samples(species::element);
+    }
+
+    @Override
+    public Set<Object> create(Object... elements) {
+      return filled(elements);
+    }
+
+    @Override
+    public Object[] createArray(int length) {
+      return (Object[]) Array.newInstance(species.element(0).getClass(), length);
+    }
+
+    @Override
+    public Iterable<Object> order(List<Object> insertionOrder) {
+      return byOrdinal(insertionOrder, each -> each);
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private final class EnumMaps implements TestMapGenerator<Object, String> {
+    @Override
+    public SampleElements<Map.Entry<Object, String>> samples() {
+      return GuavaSuites.this.samples(
+          number -> Helpers.mapEntry(species.element(number), "value " + number));
+    }
+
+    @Override
+    public Map<Object, String> create(Object... entries) {
+      return filledMap(Arrays.asList(entries).toArray(createArray(0)));
+    }
+
+    @Override
+    public Map.Entry<Object, String>[] createArray(int length) {
+      return (Map.Entry<Object, String>[]) new Map.Entry<?, ?>[length];
+    }
+
+    @Override
+    public Object[] createKeyArray(int length) {
+      return new EnumSets().createArray(length);
+    }
+
+    @Override
+    public String[] createValueArray(int length) {
+      return new String[length];
+    }
+
+    @Override
+    public Iterable<Map.Entry<Object, String>> order(
+        List<Map.Entry<Object, String>> insertionOrder) {
+      return byOrdinal(insertionOrder, Map.Entry::getKey);
+    }
   }
 
   private final class Lists extends TestStringListGenerator {
@@ -179,14 +266,14 @@ final class GuavaSuites {
   private final class Maps extends TestStringMapGenerator {
     @Override
     protected Map<String, String> create(Map.Entry<String, String>[] entries) {
-      return filled(entries);
+      return filledMap(entries);
     }
   }
 
   private final class SortedMaps extends TestStringSortedMapGenerator {
     @Override
     protected SortedMap<String, String> create(Map.Entry<String, String>[] entries) {
-      return filled(entries);
+      return filledMap(entries);
     }
   }
 }

@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Lists;
+import com.google.common.collect.testing.AnEnum;
+import com.google.common.testing.SerializableTester;
 import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
@@ -11,6 +13,7 @@ import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.systemtests.harness.TestNode;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.time.Month;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -26,7 +29,6 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -77,7 +79,9 @@ class OneNodeIT {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.MATCH_NONE, names = "SYNCHRONIZED_.*")
+  @EnumSource(
+      mode = EnumSource.Mode.MATCH_NONE,
+      names = {"SYNCHRONIZED_.*", ".*ENUM_SET"})
   void noPublicMethodFallsThroughToTheEmptySuperclass(Species species) {
     node.run(
         heap -> {
@@ -85,6 +89,7 @@ class OneNodeIT {
           assertThat(type.getMethods())
               .filteredOn(method -> !Modifier.isStatic(method.getModifiers()))
               .filteredOn(method -> method.getDeclaringClass().getName().startsWith("java.util"))
+              .filteredOn(method -> !Modifier.isFinal(method.getModifiers()))
               .extracting(Method::getName)
               .isSubsetOf("reversed");
         });
@@ -234,12 +239,14 @@ class OneNodeIT {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "COPY_ON_WRITE_LIST")
+  @EnumSource(
+      mode = EnumSource.Mode.EXCLUDE,
+      names = {"COPY_ON_WRITE_LIST", "BIT_SET", "ENUM_SET", "LARGE_ENUM_SET"})
   void iteratorsFromBeforeSharingThrow(Species species) {
     node.run(
         heap -> {
           Object collection = species.create();
-          Collection<?> elements = withOneElement(collection);
+          Collection<?> elements = withOneElement(species, collection);
           Iterator<?> iterator = elements.iterator();
           Stream<?> stream = elements.stream();
           share(heap, collection);
@@ -249,14 +256,63 @@ class OneNodeIT {
         });
   }
 
-  @SuppressWarnings("unchecked")
-  private static Collection<?> withOneElement(Object collection) {
-    if (collection instanceof Map) {
-      ((Map<String, String>) collection).put("key", "value");
-      return ((Map<?, ?>) collection).entrySet();
-    }
-    ((Collection<String>) collection).add("element");
-    return (Collection<?>) collection;
+  private static Collection<?> withOneElement(Species species, Object collection) {
+    species.add(collection, 1);
+    return collection instanceof Map<?, ?> map ? map.entrySet() : (Collection<?>) collection;
+  }
+
+  @Test
+  void theJdksOwnIteratorsFromBeforeSharingThrowToo() {
+    node.run(
+        heap -> {
+          for (Species species : List.of(Species.ENUM_SET, Species.LARGE_ENUM_SET)) {
+            Collection<?> set = withOneElement(species, species.create());
+            Iterator<?> early = set.iterator();
+            early.next();
+            share(heap, set);
+            assertThatThrownBy(early::remove).isInstanceOf(ConcurrentModificationException.class);
+            assertThat(set).hasSize(1);
+          }
+          BitSet bits = BitSet.valueOf(new long[] {5});
+          IntStream early = bits.stream();
+          share(heap, bits);
+          assertThatThrownBy(early::sum).isInstanceOf(ConcurrentModificationException.class);
+        });
+  }
+
+  @Test
+  void getInAccessOrderIsAWriteAndCopiesKeepTheOrder() {
+    node.run(
+        heap -> {
+          LinkedHashMap<Integer, Integer> map = Species.ACCESS_ORDERED_MAP.create();
+          List.of(1, 2).forEach(key -> map.put(key, key));
+          share(heap, map);
+          assertThatThrownBy(() -> map.get(2))
+              .isInstanceOf(UnlockedWriteException.class)
+              .hasMessageContaining("access order");
+          for (Object copy : List.of(map.clone(), SerializableTester.reserialize(map))) {
+            assertThat(((Map<?, ?>) copy).get(1)).isEqualTo(1);
+            assertThat(copy).hasToString("{2=2, 1=1}");
+          }
+          assertThat(map).hasToString("{1=1, 2=2}");
+        });
+  }
+
+  @Test
+  void enumSetsAndBitSetsWorkInWrappersAndSerialize() {
+    node.run(
+        heap -> {
+          Set<Month> months = Collections.synchronizedSet(EnumSet.of(Month.MAY));
+          Set<Month> fixed = Collections.unmodifiableSet(EnumSet.of(Month.JUNE));
+          BitSet bits = new BitSet();
+          synchronized (Shelf.of(heap, "shelf")) {
+            share(heap, List.of(months, fixed, bits));
+            bits.set(70);
+          }
+          months.add(Month.APRIL);
+          assertThat(SerializableTester.reserialize(List.of(months, fixed, bits)))
+              .hasToString("[[APRIL, MAY], [JUNE], {70}]");
+        });
   }
 
   @ParameterizedTest
@@ -267,7 +323,7 @@ class OneNodeIT {
     node.run(
         heap -> {
           Object shared = share(heap, species.create());
-          assertThatThrownBy(() -> withOneElement(shared))
+          assertThatThrownBy(() -> species.add(shared, 1))
               .isInstanceOf(UnlockedWriteException.class)
               .hasMessageContaining(shared.getClass().getSuperclass().getName());
           assertThat(shared.toString()).hasSize(2);
@@ -338,17 +394,17 @@ class OneNodeIT {
           assertRefused(() -> share(heap, new Stops()), "Stops");
           assertRefused(() -> share(heap, Arrays.asList(1)), "Store a copy");
           assertRefused(() -> share(heap, new HashMap<>().keySet()), "Store a copy");
-          assertRefused(() -> share(heap, new LinkedHashMap<>(4, 1, true)), "access order");
           assertRefused(
               () -> share(heap, Collections.unmodifiableList(Lists.newArrayList(1))),
               "List.copyOf");
+          Thread captured = Thread.currentThread();
           assertRefused(
-              () -> share(heap, new TreeMap<>(Comparator.comparing(String::valueOf))),
-              "comparator");
-          assertRefused(() -> share(heap, new EnumMap<>(Species.class)), "Use a TreeMap");
-          assertRefused(() -> share(heap, EnumSet.allOf(Species.class)), "Use a TreeSet");
-          assertRefused(() -> share(heap, new PriorityQueue<>()), "PriorityBlockingQueue");
-          assertRefused(() -> share(heap, new BitSet()), "long[]");
+              () -> share(heap, new TreeMap<>(Comparator.comparing(key -> key == captured))),
+              "Shelf.item.comparator()");
+          assertRefused(() -> share(heap, (Runnable) () -> {}), "A lambda can be shared only");
+          assertRefused(() -> share(heap, new EnumMap<>(AnEnum.class)), "agent's packages");
+          assertRefused(() -> share(heap, EnumSet.noneOf(AnEnum.class)), "agent's packages");
+          assertRefused(() -> share(heap, new BitSet().get(0, 1)), "BitSet.valueOf");
           assertRefused(
               () -> share(heap, Collections.synchronizedMap(new HashMap<>()).keySet()),
               "Store a copy");

@@ -4,17 +4,23 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import java.time.DayOfWeek;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
+import java.util.PriorityQueue;
 import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -39,6 +45,8 @@ final class RandomCalls {
     List<Supplier<Object>> menu = new ArrayList<>();
     if (target instanceof Map<?, ?> map) {
       addMapCalls(menu, (Map<Object, Object>) map);
+    } else if (target instanceof BitSet bits) {
+      addBitCalls(menu, bits);
     } else {
       addCollectionCalls(menu, (Collection<Object>) target);
     }
@@ -49,6 +57,15 @@ final class RandomCalls {
       addDequeCalls(menu, (Deque<Object>) deque);
     } else if (target instanceof CopyOnWriteArrayList<?> list) {
       addCopyOnWriteCalls(menu, (CopyOnWriteArrayList<Object>) list);
+    }
+    if (target instanceof PriorityQueue<?> queue) {
+      menu.add(queue::poll);
+      menu.add(queue::peek);
+      menu.add(() -> queue.removeIf(element -> isMarked(element, 20, 0)));
+    } else if (target instanceof EnumSet<?> set) {
+      addEnumSetCalls(menu, set);
+    } else if (target instanceof EnumMap<?, ?> map) {
+      addEnumMapCalls(menu, map);
     }
     if (target instanceof NavigableMap<?, ?> map) {
       addRangeCalls(menu, ((NavigableMap<Object, Object>) map).navigableKeySet());
@@ -71,7 +88,8 @@ final class RandomCalls {
         outcomes.add(choice + " threw " + e.getClass());
       }
     }
-    outcomes.add(text(target instanceof Map<?, ?> map ? map.entrySet() : (Collection<?>) target));
+    Object whole = target instanceof Map<?, ?> map ? map.entrySet() : target;
+    outcomes.add(whole instanceof Collection<?> elements ? text(elements) : whole.toString());
     return outcomes;
   }
 
@@ -163,6 +181,71 @@ final class RandomCalls {
     menu.add(() -> removeSome(keys.tailSet(element(), true).descendingSet()));
   }
 
+  /** The JDK's methods read the private state of an argument, so it is passed as one too. */
+  private <E extends Enum<E>> void addEnumSetCalls(List<Supplier<Object>> menu, EnumSet<E> set) {
+    Supplier<EnumSet<E>> other = () -> EnumSet.<E>of(constant(), constant());
+    menu.add(
+        () ->
+            EnumSet.complementOf(set).size()
+                - EnumSet.allOf(this.<E>constant().getDeclaringClass()).size());
+    menu.add(() -> EnumSet.copyOf(set).add(constant()));
+    menu.add(() -> other.get().containsAll(set) + " " + other.get().equals(set));
+    menu.add(() -> other.get().removeAll(set) + " " + other.get().retainAll(set));
+    menu.add(() -> other.get().addAll(set) + " " + set.clone().equals(set));
+    menu.add(() -> set.addAll(other.get()) + " " + set.removeAll(other.get()));
+    menu.add(() -> done(() -> set.forEach(each -> set.remove(random.nextInt(5) == 0 ? each : null))));
+  }
+
+  private <K extends Enum<K>, V> void addEnumMapCalls(
+      List<Supplier<Object>> menu, EnumMap<K, V> map) {
+    menu.add(() -> new EnumMap<>(map) + " " + map.clone().equals(map));
+    menu.add(
+        () -> {
+          EnumMap<K, V> other = new EnumMap<>(this.<K>constant().getDeclaringClass());
+          other.putAll(map);
+          return other.toString();
+        });
+    menu.add(() -> done(() -> map.keySet().forEach(key -> map.remove(constant()))));
+  }
+
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  private <E extends Enum<E>> E constant() {
+    return (E) element();
+  }
+
+  private void addBitCalls(List<Supplier<Object>> menu, BitSet bits) {
+    IntSupplier index =
+        () ->
+            random.nextInt(5) == 0
+                ? 64 * random.nextInt(6) - random.nextInt(3)
+                : random.nextInt(330);
+    Supplier<BitSet> other = () -> BitSet.valueOf(random.longs(random.nextInt(7)).toArray());
+    menu.add(() -> done(() -> bits.set(index.getAsInt(), random.nextBoolean())));
+    menu.add(() -> done(() -> bits.flip(index.getAsInt())));
+    menu.add(() -> done(() -> bits.set(index.getAsInt(), index.getAsInt(), random.nextBoolean())));
+    menu.add(() -> done(() -> bits.flip(index.getAsInt(), index.getAsInt())));
+    menu.add(() -> random.nextInt(10) == 0 && done(bits::clear));
+    menu.add(() -> bits.get(index.getAsInt()) + " " + bits.get(index.getAsInt(), 300));
+    menu.add(() -> bits.nextSetBit(index.getAsInt()) + " " + bits.nextClearBit(index.getAsInt()));
+    menu.add(
+        () ->
+            bits.previousSetBit(index.getAsInt()) + " " + bits.previousClearBit(index.getAsInt()));
+    menu.add(() -> List.of(bits.length(), bits.isEmpty(), bits.cardinality(), bits.hashCode()));
+    menu.add(() -> bits.stream().sum() + " " + bits.clone().equals(bits));
+    menu.add(() -> other.get().intersects(bits) + " " + bits.intersects(other.get()));
+    List<BiConsumer<BitSet, BitSet>> combinations =
+        List.of(BitSet::and, BitSet::or, BitSet::xor, BitSet::andNot);
+    for (BiConsumer<BitSet, BitSet> combine : combinations) {
+      menu.add(() -> done(() -> combine.accept(bits, other.get())));
+      menu.add(
+          () -> {
+            BitSet result = other.get();
+            combine.accept(result, bits);
+            return result;
+          });
+    }
+  }
+
   private int removeSome(Iterable<?> elements) {
     int mark = random.nextInt(20);
     int removed = 0;
@@ -190,6 +273,9 @@ final class RandomCalls {
 
   private Object element() {
     int number = random.nextInt(DISTINCT_KEYS);
+    if (species.isOfConstants()) {
+      return species.element(number);
+    }
     DayOfWeek day = DayOfWeek.of(1 + number % 7);
     return switch (species.isSorted() ? 0 : number % 5) {
       case 0 -> "key " + number;

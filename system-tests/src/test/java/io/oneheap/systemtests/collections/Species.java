@@ -1,13 +1,20 @@
 package io.oneheap.systemtests.collections;
 
+import java.time.Month;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Collection;
 import java.util.Collections;
+import java.util.EnumMap;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.LinkedList;
+import java.util.Map;
+import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
@@ -28,6 +35,12 @@ enum Species {
   TREE_MAP(TreeMap::new),
   CONCURRENT_HASH_MAP(ConcurrentHashMap::new),
   COPY_ON_WRITE_LIST(CopyOnWriteArrayList::new),
+  PRIORITY_QUEUE(PriorityQueue::new),
+  ENUM_SET(() -> EnumSet.noneOf(Month.class)),
+  LARGE_ENUM_SET(() -> EnumSet.noneOf(Character.UnicodeScript.class)),
+  ENUM_MAP(() -> new EnumMap<>(Month.class)),
+  BIT_SET(BitSet::new),
+  ACCESS_ORDERED_MAP(() -> new LinkedHashMap<>(16, 0.75f, true)),
   SYNCHRONIZED_LIST(() -> Collections.synchronizedList(new ArrayList<>())),
   SYNCHRONIZED_MAP(() -> Collections.synchronizedMap(new LinkedHashMap<>())),
   SYNCHRONIZED_TREE_SET(() -> Collections.synchronizedNavigableSet(new TreeSet<>()));
@@ -43,6 +56,30 @@ enum Species {
     return (T) maker.get();
   }
 
+  boolean isOfConstants() {
+    return name().contains("ENUM");
+  }
+
+  /** Returns an element or a key. Small numbers give distinct ones, in order. */
+  Object element(int number) {
+    if (this == LARGE_ENUM_SET) {
+      return Character.UnicodeScript.values()[number * 13 % 150];
+    }
+    return isOfConstants() ? Month.values()[number % 12] : number;
+  }
+
+  /** Adds an {@link #element} to a collection of this species, or sets that bit. */
+  @SuppressWarnings("unchecked")
+  void add(Object collection, int number) {
+    if (collection instanceof Map) {
+      ((Map<Object, Integer>) collection).put(element(number), 2 * number - 2);
+    } else if (collection instanceof BitSet bits) {
+      bits.set(number);
+    } else {
+      ((Collection<Object>) collection).add(element(number));
+    }
+  }
+
   boolean isConcurrent() {
     return this == KEY_SET || this == CONCURRENT_HASH_MAP;
   }
@@ -53,7 +90,7 @@ enum Species {
   }
 
   boolean isSorted() {
-    return name().contains("TREE");
+    return name().contains("TREE") || this == PRIORITY_QUEUE;
   }
 
   boolean isOrdered() {
@@ -61,6 +98,6 @@ enum Species {
   }
 
   boolean allowsNull() {
-    return !isConcurrent() && !isSorted() && this != ARRAY_DEQUE;
+    return !isConcurrent() && !isSorted() && !isOfConstants() && this != ARRAY_DEQUE;
   }
 }

@@ -7,12 +7,17 @@ import io.oneheap.NodeStatistics;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.systemtests.harness.TestNode;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.PriorityQueue;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -23,6 +28,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 /** What collections send and fetch. */
 class TrafficIT {
   private static final int LARGE = 100_000;
+  private static final int TRIES = 5;
   private static final int MAX_CHANGE_BYTES = 128;
   private static final long SMALL_CACHE_BYTES = 2 << 20;
 
@@ -41,39 +47,87 @@ class TrafficIT {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"KEY_SET", "CONCURRENT_HASH_MAP"})
+      names = {
+        "KEY_SET",
+        "CONCURRENT_HASH_MAP",
+        "ENUM_SET",
+        "LARGE_ENUM_SET",
+        "ENUM_MAP",
+        "PRIORITY_QUEUE"
+      })
   void oneChangeInAHundredThousandShipsAboutOneElement(Species species) {
     writer.run(
         heap -> {
           Object shared = species.create();
-          List<Runnable> changes =
-              shared instanceof Map ? fillMap(cast(shared)) : fillCollection(cast(shared));
+          List<IntConsumer> changes =
+              shared instanceof Map
+                  ? fillMap(cast(shared))
+                  : shared instanceof BitSet bits ? fillBits(bits) : fillCollection(cast(shared));
           Shelf.of(heap, species.name()).share(shared);
-          bytesSent(heap, shared, () -> {});
           List<Long> bytes = changes.stream().map(each -> bytesSent(heap, shared, each)).toList();
           System.err.println(species + " sent these bytes to add, remove and replace: " + bytes);
           assertThat(bytes).allMatch(sent -> sent > 0 && sent <= MAX_CHANGE_BYTES);
         });
   }
 
-  private static List<Runnable> fillMap(Map<Integer, Integer> map) {
-    IntStream.range(0, LARGE).forEach(key -> map.put(key, key));
-    return List.of(() -> map.put(-1, 0), () -> map.remove(5), () -> map.put(LARGE / 2, 0));
+  /** The worst case: each change moves an element on every one of the heap's 17 levels. */
+  @Test
+  void aPriorityQueueShipsOnePathOfItsHeap() {
+    writer.run(
+        heap -> {
+          Queue<Integer> queue = new PriorityQueue<>(IntStream.range(0, LARGE).boxed().toList());
+          Shelf.of(heap, "heap").share(queue);
+          List<Long> bytes =
+              List.of(
+                  bytesSent(heap, queue, i -> queue.add(-1 - i)),
+                  bytesSent(heap, queue, i -> queue.poll()));
+          System.err.println("PRIORITY_QUEUE sent these bytes to add and poll: " + bytes);
+          assertThat(bytes).allMatch(sent -> sent > 0 && sent <= MAX_CHANGE_BYTES);
+        });
   }
 
-  private static List<Runnable> fillCollection(Collection<Integer> elements) {
+  @ParameterizedTest
+  @EnumSource(names = {"LARGE_ENUM_SET", "ENUM_MAP"})
+  void oneConstantAmongAllShipsAlone(Species species) {
+    writer.run(
+        heap -> {
+          Object shared = species.create();
+          IntConsumer add = number -> species.add(shared, number);
+          IntStream.range(TRIES, species == Species.ENUM_MAP ? 12 : 150).forEach(add);
+          Shelf.of(heap, species.name()).share(shared);
+          assertThat(bytesSent(heap, shared, add)).isBetween(1L, 48L);
+        });
+  }
+
+  private static List<IntConsumer> fillBits(BitSet bits) {
+    bits.set(0, LARGE);
+    return List.of(i -> bits.set(2 * LARGE + i), i -> bits.clear(5 + i), i -> bits.flip(LARGE / 2));
+  }
+
+  private static List<IntConsumer> fillMap(Map<Integer, Integer> map) {
+    IntStream.range(0, LARGE).forEach(key -> map.put(key, key));
+    return List.of(i -> map.put(-1 - i, 0), i -> map.remove(5 + i), i -> map.put(LARGE / 2 + i, 0));
+  }
+
+  private static List<IntConsumer> fillCollection(Collection<Integer> elements) {
     elements.addAll(IntStream.range(0, LARGE).boxed().toList());
     return elements instanceof List<Integer> list
-        ? List.of(() -> list.add(3, -1), () -> list.remove(5), () -> list.set(LARGE / 2, 0))
-        : List.of(() -> elements.add(-1), () -> elements.remove(5));
+        ? List.of(i -> list.add(3, -1), i -> list.remove(5), i -> list.set(LARGE / 2 + i, 0))
+        : List.of(i -> elements.add(-1 - i), i -> elements.remove(5 + i));
   }
 
-  private static long bytesSent(Heap heap, Object lock, Runnable change) {
-    long before = heap.statistics().bytesSent();
-    synchronized (lock) {
-      change.run();
+  /** Takes the median of like changes, since the node also answers the stripe's garbage cycles. */
+  private static long bytesSent(Heap heap, Object lock, IntConsumer change) {
+    long[] sent = new long[TRIES];
+    for (int i = 0; i < TRIES; i++) {
+      synchronized (lock) {
+        sent[i] = -heap.statistics().bytesSent();
+        change.accept(i);
+      }
+      sent[i] += heap.statistics().bytesSent();
     }
-    return heap.statistics().bytesSent() - before;
+    Arrays.sort(sent);
+    return sent[TRIES / 2];
   }
 
   @Test

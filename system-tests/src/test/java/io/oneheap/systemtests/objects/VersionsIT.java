@@ -124,6 +124,69 @@ class VersionsIT extends TwoNodes {
   }
 
   @Test
+  void enumMapsAndSetsFollowEachVersionsOrder() throws Exception {
+    String body =
+        """
+        {
+          enum Fare { %s }
+          java.util.Set<Fare> sold = java.util.EnumSet.of(Fare.CHILD, Fare.ADULT);
+          java.util.Map<Fare, Integer> pence = new java.util.EnumMap<>(java.util.Map.of(Fare.CHILD, 1));
+          public String toString() {
+            pence.merge(Fare.ADULT, 2, Integer::sum);
+            return sold + " " + pence + " " + sold.contains(Fare.CHILD);
+          }
+        }
+        """;
+    deploy(alice, "Tariff", body.formatted("CHILD, ADULT"));
+    deploy(bob, "Tariff", body.formatted("SENIOR, ADULT, CHILD"));
+    Root<Box> root = share(Box::new);
+    root.locked(alice, box -> box.value = deployed.getConstructor().newInstance());
+    root.locked(
+        bob, box -> assertThat(box.value).hasToString("[ADULT, CHILD] {ADULT=2, CHILD=1} true"));
+    root.locked(
+        alice, box -> assertThat(box.value).hasToString("[CHILD, ADULT] {CHILD=1, ADULT=4} true"));
+  }
+
+  private static final String SORTED =
+      """
+      implements java.util.function.IntSupplier {
+        %s
+        java.util.TreeSet<Integer> seats = new java.util.TreeSet<>(%s);
+        public int getAsInt() {
+          seats.add(seats.size());
+          return seats.first();
+        }
+        public String toString() { return "" + seats; }
+      }
+      """;
+
+  /** The decoy takes the number, and so the compiler's name, that the comparator had. */
+  @Test
+  void aLambdaIsFoundByItsCodeAndAChangedOneThrows() throws Exception {
+    String decoy = "static java.util.Comparator<Integer> decoy() { return (a, b) -> a - b; }\n";
+    for (String name : List.of("Moved", "Changed")) {
+      deploy(alice, name, SORTED.formatted("", "(a, b) -> b - a"));
+      Root<Box> root = share(Box::new);
+      root.locked(alice, box -> box.value = deployed.getConstructor().newInstance());
+      root.locked(alice, box -> assertThat(use(box) + use(box)).isEqualTo(1));
+      if (name.equals("Moved")) {
+        deploy(bob, "Renamed", SORTED.formatted(decoy, "(x, y) -> y - x"), "~Renamed = ~Moved");
+        root.locked(bob, box -> assertThat(use(box)).isEqualTo(2));
+      } else {
+        deploy(bob, name, SORTED.formatted("", "(a, b) -> a - b"));
+        root.locked(
+            bob,
+            box -> {
+              assertThatThrownBy(() -> use(box))
+                  .isInstanceOf(UnshareableException.class)
+                  .hasMessageContaining("none with the same code");
+              assertThat(box.value).hasToString("[1, 0]");
+            });
+      }
+    }
+  }
+
+  @Test
   void renamedClassesFieldsAndConstantsKeepTheirObjectsInBothVersions() throws Exception {
     deploy(alice, "Order", ORDER);
     deploy(

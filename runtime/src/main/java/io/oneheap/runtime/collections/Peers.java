@@ -1,0 +1,63 @@
+package io.oneheap.runtime.collections;
+
+import io.oneheap.node.Handle;
+import io.oneheap.runtime.Installation;
+import io.oneheap.runtime.Shared;
+import java.util.BitSet;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the agent has a few of the JDK's collections call, where no subclass could step in: they
+ * read the private state of their arguments, or have methods that cannot be overridden. Not for
+ * programs.
+ */
+public final class Peers {
+  private static final Set<Class<?>> WATCHED = ConcurrentHashMap.newKeySet();
+
+  private Peers() {}
+
+  /** Precedes the first shared instance of a class. Until then the JDK's code is untouched. */
+  static void watch(Class<?> type) {
+    if (!WATCHED.contains(type)) {
+      Installation.get().rewriter().watchPeers(type);
+      WATCHED.add(type);
+    }
+  }
+
+  /** Returns what a shared collection forwards to, or null for anything else. */
+  public static @Nullable Object backingOf(@Nullable Object collection) {
+    if (collection instanceof Shell shell) {
+      return shell.oneheapBacking();
+    }
+    Handle handle = handleOfSet(collection);
+    return handle == null ? null : EnumSetKind.back(handle);
+  }
+
+  /** Returns an object whose private state is right: this one, or a copy if it is shared. */
+  public static @Nullable Object readable(@Nullable Object peer) {
+    if (peer instanceof Shell shell) {
+      boolean read = shell instanceof BitSet || shell instanceof EnumMap;
+      return read && shell.oneheapBacking() != null ? shell.writeReplace() : peer;
+    }
+    Handle handle = handleOfSet(peer);
+    return handle == null ? peer : EnumSetKind.copyOf(handle);
+  }
+
+  /** Follows a use of a collection's private state, and throws if that was no longer its state. */
+  public static void requirePlain(Object collection, boolean written) {
+    if (written) {
+      Early.fence();
+    }
+    if (backingOf(collection) != null) {
+      throw Early.outdated();
+    }
+  }
+
+  private static @Nullable Handle handleOfSet(@Nullable Object object) {
+    return object instanceof EnumSet ? Shared.handleOf(object) : null;
+  }
+}

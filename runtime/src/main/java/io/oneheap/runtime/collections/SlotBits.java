@@ -1,0 +1,253 @@
+package io.oneheap.runtime.collections;
+
+import io.oneheap.node.Slots;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongBinaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link BitSet} with 64 bits to a slot. The last slot is never zero. A change writes only the
+ * words that differ, and what has to read every word is left to a copy in the JDK's class.
+ */
+@SuppressWarnings("UnnecessaryLambda")
+final class SlotBits implements Backing {
+  private static final LongBinaryOperator SET = (word, mask) -> word | mask;
+  private static final LongBinaryOperator CLEAR = (word, mask) -> word & ~mask;
+  private static final LongBinaryOperator FLIP = (word, mask) -> word ^ mask;
+
+  private final Contents contents;
+
+  SlotBits(Contents contents) {
+    this.contents = contents;
+  }
+
+  @Override
+  public Contents contents() {
+    return contents;
+  }
+
+  private static long word(Slots version, int index) {
+    return index < version.length() && version.get(index) instanceof Long bits ? bits : 0;
+  }
+
+  private static int requireIndex(int index) {
+    if (index < 0) {
+      throw new IndexOutOfBoundsException("Negative bit index: " + index);
+    }
+    return index;
+  }
+
+  private static void requireRange(int from, int to) {
+    if (requireIndex(from) > requireIndex(to)) {
+      throw new IndexOutOfBoundsException("fromIndex: " + from + " > toIndex: " + to);
+    }
+  }
+
+  /** Combines each word from {@code first} up to {@code end} with its mask. */
+  private void change(int first, int end, IntToLongFunction masks, LongBinaryOperator how) {
+    Slots version = contents.read();
+    for (int index = first; index < end; index++) {
+      long word = how.applyAsLong(word(version, index), masks.applyAsLong(index));
+      if (word != word(version, index)) {
+        contents.set(index, word);
+      }
+    }
+    Slots changed = contents.read();
+    int inUse = changed.length();
+    while (inUse > 0 && word(changed, inUse - 1) == 0) {
+      inUse--;
+    }
+    if (inUse < changed.length()) {
+      contents.splice(inUse, changed.length() - inUse, 0);
+    }
+  }
+
+  private void change(int index, LongBinaryOperator how) {
+    int word = requireIndex(index) / Long.SIZE;
+    change(word, word + 1, any -> 1L << index, how);
+  }
+
+  private void change(int from, int to, LongBinaryOperator how) {
+    requireRange(from, to);
+    if (from < to) {
+      int first = from / Long.SIZE;
+      int last = (to - 1) / Long.SIZE;
+      change(
+          first,
+          last + 1,
+          word -> (word == first ? -1L << from : -1L) & (word == last ? -1L >>> -to : -1L),
+          how);
+    }
+  }
+
+  private void change(BitSet other, LongBinaryOperator how) {
+    long[] masks = other.toLongArray();
+    int end = Math.max(masks.length, contents.read().length());
+    change(0, end, word -> word < masks.length ? masks[word] : 0, how);
+  }
+
+  public void set(int index) {
+    change(index, SET);
+  }
+
+  public void set(int index, boolean value) {
+    change(index, value ? SET : CLEAR);
+  }
+
+  public void set(int from, int to) {
+    change(from, to, SET);
+  }
+
+  public void set(int from, int to, boolean value) {
+    change(from, to, value ? SET : CLEAR);
+  }
+
+  public void clear() {
+    int words = contents.read().length();
+    if (words > 0) {
+      contents.splice(0, words, 0);
+    }
+  }
+
+  public void clear(int index) {
+    change(index, CLEAR);
+  }
+
+  public void clear(int from, int to) {
+    change(from, to, CLEAR);
+  }
+
+  public void flip(int index) {
+    change(index, FLIP);
+  }
+
+  public void flip(int from, int to) {
+    change(from, to, FLIP);
+  }
+
+  public void and(BitSet other) {
+    change(other, (word, mask) -> word & mask);
+  }
+
+  public void andNot(BitSet other) {
+    change(other, CLEAR);
+  }
+
+  public void or(BitSet other) {
+    change(other, SET);
+  }
+
+  public void xor(BitSet other) {
+    change(other, FLIP);
+  }
+
+  public boolean get(int index) {
+    return (word(contents.read(), requireIndex(index) / Long.SIZE) & 1L << index) != 0;
+  }
+
+  public BitSet get(int from, int to) {
+    return copy().get(from, to);
+  }
+
+  public int nextSetBit(int from) {
+    return next(from, 0);
+  }
+
+  public int nextClearBit(int from) {
+    return next(from, -1L);
+  }
+
+  /** Finds a bit that differs from {@code unwanted}'s. One word past the end has all clear. */
+  private int next(int from, long unwanted) {
+    Slots version = contents.read();
+    int first = requireIndex(from) / Long.SIZE;
+    long mask = -1L << from;
+    for (int index = first; index <= Math.max(first, version.length()); index++, mask = -1L) {
+      long found = (word(version, index) ^ unwanted) & mask;
+      if (found != 0) {
+        return index * Long.SIZE + Long.numberOfTrailingZeros(found);
+      }
+    }
+    return -1;
+  }
+
+  public int previousSetBit(int from) {
+    Slots version = contents.read();
+    return previous(version, (int) Math.min(from, (long) version.length() * Long.SIZE), 0);
+  }
+
+  public int previousClearBit(int from) {
+    return previous(contents.read(), from, -1L);
+  }
+
+  private static int previous(Slots version, int from, long unwanted) {
+    if (from == -1) {
+      return -1;
+    }
+    long mask = -1L >>> ~from;
+    for (int index = requireIndex(from) / Long.SIZE; index >= 0; index--, mask = -1L) {
+      long found = (word(version, index) ^ unwanted) & mask;
+      if (found != 0) {
+        return index * Long.SIZE + Long.SIZE - 1 - Long.numberOfLeadingZeros(found);
+      }
+    }
+    return -1;
+  }
+
+  public int length() {
+    return previousSetBit(Integer.MAX_VALUE) + 1;
+  }
+
+  public int size() {
+    return Math.max(1, contents.read().length()) * Long.SIZE;
+  }
+
+  public boolean isEmpty() {
+    return contents.read().length() == 0;
+  }
+
+  public long[] toLongArray() {
+    Slots version = contents.read();
+    long[] words = new long[version.length()];
+    Arrays.setAll(words, index -> word(version, index));
+    return words;
+  }
+
+  private BitSet copy() {
+    return BitSet.valueOf(toLongArray());
+  }
+
+  public byte[] toByteArray() {
+    return copy().toByteArray();
+  }
+
+  public int cardinality() {
+    return copy().cardinality();
+  }
+
+  public boolean intersects(BitSet other) {
+    return copy().intersects(other);
+  }
+
+  public IntStream stream() {
+    return copy().stream();
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return isBackingOf(other) || copy().equals(other);
+  }
+
+  @Override
+  public int hashCode() {
+    return copy().hashCode();
+  }
+
+  @Override
+  public String toString() {
+    return copy().toString();
+  }
+}
