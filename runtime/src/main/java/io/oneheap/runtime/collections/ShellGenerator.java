@@ -91,10 +91,25 @@ final class ShellGenerator {
     }
   }
 
+  /** The JDK class's type parameters, which libraries expect of a collection's {@code getClass}. */
+  private @Nullable String signature() {
+    if (plainType.getTypeParameters().length == 0) {
+      return null;
+    }
+    StringBuilder declared = new StringBuilder();
+    StringBuilder passed = new StringBuilder();
+    for (var parameter : plainType.getTypeParameters()) {
+      declared.append(parameter.getName()).append(":Ljava/lang/Object;");
+      passed.append('T').append(parameter.getName()).append(';');
+    }
+    return "<" + declared + ">L" + plain.getInternalName() + "<" + passed + ">;" + SHELL;
+  }
+
   private byte[] write() {
     String name = self.getInternalName();
     String[] interfaces = {SHELL.getInternalName()};
-    out.visit(V17, ACC_PUBLIC | ACC_FINAL, name, null, plain.getInternalName(), interfaces);
+    String parent = plain.getInternalName();
+    out.visit(V17, ACC_PUBLIC | ACC_FINAL, name, signature(), parent, interfaces);
     int access = ACC_PRIVATE | ACC_TRANSIENT | ACC_VOLATILE;
     out.visitField(access, BACKING, OBJECT.getDescriptor(), null, null);
     out.visitField(access, UNGUARDED, "Z", null, null);

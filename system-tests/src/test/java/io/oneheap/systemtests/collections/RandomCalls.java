@@ -193,7 +193,8 @@ final class RandomCalls {
     menu.add(() -> other.get().removeAll(set) + " " + other.get().retainAll(set));
     menu.add(() -> other.get().addAll(set) + " " + set.clone().equals(set));
     menu.add(() -> set.addAll(other.get()) + " " + set.removeAll(other.get()));
-    menu.add(() -> done(() -> set.forEach(each -> set.remove(random.nextInt(5) == 0 ? each : null))));
+    menu.add(
+        () -> done(() -> set.forEach(each -> set.remove(random.nextInt(5) == 0 ? each : null))));
   }
 
   private <K extends Enum<K>, V> void addEnumMapCalls(
