@@ -41,6 +41,7 @@ final class Gardener {
   private final List<Holding> inHand = new ArrayList<>();
 
   private @Nullable Handle locked;
+  private int lastTenure;
 
   Gardener(
       Simulation simulation,
@@ -80,7 +81,8 @@ final class Gardener {
 
   private void nextJob() {
     inHand.clear();
-    while (shed.size() > shedSize || (!shed.isEmpty() && world.oneIn(6))) {
+    // What it keeps through an outage is what may become garbage, so it forgets nothing then.
+    while (shed.size() > shedSize || (!shed.isEmpty() && node.hasLease() && world.oneIn(6))) {
       shed.remove((int) world.between(0, shed.size() - 1));
     }
     if (!garden.isOpen() || node.isLeaving()) {
@@ -89,7 +91,10 @@ final class Gardener {
     if (world.oneIn(8)) {
       node.collector.suggestRun(0);
     }
-    if (world.oneIn(12)) {
+    if (lastTenure != tenure.number()) {
+      lastTenure = tenure.number();
+      takeStock();
+    } else if (world.oneIn(12)) {
       lookInAMoment();
     } else if (world.oneIn(2)) {
       look(world.oneIn(3) ? null : takePlant(), shed::add);
@@ -122,6 +127,16 @@ final class Gardener {
             garden.checkKept(this, new Holding(handle, since));
             found.accept(versionOrPlant(new Holding(version, since)));
           });
+    }
+  }
+
+  /** Back from an expiry, it tries each of its old references. */
+  private void takeStock() {
+    for (Holding kept : shed) {
+      Holding plant = take(kept);
+      if (plant != null) {
+        look(plant, found -> {});
+      }
     }
   }
 
