@@ -3,6 +3,7 @@ package io.oneheap.node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Patches;
 import io.oneheap.protocol.ToStripe;
 import io.oneheap.protocol.Want;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -22,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 final class Copies {
   private final StripeLink link;
   private final Cache cache;
+  private final Subscriptions subscriptions;
   private final Lease lease;
 
   /** The copies that have been asked for, and the strands that wait for each. */
@@ -35,9 +37,10 @@ final class Copies {
   private long ceilingStamp = Long.MAX_VALUE;
   private long faults;
 
-  Copies(StripeLink link, Cache cache, Lease lease) {
+  Copies(StripeLink link, Cache cache, Subscriptions subscriptions, Lease lease) {
     this.link = link;
     this.cache = cache;
+    this.subscriptions = subscriptions;
     this.lease = lease;
   }
 
@@ -58,7 +61,10 @@ final class Copies {
     if (fetched == null) {
       if (!fetches.containsKey(handle)) {
         faults++;
-        fetch(Wants.around(handle, cache));
+        fetch(Wants.around(handle));
+        if (handle.copy != null) {
+          subscriptions.fetchedAgain(handle.id());
+        }
       }
       List<Strand> readers = fetches.get(handle);
       if (readers != null && !readers.contains(strand)) {
@@ -135,8 +141,31 @@ final class Copies {
     Handle handle = cache.peek(id);
     if (handle != null && handle.copy != null && handle.stamp == stamp) {
       follow(handle, handle.copy);
-    } else if (handle == null || !handle.followed) {
-      dropped.add(id); // It was evicted while a grant was on its way.
+    } else {
+      decline(id, handle);
+    }
+  }
+
+  /** Returns the stamp that the copy has reached, or 0 if the patch was of no use. */
+  long onPatch(long id, long fromStamp, Input changes) {
+    Handle handle = cache.peek(id);
+    if (handle == null || handle.copy == null || handle.stamp < fromStamp) {
+      decline(id, handle);
+      return 0;
+    }
+    // This node's own batches may have moved the copy on since it asked.
+    long reached = Patches.skipThrough(changes, fromStamp, handle.stamp);
+    Patcher patcher = new Patcher(handle.copy, cache.handles);
+    long stamp = reached + Patches.read(changes, patcher);
+    replace(handle, patcher.result(), stamp);
+    follow(handle, patcher.result());
+    return stamp;
+  }
+
+  /** An answer is about a version that was evicted or replaced while it was on its way. */
+  private void decline(long id, @Nullable Handle handle) {
+    if (handle == null || !handle.followed) {
+      dropped.add(id);
     }
   }
 
@@ -145,6 +174,7 @@ final class Copies {
     if (handle != null && handle.followed) {
       handle.followed = false;
       handle.changes = true;
+      subscriptions.outdated(id);
       refresh(handle);
       wakeWatchers(handle);
     }

@@ -61,6 +61,9 @@ public final class Handle extends Ref {
   int drafts;
   @Nullable Lock lock;
 
+  /** The lock's score, which outlasts its grant. See {@link Affinity}. */
+  byte affinity;
+
   /** The object whose guard this is, and whose copy should therefore come with the grant. */
   @Nullable Handle guarded;
 

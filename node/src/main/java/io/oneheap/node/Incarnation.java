@@ -48,8 +48,8 @@ final class Incarnation implements ToNode {
     lease = new Lease(environment.clock());
     stalls = new Stalls(lease, environment.clock(), settings.timeLimit().toNanos());
     cache = new Cache(settings.cacheBytes(), environment.collector());
-    copies = new Copies(link, cache, lease);
-    locks = new Locks(link, cache, environment.clock());
+    copies = new Copies(link, cache, new Subscriptions(link, environment.clock()), lease);
+    locks = new Locks(link, cache, environment.clock(), this::servesCalls);
     batches = new Batches(link, cache, copies, locks);
     scans = new Scans(link, cache);
     moments = new Moments(link, cache, copies);
@@ -219,6 +219,12 @@ final class Incarnation implements ToNode {
   }
 
   @Override
+  public void lent(long lock) {
+    link.expectActive();
+    locks.onLent(lock);
+  }
+
+  @Override
   public void copy(long object, long stamp, int type, Input body) {
     shown(stamp);
     copies.onCopy(object, stamp, type, body);
@@ -228,6 +234,12 @@ final class Incarnation implements ToNode {
   public void unchanged(long object, long stamp) {
     shown(stamp);
     copies.onUnchanged(object, stamp);
+  }
+
+  @Override
+  public void patch(long object, long fromStamp, Input changes) {
+    link.expectActive();
+    shown(copies.onPatch(object, fromStamp, changes));
   }
 
   @Override
@@ -300,6 +312,10 @@ final class Incarnation implements ToNode {
   public void answersForgotten() {
     link.expectActive();
     calls.onAnswersForgotten();
+  }
+
+  private boolean servesCalls(long lock) {
+    return desks.isWarm(lock);
   }
 
   private void shown(long stamp) {

@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
 /** One shared lock on this node: its grant, its local holders and the threads that wait for it. */
 final class Lock {
   /** A turn after a recall serves at most this many of the threads that were waiting... */
-  private static final int TURN_ENTRIES = 64;
+  private static final int TURN_ENTRIES = 256;
 
   /** ...and starts no further one after this long. */
   private static final long TURN_NANOS = 5_000_000;
@@ -24,11 +24,17 @@ final class Lock {
   /** What the next holder will depend on. */
   Dependencies dependencies = Dependencies.NONE;
 
+  /** Whether another node is likely to want a write grant next, so it should not lie idle. */
+  boolean passesOn;
+
   /** What the stripe lets this node keep; WRITE while there is no recall. */
   private Mode keep = Mode.WRITE;
 
   private boolean usedSinceGrant;
+
+  /** The turn belongs to this many threads at the head of the queue, in any order. */
   private int turnEntries;
+
   private long turnEndNanos;
 
   /** The number of readers, or -1 for a writer. Never 0 while any strand holds the lock. */
@@ -94,6 +100,7 @@ final class Lock {
 
   void dequeue(Strand strand) {
     if (queue != null && strand.queuedFor != Mode.NONE) {
+      turnEntries -= isInTurn(strand) ? 1 : 0;
       strand.queuedFor = Mode.NONE;
       queue.remove(strand);
       if (queue.isEmpty()) {
@@ -118,10 +125,29 @@ final class Lock {
     if (!granted.covers(mode) || (mode == Mode.WRITE ? holders != 0 : holders < 0)) {
       return false;
     }
-    if (isRecalled()) {
-      return strand == next() && turnEntries > 0;
+    return (queue == null || strand == next() || bypasses < MAX_BYPASSES)
+        && (!isRecalled() || isInTurn(strand));
+  }
+
+  private boolean isInTurn(Strand strand) {
+    int left = turnEntries;
+    for (Strand waiter : waiters()) {
+      if (left-- == 0 || waiter == strand) {
+        return left >= 0;
+      }
     }
-    return queue == null || strand == next() || bypasses < MAX_BYPASSES;
+    return false;
+  }
+
+  /** Waking a thread takes far longer than most sections, so the wake-ups should overlap. */
+  void wakeTurn() {
+    int left = turnEntries;
+    for (Strand waiter : waiters()) {
+      if (left-- == 0) {
+        break;
+      }
+      waiter.wake();
+    }
   }
 
   void enter(Strand strand, Mode mode) {
@@ -129,7 +155,6 @@ final class Lock {
     dequeue(strand);
     holders = mode == Mode.WRITE ? -1 : holders + 1;
     usedSinceGrant = true;
-    turnEntries = Math.max(0, turnEntries - 1);
   }
 
   void exit() {
@@ -169,9 +194,15 @@ final class Lock {
     return turnEntries == 0 && (holders == 0 || (holders > 0 && keep == Mode.READ)) ? keep : null;
   }
 
+  /** Returns whether the grant has done what it came for, and had better not await a recall. */
+  boolean isSpent() {
+    return passesOn && granted == Mode.WRITE && usedSinceGrant && !isInUse();
+  }
+
   /** Notes that the grant is now only {@code kept}. */
   void reduce(Mode kept) {
     granted = kept;
+    passesOn = false;
     keep = Mode.WRITE;
     if (kept == Mode.NONE) {
       dependencies = Dependencies.NONE;

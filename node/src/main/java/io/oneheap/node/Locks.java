@@ -5,6 +5,7 @@ import io.oneheap.protocol.ToStripe;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -18,14 +19,17 @@ final class Locks {
   private final StripeLink link;
   private final Cache cache;
   private final LongSupplier clock;
+  private final LongPredicate servesCalls;
   private long writeAcquisitions;
   private long writeGrants;
   private int lastProbe;
 
-  Locks(StripeLink link, Cache cache, LongSupplier clock) {
+  /** {@code servesCalls} says whether delegated calls on a lock flow here, so it should stay. */
+  Locks(StripeLink link, Cache cache, LongSupplier clock, LongPredicate servesCalls) {
     this.link = link;
     this.cache = cache;
     this.clock = clock;
+    this.servesCalls = servesCalls;
   }
 
   long writeAcquisitions() {
@@ -46,6 +50,9 @@ final class Locks {
     Lock lock = lockOf(handle);
     boolean entered = lock.mayEnter(strand, mode);
     if (entered) {
+      if (mode == Mode.WRITE && strand.queuedFor == Mode.NONE) {
+        Affinity.reused(handle);
+      }
       lock.enter(strand, mode);
       strand.endProbe();
       strand.add(new Strand.Hold(lock, mode));
@@ -110,6 +117,7 @@ final class Locks {
     Lock lock = lockOf(cache.handle(id));
     lock.grant(mode, token, clock.getAsLong());
     writeGrants += mode == Mode.WRITE ? 1 : 0;
+    lock.wakeTurn();
     advance(lock);
   }
 
@@ -118,6 +126,13 @@ final class Locks {
     if (lock != null) { // Otherwise the recall crossed a return.
       lock.recall(keep, clock.getAsLong());
       advance(lock);
+    }
+  }
+
+  void onLent(long id) {
+    Lock lock = find(id);
+    if (lock != null) {
+      lock.passesOn = true;
     }
   }
 
@@ -205,7 +220,9 @@ final class Locks {
   private void advance(Lock lock) {
     Mode keep = lock.isRecalled() ? lock.dueBack(clock.getAsLong()) : null;
     if (keep != null) {
-      giveBack(lock, keep);
+      answerRecall(lock, keep);
+    } else if (lock.isSpent() && !servesCalls.test(lock.handle.id())) {
+      giveBack(lock, Mode.NONE);
     }
     lock.wakeBlockedProbers();
     Strand next = lock.next();
@@ -228,9 +245,23 @@ final class Locks {
           waiter.wake();
         }
       }
-      link.send(
-          stripe -> stripe.acquire(lock.handle.id(), mode, Wants.withGrant(lock.handle, cache)));
+      List<Handle> likely = Wants.underLock(lock.handle);
+      // With no sign that another node had the lock since it left, it may have come to stay.
+      lock.passesOn = Affinity.isPassing(lock.handle) && Wants.anyOutdated(likely);
+      link.send(stripe -> stripe.acquire(lock.handle.id(), mode, Wants.of(likely)));
     }
+  }
+
+  /** A lock that belongs here is only lent, so that it is back before a thread needs it. */
+  private void answerRecall(Lock lock, Mode keep) {
+    Handle handle = lock.handle;
+    if (lock.granted == Mode.WRITE) {
+      if (keep == Mode.NONE && !lock.isInUse() && Affinity.isAtHome(handle)) {
+        link.send(stripe -> stripe.lend(handle.id(), Wants.of(Wants.underLock(handle))));
+      }
+      Affinity.recalled(handle);
+    }
+    giveBack(lock, keep);
   }
 
   /** The return rides behind the lock's unacknowledged batches, which saves a round trip. */

@@ -14,15 +14,28 @@ final class Wants {
   private Wants() {}
 
   /** The lock's object, and neighbours that are stale or that its holder may change meanwhile. */
-  static List<Want> withGrant(Handle lock, Cache cache) {
+  static List<Handle> underLock(Handle lock) {
     Handle locked = lock.guarded == null ? lock : lock.guarded;
-    List<Want> wants = new ArrayList<>();
-    for (Handle handle : around(locked, cache)) {
-      if (handle.creation == Handle.Creation.SAVED
-          && (handle.equals(locked) || !handle.followed || handle.changes)) {
-        wants.add(of(handle));
+    List<Handle> likely = around(locked);
+    likely.removeIf(
+        handle ->
+            handle.creation != Handle.Creation.SAVED
+                || (handle.followed && !handle.changes && !handle.equals(locked)));
+    return likely;
+  }
+
+  static boolean anyOutdated(List<Handle> handles) {
+    for (Handle handle : handles) {
+      if (handle.copy != null && !handle.followed) {
+        return true;
       }
     }
+    return false;
+  }
+
+  static List<Want> of(List<Handle> handles) {
+    List<Want> wants = new ArrayList<>(handles.size());
+    handles.forEach(handle -> wants.add(of(handle)));
     return wants;
   }
 
@@ -31,7 +44,7 @@ final class Wants {
   }
 
   /** Returns {@code start} and then the nearest objects that have copies, good or not. */
-  static List<Handle> around(Handle start, Cache cache) {
+  static List<Handle> around(Handle start) {
     List<Handle> found = new ArrayList<>();
     found.add(start);
     for (int i = 0; i < found.size(); i++) {

@@ -15,13 +15,8 @@ public final class Changes {
 
   private Changes() {}
 
-  /** Hears a batch's changes. Each {@link Input} covers exactly one checked body or value. */
-  public interface Visitor {
-    void begin(long id);
-
-    /** Creates the object unless it exists. Only ever an object's first step; never a bucket's. */
-    void create(int type, Input body);
-
+  /** Hears one object's steps. Each {@link Input} covers exactly one checked value. */
+  public interface Steps {
     /**
      * Sets a slot, first padding the object to that length with nulls or zeros. A packed slot takes
      * the low bytes of {@link Values#readBits}.
@@ -33,6 +28,14 @@ public final class Changes {
      * index, and then the number removed, are first cut down to what the object has.
      */
     void splice(int index, int removed, int inserted);
+  }
+
+  /** Hears a batch's changes. */
+  public interface Visitor extends Steps {
+    void begin(long id);
+
+    /** Creates the object unless it exists. Only ever an object's first step; never a bucket's. */
+    void create(int type, Input body);
 
     void end();
   }
@@ -74,19 +77,28 @@ public final class Changes {
         visitor.create(type, body);
         step = readStep(in);
       }
-      for (; step != END; step = readStep(in)) {
-        if (step == CREATE) {
-          throw new MalformedException("a creation is out of place");
-        } else if (step == SPLICE) {
-          int max = Limits.OBJECT_SLOTS;
-          visitor.splice(in.readInt(max), in.readInt(max), in.readInt(max));
-        } else {
-          int start = in.position();
-          Values.skip(in);
-          visitor.set(step - FIRST_SET, new Input(in.array(), start, in.position() - start));
-        }
-      }
+      readSteps(in, step, visitor);
       visitor.end();
+    }
+  }
+
+  /** Consumes and checks one object's steps, which must not create it, and their end. */
+  public static void readSteps(Input in, Steps visitor) {
+    readSteps(in, readStep(in), visitor);
+  }
+
+  private static void readSteps(Input in, int first, Steps visitor) {
+    for (int step = first; step != END; step = readStep(in)) {
+      if (step == CREATE) {
+        throw new MalformedException("a creation is out of place");
+      } else if (step == SPLICE) {
+        int max = Limits.OBJECT_SLOTS;
+        visitor.splice(in.readInt(max), in.readInt(max), in.readInt(max));
+      } else {
+        int start = in.position();
+        Values.skip(in);
+        visitor.set(step - FIRST_SET, new Input(in.array(), start, in.position() - start));
+      }
     }
   }
 

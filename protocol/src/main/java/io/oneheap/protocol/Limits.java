@@ -23,6 +23,9 @@ public final class Limits {
   /** The ids in one message. */
   public static final int IDS_PER_MESSAGE = 4096;
 
+  /** The changes to one object that a node may have pushed before it must ask again. */
+  public static final int PUSHES = 63;
+
   /** How deep composite values nest. */
   public static final int VALUE_DEPTH = 32;
 

@@ -51,6 +51,9 @@ public interface ToNode {
   /** Asks for a grant back, down to {@code keep}. With WRITE it calls off earlier recalls. */
   void recall(long lock, Mode keep);
 
+  /** Follows a grant: its lender expects it back once it is idle. This is only a hint. */
+  void lent(long lock);
+
   /** Asks, after a recall, whether a thread is the reason that the grant has not come back. */
   void probe(long lock, long ticket);
 
@@ -77,6 +80,14 @@ public interface ToNode {
 
   /** Says that the version which the node named is current, and follows it. */
   void unchanged(long id, long stamp);
+
+  /**
+   * Gives what has changed since a version, and follows the object. It is of use only to a copy at
+   * {@code fromStamp} or later.
+   *
+   * @param changes as {@link Patches} defines them
+   */
+  void patch(long id, long fromStamp, Input changes);
 
   /** The copy is out of date, and no longer followed. */
   void invalidate(long id);

@@ -27,6 +27,8 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   private static final int MOMENT_LOST = 18;
   private static final int REPORT = 19;
   private static final int UNREACHABLE = 20;
+  private static final int LENT = 30;
+  private static final int PATCH = 31;
   private static final int SERVE = 40;
   private static final int ANSWERED = 41;
   private static final int ANSWERS_FORGOTTEN = 42;
@@ -49,9 +51,11 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
       case REFUSED -> to.refused(in.readVar(), Refusal.read(in));
       case GRANT -> to.grant(Ids.read(in), Mode.read(in), in.readVar());
       case RECALL -> to.recall(Ids.read(in), Mode.read(in));
+      case LENT -> to.lent(Ids.read(in));
       case COPY ->
           to.copy(Ids.read(in), in.readVar(), in.readInt(Integer.MAX_VALUE), in.readSized());
       case UNCHANGED -> to.unchanged(Ids.read(in), in.readVar());
+      case PATCH -> to.patch(Ids.read(in), in.readVar(), in.readSized());
       case INVALIDATE -> to.invalidate(Ids.read(in));
       case PAGE -> to.page(in.readVar(), in.readVar(), Ids.readAll(in), in.readBoolean());
       case PROBE -> to.probe(Ids.read(in), in.readVar());
@@ -138,6 +142,11 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   }
 
   @Override
+  public void lent(long lock) {
+    begin(LENT).writeVar(lock);
+  }
+
+  @Override
   public void copy(long id, long stamp, int type, Input body) {
     begin(COPY).writeVar(id).writeVar(stamp).writeVar(type).writeSized(body);
   }
@@ -145,6 +154,11 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   @Override
   public void unchanged(long id, long stamp) {
     begin(UNCHANGED).writeVar(id).writeVar(stamp);
+  }
+
+  @Override
+  public void patch(long id, long fromStamp, Input changes) {
+    begin(PATCH).writeVar(id).writeVar(fromStamp).writeSized(changes);
   }
 
   @Override

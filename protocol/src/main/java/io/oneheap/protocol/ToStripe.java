@@ -46,6 +46,12 @@ public interface ToStripe {
   void withdraw(long lock);
 
   /**
+   * Comes before a return: the node would like the write grant again after its next holder, with
+   * {@code wants} as in {@link #acquire}. The stripe may ignore this.
+   */
+  void lend(long lock, List<Want> wants);
+
+  /**
    * Gives up a grant down to {@code keep}, unless the stripe has since granted another token.
    *
    * @param afterBatch the lock passes on only once this batch's result is saved; 0 for none
@@ -80,6 +86,12 @@ public interface ToStripe {
 
   /** Asks for copies. The stripe answers and follows every one. */
   void fetch(List<Want> wants);
+
+  /**
+   * Asks that each of the next few invalidations of a followed copy be followed by the new version,
+   * as if the node had fetched it. The stripe may ignore this.
+   */
+  void subscribe(long id, int changes);
 
   /**
    * Asks not to be followed on these objects. The stripe invalidates each that it followed, which

@@ -26,6 +26,8 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   private static final int SCAN_AT = 17;
   private static final int CLOSE_MOMENT = 18;
   private static final int HOLDS = 19;
+  private static final int LEND = 30;
+  private static final int SUBSCRIBE = 31;
   private static final int CALL = 40;
   private static final int DECLINE = 41;
   private static final int CONFIRM_CALLS = 42;
@@ -56,8 +58,10 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
       }
       case ACQUIRE -> to.acquire(Ids.read(in), Mode.read(in), readWants(in));
       case WITHDRAW -> to.withdraw(Ids.read(in));
+      case LEND -> to.lend(Ids.read(in), readWants(in));
       case GIVE_BACK -> to.giveBack(Ids.read(in), in.readVar(), Mode.read(in), in.readVar());
       case FETCH -> to.fetch(readWants(in));
+      case SUBSCRIBE -> to.subscribe(Ids.read(in), in.readInt(Limits.PUSHES));
       case DROP -> to.drop(Ids.readAll(in));
       case SCAN ->
           to.scan(in.readVar(), Ids.read(in), in.readVar(), in.readInt(Limits.IDS_PER_MESSAGE));
@@ -129,6 +133,11 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   }
 
   @Override
+  public void lend(long lock, List<Want> wants) {
+    writeWants(begin(LEND).writeVar(lock), wants);
+  }
+
+  @Override
   public void giveBack(long lock, long token, Mode keep, long afterBatch) {
     begin(GIVE_BACK).writeVar(lock).writeVar(token).writeChoice(keep).writeVar(afterBatch);
   }
@@ -136,6 +145,11 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   @Override
   public void fetch(List<Want> wants) {
     writeWants(begin(FETCH), wants);
+  }
+
+  @Override
+  public void subscribe(long id, int changes) {
+    begin(SUBSCRIBE).writeVar(id).writeVar(changes);
   }
 
   @Override

@@ -105,6 +105,8 @@ final class Samples {
     to.batch(900, 5, 6, new Input(changes()));
     to.acquire(ID, Mode.READ, List.of(new Want(7, Want.NO_COPY), new Want(8, 9)));
     to.withdraw(ID);
+    to.lend(ID, List.of(new Want(7, 8)));
+    to.subscribe(ID, Limits.PUSHES);
     to.giveBack(ID, 10, Mode.NONE, 11);
     to.fetch(List.of(new Want(12, Long.MAX_VALUE)));
     to.drop(new long[] {13, Long.MAX_VALUE});
@@ -137,6 +139,8 @@ final class Samples {
     to.recall(ID, Mode.READ);
     to.copy(ID, 9, Integer.MAX_VALUE, new Input(body()));
     to.unchanged(ID, 10);
+    to.lent(ID);
+    to.patch(ID, 10, new Input(new byte[] {1, 1, 0}));
     to.invalidate(ID);
     to.page(11, 12, new long[] {13, 14}, true);
     to.probe(ID, 15);

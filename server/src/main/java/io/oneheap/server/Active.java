@@ -209,7 +209,7 @@ final class Active implements SavedState.Observer {
     Member member = Objects.requireNonNull(members.get(batch.incarnation()));
     Feed feed = member.feed;
     Refusal refusal = outcome.refusal();
-    copies.changed(outcome, feed);
+    copies.changed(batch.changes(), outcome, feed);
     if (feed != null && refusal == null) {
       feed.outbox.now().saved(batch.number(), batch.stamp());
     } else if (feed != null && refusal != null) {
@@ -234,7 +234,7 @@ final class Active implements SavedState.Observer {
 
   @Override
   public void freed(LongList ids) {
-    copies.changed(new ObjectStore.Outcome(null, ids, LongList.of()), null);
+    copies.freed(ids);
   }
 
   void tick(long elapsedNanos) {

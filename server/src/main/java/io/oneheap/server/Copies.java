@@ -1,11 +1,16 @@
 package io.oneheap.server;
 
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.ToNode;
 import io.oneheap.protocol.Want;
 import io.oneheap.server.Outboxes.Outbox;
 import io.oneheap.store.ObjectStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -20,11 +25,16 @@ final class Copies {
   /** A page ends with the bucket that takes its copies past this size. */
   static final int PAGE_BYTES = 1 << 20;
 
+  /** A steady reader's copy that the present batch has outdated. */
+  private record Push(Feed feed, long id, long stamp, int left) {}
+
   private final ObjectStore store;
   private final Neighbours neighbours;
-  private final IdIndex followers = new IdIndex();
+  private final Histories histories;
+  private final Followers followers = new Followers();
   private final Int2ObjectOpenHashMap<Feed> feeds = new Int2ObjectOpenHashMap<>();
   private final Set<Feed> behind = new LinkedHashSet<>();
+  private final List<Push> due = new ArrayList<>();
   private int lastFeedNumber;
 
   /** How many of the entries in {@link #followers} belong to open connections. */
@@ -33,6 +43,7 @@ final class Copies {
   Copies(ObjectStore store) {
     this.store = store;
     this.neighbours = new Neighbours(store);
+    this.histories = new Histories(store);
   }
 
   Feed open(Outbox outbox) {
@@ -64,22 +75,36 @@ final class Copies {
   }
 
   void answerUnlessFollowed(Feed feed, Want want) {
-    if (!followers.contains(want.id(), feed.number)) {
-      answer(feed, want);
+    if (follow(feed, want.id())) {
+      bringUpToDate(feed, want);
     }
   }
 
   void answer(Feed feed, Want want) {
     follow(feed, want.id());
+    bringUpToDate(feed, want);
+  }
+
+  private void bringUpToDate(Feed feed, Want want) {
+    long id = want.id();
     // Stamp 0 names no one version: a bucket is back at it whenever it is emptied.
-    if (want.stamp() > 0 && want.stamp() == store.stamp(want.id())) {
-      feed.outbox.now().unchanged(want.id(), want.stamp());
-      return;
+    if (want.stamp() > 0 && want.stamp() == store.stamp(id)) {
+      feed.outbox.now().unchanged(id, want.stamp());
+    } else if (want.stamp() <= 0 || !patch(feed.outbox.now(), id, want.stamp())) {
+      if (want.stamp() == Want.NO_COPY) {
+        sendNeighbours(feed, id);
+      }
+      send(feed, id, store.read(id));
     }
-    if (want.stamp() == Want.NO_COPY) {
-      sendNeighbours(feed, want.id());
+  }
+
+  /** Sends just what a version lacks, if that is known. */
+  private boolean patch(ToNode node, long id, long stamp) {
+    History.Patch patch = histories.between(id, stamp, store.stamp(id));
+    if (patch != null) {
+      node.patch(id, patch.fromStamp(), patch.changes());
     }
-    send(feed, want.id(), store.read(want.id()));
+    return patch != null;
   }
 
   /** These go first, so that the thread that waits for the object wakes with all in place. */
@@ -102,24 +127,72 @@ final class Copies {
     feed.outbox.now().page(request, store.entries(map), Arrays.copyOf(buckets, count), more);
   }
 
+  void subscribe(Feed feed, long id, int changes) {
+    if (changes > 0 && followers.contains(id, feed.number)) {
+      feed.pushes.put(id, changes);
+    }
+  }
+
   void drop(Feed feed, long[] ids) {
     for (long id : ids) {
       if (followers.remove(id, feed.number)) {
-        invalidate(feed.number, id);
+        invalidate(feed, id);
       }
     }
   }
 
   /** Invalidates the copies that a batch has outdated, except its writer's own. */
-  void changed(ObjectStore.Outcome outcome, @Nullable Feed writer) {
-    int kept = writer == null ? IdIndex.NONE : writer.number;
+  void changed(Input changes, ObjectStore.Outcome outcome, @Nullable Feed writer) {
+    int kept = writer == null ? 0 : writer.number;
     for (int i = 0; i < outcome.changed().size(); i++) {
       long id = outcome.changed().getLong(i);
-      followers.removeOthers(id, kept, number -> invalidate(number, id));
+      histories.consider(i, id, outdate(id, outcome.previousStamps().getLong(i), kept));
     }
+    histories.record(changes, outcome);
     for (int i = 0; writer != null && i < outcome.created().size(); i++) {
       follow(writer, outcome.created().getLong(i));
     }
+    // These come after all the invalidations, or a reader could see part of the batch.
+    due.forEach(this::push);
+    due.clear();
+  }
+
+  void freed(LongList ids) {
+    ids.forEach(id -> outdate(id, 0, 0));
+    due.clear();
+  }
+
+  /** Returns whether anyone but {@code kept} followed the object. */
+  private boolean outdate(long id, long stamp, int kept) {
+    return followers.removeOthers(
+        id,
+        kept,
+        number -> {
+          Feed feed = feeds.get(number);
+          int pushes = feed == null ? 0 : invalidate(feed, id);
+          if (feed != null && pushes > 0) {
+            due.add(new Push(feed, id, stamp, pushes - 1));
+          }
+        });
+  }
+
+  /**
+   * Answers the fetch that a steady reader is about to send. Like the invalidation, it can wait.
+   */
+  private void push(Push push) {
+    Feed feed = push.feed;
+    if (!feed.isKeepingUp()) {
+      return;
+    }
+    if (!patch(feed.outbox.soon(), push.id, push.stamp)) {
+      if (store.bodyBytes(push.id) > Neighbours.MAX_OBJECT_BYTES) {
+        return;
+      }
+      ObjectStore.Version version = store.read(push.id);
+      feed.outbox.soon().copy(push.id, version.stamp(), version.type(), version.body());
+    }
+    follow(feed, push.id);
+    subscribe(feed, push.id, push.left);
   }
 
   /** Returns whether the copy was not followed before. */
@@ -133,13 +206,12 @@ final class Copies {
     return true;
   }
 
-  private void invalidate(int follower, long id) {
-    Feed feed = feeds.get(follower);
-    if (feed != null) {
-      feed.followed--;
-      followed--;
-      feed.outbox.soon().invalidate(id);
-    }
+  /** Returns how many more changes the node had asked to have pushed. */
+  private int invalidate(Feed feed, long id) {
+    feed.followed--;
+    followed--;
+    feed.outbox.soon().invalidate(id);
+    return feed.pushes.remove(id);
   }
 
   private static void send(Feed feed, long id, ObjectStore.Version version) {

@@ -4,6 +4,7 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Want;
 import io.oneheap.server.Outboxes.Outbox;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -23,6 +24,9 @@ final class Feed {
 
   /** How many copies are followed for this connection. */
   long followed;
+
+  /** For followed objects that the node reads steadily: how many more changes to push. */
+  final Long2IntOpenHashMap pushes = new Long2IntOpenHashMap(0);
 
   private final Copies copies;
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
@@ -61,12 +65,21 @@ final class Feed {
     submit(() -> outbox.now().recall(lock, keep));
   }
 
+  void lent(long lock) {
+    submit(() -> outbox.now().lent(lock));
+  }
+
   void probe(long lock, long ticket) {
     submit(() -> outbox.now().probe(lock, ticket));
   }
 
   void busy(long lock, int number) {
     submit(() -> outbox.now().busy(lock, number));
+  }
+
+  /** Returns whether an answer made now would keep its place in the order, and have room. */
+  boolean isKeepingUp() {
+    return backlog.isEmpty() && outbox.hasRoom();
   }
 
   /** Works on the backlog for a bounded time. Returns whether it is now empty. */

@@ -6,15 +6,13 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Objects;
-import java.util.function.IntConsumer;
-import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * For each id, a set of positive numbers: the holders of a lock, or the followers of an object.
+ * For each id, a set of positive numbers: the holders of a lock.
  *
  * <p>Nearly every id has one number, which takes a slot in a primitive table and no object. The
- * tables are sharded so that growing or sweeping one is a short pause, whatever the total.
+ * tables are sharded so that growing one is a short pause, whatever the total.
  */
 final class IdIndex {
   static final int NONE = 0;
@@ -25,7 +23,6 @@ final class IdIndex {
   private final Long2IntOpenHashMap[] shards = new Long2IntOpenHashMap[1 << SHARD_BITS];
   private final Long2ObjectOpenHashMap<IntSet> several = new Long2ObjectOpenHashMap<>();
   private final @Nullable LongArrayList[] listed = new LongArrayList[shards.length];
-  private int nextSweep;
   private long size;
 
   /** Returns how many pairs of id and number there are. */
@@ -36,11 +33,6 @@ final class IdIndex {
   /** Returns the id's only number, or else {@link #NONE} or {@link #SEVERAL}. */
   int sole(long id) {
     return shard(id).get(id);
-  }
-
-  boolean contains(long id, int number) {
-    int sole = sole(id);
-    return sole == number || (sole == SEVERAL && several(id).contains(number));
   }
 
   int[] numbers(long id) {
@@ -61,7 +53,7 @@ final class IdIndex {
    * each pair.
    */
   void addInBulk(long id, int number) {
-    int index = shardIndex(id);
+    int index = shardIndex(id, SHARD_BITS);
     if (listed[index] == null) {
       listed[index] = new LongArrayList();
     }
@@ -97,43 +89,12 @@ final class IdIndex {
     return true;
   }
 
-  /** Removes all of an id's numbers but {@code kept}, and reports each. */
-  void removeOthers(long id, int kept, IntConsumer removed) {
-    Long2IntOpenHashMap shard = shard(id);
-    int sole = shard.get(id);
-    if (sole == NONE || sole == kept) {
-      return;
-    }
-    shard.remove(id);
-    for (int number : sole == SEVERAL ? several.remove(id).toIntArray() : new int[] {sole}) {
-      if (number == kept) {
-        shard.put(id, kept);
-      } else {
-        size--;
-        removed.accept(number);
-      }
-    }
-  }
-
-  /** Removes the matching numbers from one shard; successive calls go round them all. */
-  void sweepNextShard(IntPredicate matches) {
-    Long2IntOpenHashMap shard = shardAt(nextSweep);
-    nextSweep = (nextSweep + 1) % shards.length;
-    for (long id : shard.keySet().toLongArray()) {
-      for (int number : numbers(id)) {
-        if (matches.test(number)) {
-          remove(id, number);
-        }
-      }
-    }
-  }
-
   private IntSet several(long id) {
     return Objects.requireNonNull(several.get(id));
   }
 
   private Long2IntOpenHashMap shard(long id) {
-    return shardAt(shardIndex(id));
+    return shardAt(shardIndex(id, SHARD_BITS));
   }
 
   private Long2IntOpenHashMap shardAt(int index) {
@@ -153,7 +114,7 @@ final class IdIndex {
   }
 
   /** Not the multiplier that the tables use, or each shard's ids would crowd into a few slots. */
-  private static int shardIndex(long id) {
-    return (int) ((id * 0xD6E8_FEB8_6659_FD93L) >>> (Long.SIZE - SHARD_BITS));
+  static int shardIndex(long id, int shardBits) {
+    return (int) ((id * 0xD6E8_FEB8_6659_FD93L) >>> (Long.SIZE - shardBits));
   }
 }

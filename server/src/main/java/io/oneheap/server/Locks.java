@@ -28,6 +28,10 @@ import org.jspecify.annotations.Nullable;
  * awaited has a queue, and a lock that nobody has or awaits is nowhere. The head of a queue is
  * granted as soon as three things hold: no other node's grant conflicts, no return of the lock is
  * riding behind an unsaved batch, and no node that has yet to check in could have the lock.
+ *
+ * <p>A node that returns a lock may stay in the queue as its <i>lender</i>. No thread waits for
+ * that request, so it must hold up nobody: it recalls nothing, and is dropped when anyone else
+ * queues.
  */
 final class Locks {
   static final int MAX_REQUESTS_PER_NODE = 1 << 20;
@@ -39,6 +43,7 @@ final class Locks {
     private Mode mode;
     private List<Want> wants;
     private boolean recallsSent;
+    private boolean isLender;
 
     /** The number of the node's unanswered probe, or 0. */
     private int probe;
@@ -97,7 +102,7 @@ final class Locks {
     if (queue != null) {
       for (Iterator<Request> back = queue.descendingIterator(); back.hasNext(); ) {
         Request request = back.next();
-        if (request.mode == Mode.WRITE) {
+        if (request.mode == Mode.WRITE && !request.isLender) {
           return request.member.feed;
         }
       }
@@ -116,6 +121,7 @@ final class Locks {
       feed(member).fetch(wants); // The request crossed a grant that meets it.
       return;
     }
+    dropLender(lock);
     if (!queues.containsKey(lock) && mayGrant(member, lock, mode)) {
       grant(member, lock, mode, wants);
       return;
@@ -124,13 +130,41 @@ final class Locks {
     if (queued != null) {
       raise(queued, mode, wants);
     } else if (member.requests.size() < MAX_REQUESTS_PER_NODE) {
-      Request request = new Request(member, mode, wants);
-      member.requests.put(lock, request);
-      queues.computeIfAbsent(lock, unused -> new ArrayDeque<>(2)).add(request);
+      enqueue(lock, new Request(member, mode, wants));
     } else {
       throw new MalformedException("it awaits more than " + MAX_REQUESTS_PER_NODE + " locks");
     }
     serve(lock);
+  }
+
+  private void enqueue(long lock, Request request) {
+    request.member.requests.put(lock, request);
+    queues.computeIfAbsent(lock, unused -> new ArrayDeque<>(2)).add(request);
+  }
+
+  /** Comes just before a return. It counts only if one other node waits, to write. */
+  void lend(Member member, long lock, List<Want> wants) {
+    ArrayDeque<Request> queue = queues.get(lock);
+    Request borrower = queue == null || queue.size() > 1 ? null : queue.getFirst();
+    if (borrower != null
+        && borrower.mode == Mode.WRITE
+        && borrower.member != member
+        && !borrower.isLender
+        && member.requests.size() < MAX_REQUESTS_PER_NODE) {
+      Request request = new Request(member, Mode.WRITE, wants);
+      request.isLender = true;
+      enqueue(lock, request);
+    }
+  }
+
+  private void dropLender(long lock) {
+    ArrayDeque<Request> queue = queues.get(lock);
+    if (queue != null && queue.getLast().isLender) {
+      queue.removeLast().member.requests.remove(lock);
+      if (queue.isEmpty()) {
+        queues.remove(lock);
+      }
+    }
   }
 
   private static void raise(Request request, Mode mode, List<Want> wants) {
@@ -324,7 +358,7 @@ final class Locks {
     }
     while (!queue.isEmpty()) {
       Request head = queue.getFirst();
-      if (!head.recallsSent && isHeldAgainst(head.member, lock, head.mode)) {
+      if (!head.recallsSent && !head.isLender && isHeldAgainst(head.member, lock, head.mode)) {
         head.recallsSent = true;
         recallFromOthers(head.member, lock, head.mode.leaves());
         queue.forEach(request -> askHolders(lock, request));
@@ -335,6 +369,9 @@ final class Locks {
       queue.removeFirst();
       head.member.requests.remove(lock);
       grant(head.member, lock, head.mode, head.wants);
+      if (!queue.isEmpty() && queue.getFirst().isLender) {
+        feed(head.member).lent(lock);
+      }
     }
     queues.remove(lock);
   }

@@ -214,6 +214,12 @@ final class NodeSession implements ToStripe {
   }
 
   @Override
+  public void lend(long lock, List<Want> wants) {
+    feed().checkBacklog();
+    active().locks.lend(checkedInMember(), lock, wants);
+  }
+
+  @Override
   public void giveBack(long lock, long token, Mode keep, long afterBatch) {
     Member holder = welcomedMember();
     active().locks.giveBack(holder, lock, token, keep, afterBatch);
@@ -241,6 +247,12 @@ final class NodeSession implements ToStripe {
   public void fetch(List<Want> wants) {
     feed().checkBacklog();
     feed().fetch(wants);
+  }
+
+  @Override
+  public void subscribe(long id, int changes) {
+    Feed feed = feed();
+    active().copies.subscribe(feed, id, changes);
   }
 
   @Override

@@ -129,7 +129,7 @@ final class SavedState implements Records.Visitor {
     ObjectStore.Outcome outcome =
         (batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom()))
                 || (isRun && !answers.admits(batch))
-            ? new ObjectStore.Outcome(Refusal.DEPENDS_ON_REFUSED, LongList.of(), LongList.of())
+            ? ObjectStore.Outcome.refused(Refusal.DEPENDS_ON_REFUSED)
             : store.apply(batch.changes(), batch.stamp(), batch.storeFull());
     Refusal refusal = outcome.refusal();
     if (refusal != null) {

@@ -34,6 +34,21 @@ final class Edits {
   }
 
   Edits create(int serial, Object... slots) {
+    beginWithCreation(serial, slots);
+    Changes.end(out);
+    return this;
+  }
+
+  /** Creates an object of one slot unless it exists, and then sets that slot. */
+  Edits createAndSet(int serial, Object first, Object then) {
+    beginWithCreation(serial, first);
+    Changes.set(out, 0);
+    Values.write(out, then);
+    Changes.end(out);
+    return this;
+  }
+
+  private void beginWithCreation(int serial, Object... slots) {
     Output body = new Output();
     Body.writeHeader(body, Body.VALUES, slots.length);
     for (Object slot : slots) {
@@ -41,8 +56,6 @@ final class Edits {
     }
     Changes.begin(out, id(serial));
     Changes.create(out, 1, body.toInput());
-    Changes.end(out);
-    return this;
   }
 
   /** Sets an object's first slots. */

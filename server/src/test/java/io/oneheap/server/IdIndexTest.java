@@ -23,11 +23,7 @@ class IdIndexTest {
       int number = 1 + random.nextInt(4);
       Set<Integer> numbers = twin.computeIfAbsent(id, unused -> new HashSet<>());
       switch (random.nextInt(6)) {
-        case 0 -> {
-          index.removeOthers(id, number, gone -> assertThat(numbers.remove(gone)).isTrue());
-          assertThat(numbers).isSubsetOf(number);
-        }
-        case 1, 2 -> assertThat(index.remove(id, number)).isEqualTo(numbers.remove(number));
+        case 0, 1, 2 -> assertThat(index.remove(id, number)).isEqualTo(numbers.remove(number));
         case 3 -> {
           for (int other = 1; other <= number; other++) {
             if (numbers.add(other)) {
@@ -38,22 +34,8 @@ class IdIndexTest {
         default -> assertThat(index.add(id, number)).isEqualTo(numbers.add(number));
       }
       assertThat(IntStream.of(index.numbers(id))).containsExactlyInAnyOrderElementsOf(numbers);
-      assertThat(index.contains(id, number)).isEqualTo(numbers.contains(number));
       assertThat(index.sole(id) == IdIndex.SEVERAL).isEqualTo(numbers.size() > 1);
     }
     assertThat(index.size()).isEqualTo(twin.values().stream().mapToInt(Set::size).sum());
-  }
-
-  @Test
-  void sweepingRemovesANumberALittleAtATime() {
-    for (int serial = 1; serial <= 100_000; serial++) {
-      index.add(id(serial), 1);
-      index.add(id(serial), 1 + serial % 2);
-    }
-    index.sweepNextShard(number -> number == 1);
-    assertThat(index.size()).isBetween(149_000L, 149_999L);
-
-    IntStream.range(0, 1_000).forEach(sweep -> index.sweepNextShard(number -> number == 1));
-    assertThat(index.size()).isEqualTo(50_000);
   }
 }

@@ -193,4 +193,57 @@ class LocksTest {
     b.giveBack(1, NONE);
     assertThat(stripe.status().contents().grants()).isZero();
   }
+
+  @Test
+  void aLenderGetsItsLockBackWithWhatChangedAndNobodyIsRecalledAgain() {
+    a.save(edits().create(1, "old"));
+    lendToB(new Want(id(1), a.highestStamp));
+    b.hears("grant #1 WRITE", "lent #1");
+
+    b.save(edits().set(id(1), "new"));
+    b.giveBack(1, NONE);
+    a.hears("invalidate #1", "copy #1 [new]", "grant #1 WRITE");
+  }
+
+  @Test
+  void aLenderHoldsUpNoReader() {
+    lendToB();
+    c.acquire(1, READ);
+    b.hears("grant #1 WRITE", "lent #1", "recall #1 READ");
+
+    b.giveBack(1, READ);
+    c.hears("grant #1 READ");
+    b.giveBack(1, NONE);
+    c.giveBack(1, NONE);
+    a.hearsNothing();
+  }
+
+  @Test
+  void aLenderThatNeedsItsLockRecallsIt() {
+    lendToB();
+    a.acquire(1, WRITE);
+    b.hears("grant #1 WRITE", "lent #1", "recall #1 NONE");
+  }
+
+  @Test
+  void aLockThatSeveralNodesAwaitIsNotLent() {
+    a.take(1, WRITE);
+    b.acquire(1, WRITE);
+    c.acquire(1, WRITE);
+    a.say(s -> s.lend(id(1), List.of()));
+    a.giveBack(1, NONE);
+    b.giveBack(1, NONE);
+    c.hears("grant #1 WRITE");
+
+    c.giveBack(1, NONE);
+    a.hears("recall #1 NONE");
+  }
+
+  private void lendToB(Want... wants) {
+    a.take(1, WRITE);
+    b.acquire(1, WRITE);
+    a.hears("recall #1 NONE");
+    a.say(s -> s.lend(id(1), List.of(wants)));
+    a.giveBack(1, NONE);
+  }
 }

@@ -5,10 +5,12 @@ import static io.oneheap.server.Edits.name;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.CheckIn;
 import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Patches;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Role;
 import io.oneheap.protocol.ToNode;
@@ -234,6 +236,30 @@ final class TestNode implements Connection.Listener, ToNode {
   @Override
   public void unchanged(long id, long stamp) {
     heard.add("unchanged " + name(id));
+  }
+
+  @Override
+  public void patch(long id, long fromStamp, Input changes) {
+    List<String> steps = new ArrayList<>();
+    Patches.read(
+        changes,
+        new Changes.Steps() {
+          @Override
+          public void set(int slot, Input value) {
+            steps.add(slot + "=" + Values.read(value));
+          }
+
+          @Override
+          public void splice(int index, int removed, int inserted) {
+            steps.add("splice");
+          }
+        });
+    heard.add("patch " + name(id) + " " + steps);
+  }
+
+  @Override
+  public void lent(long lock) {
+    heard.add("lent " + name(lock));
   }
 
   @Override

@@ -16,7 +16,7 @@ final class Cell {
     FIELD,
     /** Two slots: the marker, and a reference to a new object or null. */
     LINK,
-    /** A whole object: the marker, then items that are spliced in and out. */
+    /** The rest of an object: the marker, then items that are spliced in and out. */
     LIST,
     /** A whole bucket: a map, a key and the marker, or nothing. */
     BUCKET
@@ -92,7 +92,7 @@ final class Cell {
         switch (kind) {
           case FIELD -> 1;
           case LINK -> 2;
-          case LIST, BUCKET -> slots.length();
+          case LIST, BUCKET -> slots.length() - slot;
         };
     List<@Nullable Object> content = new ArrayList<>(length);
     for (int i = 0; i < length; i++) {

@@ -32,6 +32,8 @@ final class Census {
           "Batches.recalledRefusals",
           "ServerCore.callers",
           "Neighbours.references",
+          "Shelf.byId",
+          "Subscriptions.paces",
           "Desks.flows",
           "Desks.idleWorkers",
           "SavedAnswers.forgotten",

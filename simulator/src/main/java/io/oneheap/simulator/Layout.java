@@ -16,6 +16,9 @@ final class Layout {
   /** Refers to every object that is not new, and is the map of every bucket. */
   static final long ROOT = Ids.of(1, 0);
 
+  /** Pads lock objects and lists, since only objects of some size are refreshed by patches. */
+  private static final int[] BALLAST_BYTES = {1100, 300, 0};
+
   /**
    * A lock and the cells that it guards.
    *
@@ -41,6 +44,9 @@ final class Layout {
     this.origin = origin;
     long[] locks = LongStream.generate(this::newId).limit(groupCount).toArray();
     for (int i = 0; i < groupCount; i++) {
+      addBallast(locks[i], i + bucketCount);
+    }
+    for (int i = 0; i < groupCount; i++) {
       long lock = locks[i];
       groups.add(
           new Group(
@@ -49,7 +55,7 @@ final class Layout {
               append("neighbour" + i, Cell.Kind.FIELD, locks[(i + 1) % groupCount], lock),
               append("detail" + i, Cell.Kind.FIELD, newId(), lock),
               append("link" + i, Cell.Kind.LINK, lock, lock),
-              append("list" + i, Cell.Kind.LIST, newId(), lock)));
+              append("list" + i, Cell.Kind.LIST, addBallast(newId(), i + bucketCount), lock)));
     }
     long tallies = newId();
     for (int i = 0; i < bucketCount; i++) {
@@ -83,6 +89,12 @@ final class Layout {
 
   boolean isNew(Cell cell) {
     return newObjects.containsKey(cell.object);
+  }
+
+  private long addBallast(long object, int kind) {
+    String ballast = "x".repeat(BALLAST_BYTES[kind % BALLAST_BYTES.length]);
+    images.put(object, new ArrayList<>(List.of(ballast)));
+    return object;
   }
 
   private Cell append(String name, Cell.Kind kind, long object, long lock) {

@@ -245,7 +245,7 @@ final class SimulatedThread {
     void splice(int index, int removed, int inserted) {
       content.subList(index, Math.min(content.size(), index + removed)).clear();
       content.addAll(index, Collections.nCopies(inserted, null));
-      step(() -> node.core.splice(caller.strand, handle, index, removed, inserted));
+      step(() -> node.core.splice(caller.strand, handle, cell.slot + index, removed, inserted));
     }
   }
 

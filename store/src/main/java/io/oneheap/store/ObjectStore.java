@@ -47,8 +47,14 @@ public final class ObjectStore {
    *
    * @param changed the objects that took the batch's stamp, and the buckets that it emptied
    * @param created those of {@code changed} that a creation made; never a bucket
+   * @param previousStamps the stamp that each of {@code changed} had before, or 0
    */
-  public record Outcome(@Nullable Refusal refusal, LongList changed, LongList created) {}
+  public record Outcome(
+      @Nullable Refusal refusal, LongList changed, LongList created, LongList previousStamps) {
+    public static Outcome refused(Refusal refusal) {
+      return new Outcome(refusal, LongList.of(), LongList.of(), LongList.of());
+    }
+  }
 
   /**
    * Makes an empty store, which asks for no memory until it needs some.
@@ -97,14 +103,15 @@ public final class ObjectStore {
    */
   public Outcome apply(Input changes, long stamp, boolean full) {
     if (!mentions.areAllThere(changes)) {
-      return new Outcome(Refusal.COLLECTED, LongList.of(), LongList.of());
+      return Outcome.refused(Refusal.COLLECTED);
     }
     BatchPlan plan = new BatchPlan(changes, planner);
     Refusal refusal = plan.refusal(full);
     if (refusal != null) {
-      return new Outcome(refusal, LongList.of(), LongList.of());
+      return Outcome.refused(refusal);
     }
-    Outcome outcome = new Outcome(null, new LongArrayList(), new LongArrayList());
+    Outcome outcome =
+        new Outcome(null, new LongArrayList(), new LongArrayList(), new LongArrayList());
     marking.keepMentioned(changes);
     plan.forEach(rewrite -> commit(rewrite, stamp, outcome));
     return outcome;
@@ -116,6 +123,7 @@ public final class ObjectStore {
     if (old == null && rewrite.vanishes()) {
       return;
     }
+    outcome.previousStamps.add(old == null ? 0 : old.stamp());
     if (old != null) {
       snapshot.preserve(old);
       marking.beforeChange(old, rewrite);

@@ -10,7 +10,6 @@ import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Values;
 import io.oneheap.store.ObjectStore.Outcome;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -55,11 +54,13 @@ final class NaiveStore {
 
   Outcome apply(Input changes, long stamp, boolean full) {
     NaiveStore next = copy();
-    Outcome outcome = new Outcome(null, new LongArrayList(), new LongArrayList());
+    Outcome outcome =
+        new Outcome(null, new LongArrayList(), new LongArrayList(), new LongArrayList());
     Changes.read(changes.duplicate(), next.new Applier(stamp, outcome));
     if (full && next.usedBytes() > usedBytes()) {
-      return new Outcome(Refusal.STORE_FULL, LongList.of(), LongList.of());
+      return Outcome.refused(Refusal.STORE_FULL);
     }
+    outcome.changed().forEach(id -> outcome.previousStamps().add(get(id).stamp));
     objects = next.objects;
     return outcome;
   }
