@@ -9,6 +9,9 @@ import org.jspecify.annotations.Nullable;
 final class Applier {
   private static final int BLOCKS_PER_PASS = 4;
 
+  /** About a millisecond's worth of small records. */
+  private static final int MAX_PASS_BYTES = 64 << 10;
+
   private final StateMachine machine;
   private final Log log;
   private final Snapshots snapshots;
@@ -23,7 +26,7 @@ final class Applier {
     this.machine = machine;
     this.log = log;
     this.snapshots = snapshots;
-    this.passBytes = (long) BLOCKS_PER_PASS * settings.blockBytes();
+    this.passBytes = Math.min(BLOCKS_PER_PASS * settings.blockBytes(), MAX_PASS_BYTES);
     this.records = new RecordReader(machine::foresee, machine::apply);
     this.reader = log.reader(0);
   }
