@@ -4,9 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
+import io.oneheap.cluster.LocalServer;
+import io.oneheap.cluster.NodeSpec;
+import io.oneheap.systemtests.harness.Pending;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.systemtests.harness.TestNode;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -53,6 +59,43 @@ class SlowNodeIT {
                     Await.within(
                         Duration.ofMinutes(1), () -> Notice.of(heap).edition == WRITES + 2)))
         .isTrue();
+  }
+
+  /**
+   * The reader keeps its lease, and asks for each edition as soon as it can. Its link would need
+   * minutes for them all. So the writer did not wait for it, and nothing was queued for it, if it
+   * reaches the last edition having been sent few.
+   */
+  @Test
+  void aSlowButLiveReaderSkipsEditionsInsteadOfHoldingThemUp() throws IOException {
+    try (SlowLinks links = new SlowLinks()) {
+      List<String> addresses = new ArrayList<>();
+      for (LocalServer server : cluster.servers().servers()) {
+        addresses.add(links.open(server.address()));
+      }
+      String woven = getClass().getPackageName();
+      TestNode writer = cluster.node();
+      TestNode reader =
+          cluster.node(new NodeSpec(TestCluster.jvm(), woven, String.join(",", addresses)));
+      writer.run(heap -> publish(heap, 1));
+      reader.run(heap -> assertThat(Notice.of(heap).edition).isOne());
+
+      Pending<Long> received = reader.submit(heap -> readUntil(heap, WRITES + 1));
+      writer.run(heap -> publish(heap, WRITES));
+
+      assertThat(received.get()).isLessThan(WRITES * TEXT_BYTES / 4);
+      assertThat(cluster.servers().active().log()).content().doesNotContain("expired", "Disconn");
+    }
+  }
+
+  private static long readUntil(Heap heap, int lastEdition) {
+    Notice notice = Notice.of(heap);
+    for (int seen = 0; seen < lastEdition; Await.sleep(Duration.ofMillis(1))) {
+      int edition = notice.edition;
+      assertThat(edition).isGreaterThanOrEqualTo(seen);
+      seen = edition;
+    }
+    return heap.statistics().bytesReceived();
   }
 
   private static void publish(Heap heap, int editions) {
