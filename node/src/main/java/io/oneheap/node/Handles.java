@@ -63,10 +63,18 @@ final class Handles {
     return entry instanceof WeakHandle weak ? weak.get() : (Handle) entry;
   }
 
-  /** Returns the id of every handle, apart from new objects that no batch has carried. */
-  long[] ids() {
-    forgetCollected(Integer.MAX_VALUE);
-    return places.keySet().toLongArray();
+  /** Returns how many places there are. A handle keeps its own for as long as it lives. */
+  int placeCount() {
+    return entries.length;
+  }
+
+  /** Returns the id of the handle in a place, or 0. New objects have none until they are sent. */
+  long idAt(int place) {
+    Object entry = entries[place];
+    if (entry instanceof WeakHandle weak) {
+      return weak.refersTo(null) ? 0 : weak.id;
+    }
+    return entry == null ? 0 : ((Handle) entry).id();
   }
 
   void hold(Handle handle) {

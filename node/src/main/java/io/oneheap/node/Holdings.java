@@ -16,8 +16,11 @@ import org.jspecify.annotations.Nullable;
  * that the stripe sent later, and the stripe keeps whatever it sends.
  */
 final class Holdings {
-  private static final long[] NONE = {};
-  private static final int HANDLES_PER_TICK = 8192;
+  /** The node's threads wait meanwhile, so it does more only if the stripe is short of room. */
+  private static final int HANDLES_PER_TICK = 2048;
+
+  private static final int HURRY = 4;
+  private static final int MAX_PLACES_PER_ID = 16;
 
   /** A larger stale copy is dropped unread. */
   private static final int MAX_SLOTS_SEARCHED = 64;
@@ -27,8 +30,8 @@ final class Holdings {
   private final LocalCollector collector;
   private final Predicate<Handle> letGo;
   private int report;
-  private long[] ids = NONE;
-  private int sent;
+  private int nextPlace;
+  private boolean morePieces;
   private int pieceIds;
   private long gainBytes;
   private boolean anyUnreachable;
@@ -49,8 +52,7 @@ final class Holdings {
     }
     pieceIds = idsInPiece;
     gainBytes = hopedBytes;
-    ids = cache.handles.ids();
-    sent = 0;
+    nextPlace = 0;
     sendPiece();
   }
 
@@ -62,16 +64,16 @@ final class Holdings {
         anyUnreachable = true;
       }
     }
-    if (sent < ids.length) {
+    if (morePieces) {
       sendPiece();
     } else {
-      ids = NONE;
       tidying = tidying == null ? cache.pass() : tidying;
     }
   }
 
   void tick() {
-    if (tidying != null && tidying.advance(HANDLES_PER_TICK, this::tidy)) {
+    int steps = gainBytes > 0 ? HURRY * HANDLES_PER_TICK : HANDLES_PER_TICK;
+    if (tidying != null && tidying.advance(steps, this::tidy)) {
       tidying = null;
       if (anyUnreachable) {
         collector.suggestRun(gainBytes);
@@ -81,12 +83,15 @@ final class Holdings {
 
   private void sendPiece() {
     LongArrayList piece = new LongArrayList();
-    for (; sent < ids.length && piece.size() < pieceIds; sent++) {
-      if (Ids.isMortal(ids[sent])) {
-        piece.add(ids[sent]);
+    int end = Math.min(cache.handles.placeCount(), nextPlace + MAX_PLACES_PER_ID * pieceIds);
+    while (nextPlace < end && piece.size() < pieceIds) {
+      long id = cache.handles.idAt(nextPlace++);
+      if (Ids.isMortal(id)) {
+        piece.add(id);
       }
     }
-    link.send(stripe -> stripe.holds(piece.toLongArray(), sent < ids.length));
+    morePieces = nextPlace < cache.handles.placeCount();
+    link.send(stripe -> stripe.holds(piece.toLongArray(), morePieces));
   }
 
   private boolean tidy(Handle handle) {

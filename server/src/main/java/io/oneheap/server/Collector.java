@@ -11,15 +11,15 @@ import java.util.Collection;
 import java.util.function.BiConsumer;
 
 /**
- * Collects garbage during one view, a little on each tick. A cycle marks what the roots reach and
- * what nodes hold, logs its doubt of the rest, condemns that in one record, and frees it.
+ * Collects garbage during one view, in small slices between requests. A cycle marks what the roots
+ * reach and what nodes hold, logs its doubt of the rest, condemns that in one record, and frees it.
  *
  * <p>Once marking is complete, only a node that has rejoined can name an unmarked object. If one
  * does so before the verdict is logged, the object is marked and the doubts are gone over again. If
  * it does so afterwards, it is refused.
  */
 final class Collector {
-  /** The collector adds nothing to the log while this much is unsaved. */
+  /** The collector waits while this much is unsaved. */
   private static final long MAX_UNSAVED_BYTES = 8 << 20;
 
   private enum Phase {
@@ -48,6 +48,7 @@ final class Collector {
   private final LongArrayList cleared = new LongArrayList();
   private Phase phase;
   private Walk walk;
+  private int slicesLeft;
   private boolean anyDoubt;
 
   /** True from when the last doubt is logged until the verdict is decided on. */
@@ -70,10 +71,10 @@ final class Collector {
     this.log = log;
     this.moments = moments;
     this.counters = counters;
-    this.steps = settings.garbage().stepsPerTick();
+    this.steps = settings.garbage().stepsPerSlice();
     this.pace = new Pace(settings.garbage(), settings.capacityBytes(), store.usedBytes());
     this.grace = new Grace(log, settings.garbage().graceNanos(), saved.graceNanos());
-    this.reports = new Reports(members, marking, pace, grace, steps);
+    this.reports = new Reports(members, marking, grace, steps);
     // An earlier view's verdict is carried out first. Its marks are lost, and its doubts void.
     this.walk = verdict.findCondemned(found::add);
     this.phase = verdict.isPassed() ? Phase.FREEING : Phase.RESTING;
@@ -82,15 +83,32 @@ final class Collector {
   /** Counts only time in which the log could save, since no node can rejoin otherwise. */
   void tick(long elapsedNanos) {
     grace.tick(elapsedNanos);
-    switch (phase) {
-      case RESTING -> rest(elapsedNanos);
-      case MARKING_ROOTED -> markRooted();
-      case MARKING_HELD -> markHeld();
-      case DOUBTING -> doubt();
-      case DECIDING -> decide();
-      case FREEING -> free();
-      case AWAITING_LOG -> {}
+    while (proceed()) {} // What a quiet stripe has left of the last tick's slices.
+    if (phase == Phase.RESTING) {
+      rest(elapsedNanos);
     }
+    slicesLeft = pace.slices(store.usedBytes(), saved.lastStamp());
+  }
+
+  /** Does one of this tick's slices, between requests. Returns whether there was one to do. */
+  boolean proceed() {
+    if (slicesLeft == 0 || log.unsavedBytes() >= MAX_UNSAVED_BYTES) {
+      return false;
+    }
+    boolean worked =
+        switch (phase) {
+          case MARKING_ROOTED -> markRooted();
+          case MARKING_HELD -> markHeld();
+          case DOUBTING -> doubt();
+          case DECIDING -> reports.takePiece() || decide();
+          case FREEING -> free();
+          case RESTING, AWAITING_LOG -> false;
+        };
+    if (worked) {
+      slicesLeft--;
+      pace.worked();
+    }
+    return worked;
   }
 
   /** A batch that is logged ahead of the verdict may be applied too late to prevent it. */
@@ -102,13 +120,13 @@ final class Collector {
 
   /** The view has ended. */
   void abandon() {
-    marking.end();
+    marking.abandon();
     verdict.expect(false);
   }
 
   private void rest(long elapsedNanos) {
-    if (pace.isDueAfter(elapsedNanos, store.usedBytes(), saved.lastStamp())) {
-      pace.began(saved.lastStamp());
+    if (pace.isDueAfter(elapsedNanos, store.usedBytes(), marking.isOutdated())) {
+      pace.began(store.usedBytes());
       marking.begin();
       moments.forEachPast(marking::keepReferencesOf);
       saved.answers().forEachReference(marking::keep);
@@ -116,36 +134,33 @@ final class Collector {
     }
   }
 
-  private void markRooted() {
-    if (mark()) {
+  private boolean markRooted() {
+    if (marking.advance(steps)) {
       marking.endOfRooted();
       phase = Phase.MARKING_HELD;
     }
+    return true;
   }
 
-  private void markHeld() {
-    if (mark() && haveAllReported()) {
-      markedBeforeDoubting = marking.marked();
-      walk = marking.compareDoubts(found::add, cleared::add);
-      anyDoubt = verdict.hasDoubts();
-      phase = Phase.DOUBTING;
+  private boolean markHeld() {
+    if (reports.takePiece() || !marking.advance(steps)) {
+      return true;
+    } else if (!haveAllReported()) {
+      return false;
     }
-  }
-
-  private boolean mark() {
-    boolean done = marking.advance(steps);
-    if (!done) {
-      pace.worked();
-    }
-    return done;
+    markedBeforeDoubting = marking.marked();
+    walk = marking.compareDoubts(found::add, cleared::add);
+    anyDoubt = verdict.hasDoubts();
+    phase = Phase.DOUBTING;
+    return true;
   }
 
   private boolean haveAllReported() {
     return reports.gather(pace.gainBytes(store.usedBytes()));
   }
 
-  private void doubt() {
-    boolean done = advanceWalk();
+  private boolean doubt() {
+    boolean done = walk.advance(steps);
     anyDoubt |= !found.isEmpty();
     append(found, (out, ids) -> Records.doubt(out, true, ids));
     append(cleared, (out, ids) -> Records.doubt(out, false, ids));
@@ -156,10 +171,11 @@ final class Collector {
       closing = true;
       afterLog(() -> phase = Phase.DECIDING);
     }
+    return true;
   }
 
   /** Every doubt is saved, and every batch in the log has been applied or seen as it was logged. */
-  private void decide() {
+  private boolean decide() {
     if (marking.marked() != markedBeforeDoubting) {
       closing = false;
       phase = Phase.MARKING_HELD;
@@ -167,6 +183,7 @@ final class Collector {
       closing = false;
       condemn();
     }
+    return phase != Phase.DECIDING;
   }
 
   private void endMarking() {
@@ -191,12 +208,13 @@ final class Collector {
     phase = Phase.FREEING;
   }
 
-  private void free() {
-    boolean done = advanceWalk();
+  private boolean free() {
+    boolean done = walk.advance(steps);
     append(found, Records::free);
     if (done) {
       afterLog(this::endCycle);
     }
+    return true;
   }
 
   private void endCycle() {
@@ -204,14 +222,6 @@ final class Collector {
     long usedBytes = store.usedBytes();
     pace.ended(usedBytes, bytesBeforeFreeing - usedBytes, marking.heldBytes());
     phase = Phase.RESTING;
-  }
-
-  private boolean advanceWalk() {
-    if (log.unsavedBytes() >= MAX_UNSAVED_BYTES) {
-      return false;
-    }
-    pace.worked();
-    return walk.advance(steps);
   }
 
   private void append(LongArrayList ids, BiConsumer<Output, long[]> record) {

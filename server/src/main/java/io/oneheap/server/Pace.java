@@ -1,11 +1,12 @@
 package io.oneheap.server;
 
-/** Decides when the next cycle of garbage collection starts. */
+/** Decides when the next cycle of garbage collection starts, and how fast it goes. */
 final class Pace {
   private static final long LEAST_GROWTH_BYTES = 8 << 20;
   private static final long LEAST_GAIN_BYTES = 1 << 20;
   private static final int IDLE_SLOWDOWN = 10;
   private static final int HURRY = 4;
+  private static final int MAX_SPEED_UP = 3;
 
   /** A node needs this many cycles to hear of garbage, and for its JVM to let go of it. */
   private static final int CYCLES_TO_LET_GO = 4;
@@ -14,50 +15,76 @@ final class Pace {
   private final long capacityBytes;
   private long restedNanos;
   private long workNanos;
-  private long stampAtStart = -1;
+  private long stampAtLastTick;
+  private long bytesAtStart;
+  private long grownBytes;
   private long bytesAtEnd;
   private long heldBytes;
 
   /** The cycles in a row that found much to be held by nodes alone, and freed little. */
   private int fruitless;
 
+  /** A view's first cycle does not dawdle, or frequent failovers could abandon every one. */
+  private boolean hasEndedOne;
+
   Pace(GarbageSettings settings, long capacityBytes, long usedBytes) {
     this.settings = settings;
     this.capacityBytes = capacityBytes;
+    this.bytesAtStart = usedBytes;
     this.bytesAtEnd = usedBytes;
   }
 
   /** Counts a tick of rest, and returns whether that is enough. */
-  boolean isDueAfter(long elapsedNanos, long usedBytes, long stamp) {
+  boolean isDueAfter(long elapsedNanos, long usedBytes, boolean graphChanged) {
     restedNanos += elapsedNanos;
-    long growthBytes =
-        Math.min(Math.max(LEAST_GROWTH_BYTES, bytesAtEnd / 2), (capacityBytes - bytesAtEnd) / 2);
-    return restedNanos >= restNanos(usedBytes, stamp)
+    long growthBytes = allowedGrowthBytes();
+    return restedNanos >= restNanos(usedBytes, graphChanged)
         || (growthBytes > 0 && usedBytes - bytesAtEnd >= growthBytes);
   }
 
-  private long restNanos(long usedBytes, long stamp) {
-    long hurried = settings.restNanos() / HURRY + workNanos;
-    long usual = settings.restNanos() + settings.restPerWork() * workNanos;
-    if (isNearlyFull(usedBytes)) {
-      return Math.min(usual, hurried);
-    } else if (isMuchHeld() && fruitless <= CYCLES_TO_LET_GO) {
-      return Math.min(usual, hurried);
-    }
-    return stamp == stampAtStart && heldBytes == 0 ? IDLE_SLOWDOWN * usual : usual;
+  private long allowedGrowthBytes() {
+    return Math.min(Math.max(LEAST_GROWTH_BYTES, bytesAtEnd / 2), (capacityBytes - bytesAtEnd) / 2);
   }
 
-  void began(long stamp) {
-    stampAtStart = stamp;
+  private long restNanos(long usedBytes, boolean graphChanged) {
+    long usual = settings.restNanos() + settings.restPerWork() * workNanos;
+    if (isPressed(usedBytes)) {
+      return Math.min(usual, settings.restNanos() / HURRY + workNanos);
+    }
+    return graphChanged || heldBytes > 0 ? usual : IDLE_SLOWDOWN * usual;
+  }
+
+  private boolean isPressed(long usedBytes) {
+    return isNearlyFull(usedBytes) || (isMuchHeld() && fruitless <= CYCLES_TO_LET_GO);
+  }
+
+  void began(long usedBytes) {
+    bytesAtStart = usedBytes;
+    grownBytes = 0;
     workNanos = 0;
   }
 
-  /** Counts a tick's worth of work. Waiting for a node or the log is none. */
+  /**
+   * Returns how many slices of work the next tick may have. A busy stripe gets one, and more as its
+   * store grows during the cycle, so the collector goes only as fast as the program makes it.
+   */
+  int slices(long usedBytes, long stamp) {
+    long usual = settings.slicesPerTick();
+    boolean idle = stamp == stampAtLastTick;
+    stampAtLastTick = stamp;
+    grownBytes = Math.max(grownBytes, usedBytes - bytesAtStart);
+    long forGrowth = MAX_SPEED_UP * usual * grownBytes / Math.max(1, allowedGrowthBytes());
+    long least = idle || !hasEndedOne || isPressed(usedBytes) ? usual : 1;
+    return (int) Math.min(MAX_SPEED_UP * usual, least + forGrowth);
+  }
+
+  /** Counts a slice of work, at the time that it would take on an idle stripe. */
   void worked() {
-    workNanos += ServerCore.TICK_NANOS;
+    workNanos += ServerCore.TICK_NANOS / settings.slicesPerTick();
   }
 
   void ended(long usedBytes, long freedBytes, long stillHeldBytes) {
+    hasEndedOne = true;
     restedNanos = 0;
     bytesAtEnd = usedBytes;
     heldBytes = stillHeldBytes;
@@ -73,7 +100,7 @@ final class Pace {
     return isMuchHeld() && asks ? heldBytes : 0;
   }
 
-  boolean isNearlyFull(long usedBytes) {
+  private boolean isNearlyFull(long usedBytes) {
     return usedBytes >= capacityBytes - capacityBytes / 8;
   }
 

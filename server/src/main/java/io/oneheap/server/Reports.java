@@ -4,14 +4,19 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.store.Marking;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
 
 /** Asks each live incarnation, once in a cycle, for the ids that it holds, and marks them. */
 final class Reports {
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Piece(Member member, long[] ids, boolean more) {}
+
   private final Collection<Member> members;
   private final Marking marking;
-  private final Pace pace;
   private final Grace grace;
   private final int pieceIds;
 
@@ -21,10 +26,11 @@ final class Reports {
   /** The members whose reports are whole, by number. */
   private final IntSet complete = new IntOpenHashSet();
 
-  Reports(Collection<Member> members, Marking marking, Pace pace, Grace grace, int pieceIds) {
+  private final Map<Feed, Piece> pieces = new LinkedHashMap<>();
+
+  Reports(Collection<Member> members, Marking marking, Grace grace, int pieceIds) {
     this.members = members;
     this.marking = marking;
-    this.pace = pace;
     this.grace = grace;
     this.pieceIds = pieceIds;
   }
@@ -65,23 +71,37 @@ final class Reports {
     asked.retainAll(feeds);
   }
 
+  /** The piece waits its turn. The node sends no other until it has the answer. */
   void holds(Member member, long[] ids, boolean more) {
     Feed feed = member.feed;
-    if (feed == null || !asked.contains(feed.number) || complete.contains(member.number)) {
+    if (feed == null
+        || !asked.contains(feed.number)
+        || complete.contains(member.number)
+        || pieces.putIfAbsent(feed, new Piece(member, ids, more)) != null) {
       throw new MalformedException("a report is out of place");
-    }
-    feed.outbox.now().unreachable(Arrays.stream(ids).filter(marking::isUnreachable).toArray());
-    for (long id : ids) {
-      marking.keep(id);
-    }
-    if (more) {
-      pace.worked();
-    } else {
-      complete.add(member.number);
     }
   }
 
+  /** Marks the ids of the oldest piece, and answers it. Returns false if none is waiting. */
+  boolean takePiece() {
+    if (pieces.isEmpty()) {
+      return false;
+    }
+    Feed feed = pieces.keySet().iterator().next();
+    Piece piece = Objects.requireNonNull(pieces.remove(feed));
+    if (piece.member.feed == feed && piece.member.life == Member.Life.LIVE) {
+      LongArrayList unreachable = new LongArrayList();
+      marking.keepHeld(piece.ids, unreachable::add);
+      feed.outbox.now().unreachable(unreachable.toLongArray());
+      if (!piece.more) {
+        complete.add(piece.member.number);
+      }
+    }
+    return true;
+  }
+
   void forget() {
+    pieces.clear();
     asked.clear();
     complete.clear();
     grace.nextCycle();

@@ -133,6 +133,9 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
   /** Applies what is saved, and sends all that the events since the last flush have caused. */
   public void flush() {
+    if (active != null) {
+      active.collector.proceed();
+    }
     do {
       replica.flush();
     } while (active != null && active.log.settle());

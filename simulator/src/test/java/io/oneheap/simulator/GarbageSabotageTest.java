@@ -10,7 +10,8 @@ class GarbageSabotageTest {
 
   @Test
   void withoutReportsAHeldObjectIsCollected() throws Exception {
-    assertBreaks(Promise.KEEPS_LIVE_OBJECTS, "server.Reports", "holds", "keep", Sabotage.NOTHING);
+    assertBreaks(
+        Promise.KEEPS_LIVE_OBJECTS, "server.Reports", "takePiece", "keepHeld", Sabotage.NOTHING);
   }
 
   @Test

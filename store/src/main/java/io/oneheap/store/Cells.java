@@ -1,9 +1,11 @@
 package io.oneheap.store;
 
 import io.oneheap.protocol.Limits;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.function.LongConsumer;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -83,6 +85,20 @@ final class Cells {
    * waits for the first. Taking each step for all the objects in turn lets their misses overlap.
    */
   void warm(LongList ids) {
+    warm(ids, MAX_WARMED_BYTES);
+  }
+
+  /** Passes on each id in turn, with its object's header in the processor's cache. */
+  void withHeadersWarm(long[] ids, LongConsumer action) {
+    for (int from = 0; from < ids.length; from += MAX_WARMED_CELLS) {
+      LongList some =
+          LongArrayList.wrap(ids).subList(from, Math.min(ids.length, from + MAX_WARMED_CELLS));
+      warm(some, Cell.HEADER_BYTES);
+      some.forEach(action);
+    }
+  }
+
+  private void warm(LongList ids, int maxBytes) {
     int wanted = Math.min(ids.size(), MAX_WARMED_CELLS);
     long sum = 0;
     for (int i = 0; i < wanted; i++) {
@@ -98,7 +114,7 @@ final class Cells {
     }
     for (int i = 0; i < found; i++) {
       int sizeClass = classAt(warming[i]);
-      int bytes = Math.min(CELL_BYTES[sizeClass], MAX_WARMED_BYTES);
+      int bytes = Math.min(CELL_BYTES[sizeClass], maxBytes);
       sum += region(sizeClass).touch(warming[i] >>> CLASS_BITS, bytes, LINE_BYTES);
     }
     warmed = sum;

@@ -5,6 +5,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 
@@ -22,6 +23,8 @@ public final class Marking {
   private final MapIndex maps;
   private final LongConsumer keep = this::keep;
   private final Output scratch = new Output();
+  private final LongArrayList met = new LongArrayList();
+  private final LongConsumer meet = met::add;
   private SortedIds wellKnown = new SortedIds();
 
   /**
@@ -36,6 +39,7 @@ public final class Marking {
 
   private Input values = body.toInput();
   private boolean running;
+  private boolean outdated = true;
   private long lastRoot;
 
   /** Each marking has two new marks: this one, and the next for what only nodes hold. */
@@ -56,6 +60,7 @@ public final class Marking {
   public void begin() {
     end();
     running = true;
+    outdated = false;
     lastRoot = 0;
     rootedMark = Math.addExact(rootedMark, 2);
     mark = rootedMark;
@@ -68,6 +73,17 @@ public final class Marking {
     oldBodies.clear();
     body.clear();
     values = body.toInput();
+  }
+
+  /** Ends for the rest of a view, so that batches cost nothing here. */
+  public void abandon() {
+    end();
+    outdated = true;
+  }
+
+  /** Returns whether an object was made or a reference dropped since the last marking began. */
+  public boolean isOutdated() {
+    return outdated;
   }
 
   /** Takes an object, and all that it reaches, as live. Does nothing between markings. */
@@ -99,10 +115,17 @@ public final class Marking {
     mark = rootedMark + 1;
   }
 
-  /** Returns whether a mortal object is missing, or is neither new nor reached from a root. */
-  public boolean isUnreachable(long id) {
-    Cell cell = cells.find(id);
-    return cell == null || cell.mark() != rootedMark;
+  /** Keeps what a node holds. Reports those that are missing, or neither new nor rooted. */
+  public void keepHeld(long[] ids, LongConsumer unreachable) {
+    cells.withHeadersWarm(
+        ids,
+        id -> {
+          Cell cell = cells.find(id);
+          if (cell == null || cell.mark() != rootedMark) {
+            unreachable.accept(id);
+            keep(id);
+          }
+        });
   }
 
   /** Returns a count that rises whenever an object is found to be live. */
@@ -149,6 +172,7 @@ public final class Marking {
   /** A new object need not be read: its batch has kept all that it refers to. */
   void added(Cell cell) {
     cell.setGarbage(rootedMark, false);
+    outdated = true;
     if (Ids.isWellKnown(cell.id())) {
       wellKnown.add(cell.id());
     }
@@ -158,10 +182,13 @@ public final class Marking {
     if (running) {
       rewrite.droppedReferences(old, scratch, keep);
     }
+    if (!outdated) {
+      rewrite.droppedReferences(old, scratch, id -> outdated = true);
+    }
   }
 
   void clear() {
-    end();
+    abandon();
     wellKnown = new SortedIds();
   }
 
@@ -195,9 +222,8 @@ public final class Marking {
       push(buckets[PAGE_BUCKETS - 1]);
       push(-map);
     }
-    for (long bucket : buckets) {
-      keep(bucket);
-    }
+    met.addElements(0, buckets);
+    keepMet();
     stepsLeft--;
   }
 
@@ -218,9 +244,19 @@ public final class Marking {
   /** A value that is no reference costs far less than a lookup. */
   private void readSomeValues() {
     for (int count = 0; count < 16 && values.hasRemaining(); count++) {
-      Values.skip(values, keep);
+      Values.skip(values, meet);
     }
+    keepMet();
     stepsLeft--;
+  }
+
+  /** Loads them together first, and their bodies too, since those are next on the stack. */
+  private void keepMet() {
+    if (!met.isEmpty()) {
+      cells.warm(met);
+      met.forEach(keep);
+      met.clear();
+    }
   }
 
   private void push(long entry) {

@@ -36,14 +36,16 @@ public final class Verdict {
   /** Sets or clears the doubt on those of these objects that exist. */
   public void doubt(long[] ids, boolean doubt) {
     Invariants.check(!passed, "one verdict is carried out before the next is prepared");
-    for (long id : ids) {
-      Cell cell = cells.find(id);
-      if (cell != null && cell.isDoubted() != doubt) {
-        snapshot.preserve(cell);
-        cell.setEpoch(snapshot.epoch());
-        setDoubt(cell, doubt);
-      }
-    }
+    cells.withHeadersWarm(
+        ids,
+        id -> {
+          Cell cell = cells.find(id);
+          if (cell != null && cell.isDoubted() != doubt) {
+            snapshot.preserve(cell);
+            cell.setEpoch(snapshot.epoch());
+            setDoubt(cell, doubt);
+          }
+        });
   }
 
   public boolean hasDoubts() {
@@ -90,14 +92,16 @@ public final class Verdict {
   /** Frees those of these objects that are condemned, and returns them. */
   public LongList free(long[] ids) {
     LongList freed = new LongArrayList(ids.length);
-    for (long id : ids) {
-      Cell cell = cells.find(id);
-      if (passed && cell != null && cell.isDoubted()) {
-        remove.accept(cell);
-        freed.add(id);
-        passed = --doubted > 0;
-      }
-    }
+    cells.withHeadersWarm(
+        ids,
+        id -> {
+          Cell cell = cells.find(id);
+          if (passed && cell != null && cell.isDoubted()) {
+            remove.accept(cell);
+            freed.add(id);
+            passed = --doubted > 0;
+          }
+        });
     return freed;
   }
 
