@@ -129,8 +129,7 @@ final class Desk {
 
   private boolean hasFailed() {
     return strand.failure != null
-        || strand.dependencies.failure() != null
-        || strand.incarnation != node.id();
+        || strand.dependencies.failure() != null;
   }
 
   private boolean enter(Handle target) {
@@ -147,10 +146,10 @@ final class Desk {
   }
 
   private void stopWaiting(Handle target) {
-    if (strand.stalled) {
+    if (strand.queuedFor != Mode.NONE) {
       node.locks.stopWaiting(strand, target);
-      node.stalls.done(strand);
     }
+    node.stalls.done(strand);
     lock = null;
   }
 

@@ -24,6 +24,7 @@ final class Audit {
         () -> simulation.nodes.stream().allMatch(node -> !node.isAlive() || isServed(node)));
     List<SimulatedNode> nodes = simulation.nodes.stream().filter(SimulatedNode::isAlive).toList();
     nodes.forEach(node -> node.threads.forEach(simulation::finish));
+    simulation.tills.audit();
     simulation.garden.audit();
     demandProgress(nodes);
     drain(nodes);

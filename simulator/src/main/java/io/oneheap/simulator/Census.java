@@ -37,6 +37,10 @@ final class Census {
           "Desks.flows",
           "Desks.idleWorkers",
           "SavedAnswers.forgotten",
+          "SavedAnswers.accounts",
+          "Account.open",
+          "Account.unconfirmed",
+          "Calls.departures",
           "Roster.expired",
           "Incarnation.unconfirmed");
 

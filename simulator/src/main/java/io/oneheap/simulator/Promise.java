@@ -8,6 +8,10 @@ enum Promise {
   SAVED_ON_TWO_DISKS,
   /** Whatever a thread reads is exactly what one batch left there: none is applied twice. */
   APPLIED_ONCE,
+  /**
+   * A delegated call that returns took effect once, and one that throws did not, unless it says so.
+   */
+  CALLED_ONCE,
   ACQUIRER_SEES_EARLIER_RELEASES,
   /** A thread that has seen any of a batch sees all of it, and all that its writer had seen. */
   NEVER_NEW_THEN_OLD,

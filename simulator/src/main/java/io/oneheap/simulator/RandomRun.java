@@ -26,6 +26,9 @@ final class RandomRun {
     if (!simulation.setup.garbage().equals(GarbageSettings.DEFAULTS)) {
       simulation.garden.open();
     }
+    if (world.oneIn(2)) {
+      simulation.tills.open();
+    }
     Workload workload = new Workload(simulation);
     for (long count = world.between(2, 4); count > 0; count--) {
       workload.startNode("n" + count);

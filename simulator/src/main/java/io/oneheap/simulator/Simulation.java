@@ -31,6 +31,7 @@ final class Simulation {
   final Excuses excuses;
   final Faults faults;
   final Garden garden = new Garden(this);
+  final Tills tills = new Tills(this);
   final Claims claims = new Claims();
   final Cues cues = new Cues();
   final Wire.Decoder decoder = new Wire.Decoder();

@@ -60,6 +60,7 @@ final class Workload {
             : SimulatedNode.ROOMY_CACHE_BYTES;
     SimulatedNode node = simulation.node(host, cacheBytes);
     simulation.garden.tend(node);
+    simulation.tills.staff(node);
     for (long count = world.between(1, 4); count > 0; count--) {
       SimulatedThread thread = node.thread();
       thread.drive(this::drawPauseNanos, () -> next(thread));
@@ -70,6 +71,7 @@ final class Workload {
   void rush(long nanos) {
     rushEndNanos = Math.max(rushEndNanos, world.nowNanos() + nanos);
     List.copyOf(dozing).forEach(this::rouse);
+    simulation.tills.rush(nanos);
   }
 
   /** Lets each thread end the program that it is in. */
