@@ -196,7 +196,9 @@ final class Active implements SavedState.Observer {
   }
 
   @Override
-  public void foresee(LongList ids) {}
+  public void foresee(LongList ids) {
+    copies.foresee(ids);
+  }
 
   @Override
   public void beforeBatch(Records.Batch batch) {

@@ -141,6 +141,11 @@ final class Copies {
     }
   }
 
+  /** Prepares for changes to these objects. */
+  void foresee(LongList ids) {
+    followers.warm(ids);
+  }
+
   /** Invalidates the copies that a batch has outdated, except its writer's own. */
   void changed(Input changes, ObjectStore.Outcome outcome, @Nullable Feed writer) {
     int kept = writer == null ? 0 : writer.number;

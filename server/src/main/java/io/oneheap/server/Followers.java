@@ -2,6 +2,7 @@ package io.oneheap.server;
 
 import io.oneheap.protocol.Ids;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.function.IntConsumer;
 import java.util.function.IntPredicate;
@@ -29,9 +30,22 @@ final class Followers {
   private int nextSweep;
   private long size;
 
+  /** Keeps the compiler from dropping the loads that {@link #warm} exists for. */
+  @SuppressWarnings("unused")
+  private long warmed;
+
   /** Returns how many pairs of object and follower there are. */
   long size() {
     return size;
+  }
+
+  /** Brings these objects' entries into the processor's cache, so that the misses overlap. */
+  void warm(LongList ids) {
+    long sum = 0;
+    for (int i = 0; i < ids.size(); i++) {
+      sum += entries(ids.getLong(i)).length;
+    }
+    warmed = sum;
   }
 
   boolean contains(long id, int number) {

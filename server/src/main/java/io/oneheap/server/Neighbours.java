@@ -41,12 +41,20 @@ final class Neighbours {
     noteReferences(start, store.read(start).body());
     int objectsLeft = MAX_OBJECTS;
     int bytesLeft = MAX_BYTES;
+    int warmed = 0;
     for (int next = 0; next < references.size() && objectsLeft > 0; next++) {
+      if (next == warmed) {
+        warmed = Math.min(references.size(), next + objectsLeft);
+        store.warm(references.subList(next, warmed));
+      }
       long id = references.getLong(next);
       int bytes = store.bodyBytes(id);
       if (bytes > 0 && bytes <= Math.min(bytesLeft, MAX_OBJECT_BYTES) && take.test(id)) {
+        boolean refers = store.hasReferences(id);
         ObjectStore.Version version = store.read(id);
-        noteReferences(id, version.body().duplicate());
+        if (refers) {
+          noteReferences(id, version.body().duplicate());
+        }
         sink.accept(id, version);
         objectsLeft--;
         bytesLeft -= bytes;
