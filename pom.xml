@@ -184,6 +184,13 @@
 
   <profiles>
     <profile>
+      <!-- Other products for `oneheap bench` to compare with. Their libraries are large. -->
+      <id>peers</id>
+      <modules>
+        <module>peers</module>
+      </modules>
+    </profile>
+    <profile>
       <!-- On unless -Dquick is given. -->
       <id>lint</id>
       <activation>

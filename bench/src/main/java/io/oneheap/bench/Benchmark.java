@@ -1,19 +1,22 @@
 package io.oneheap.bench;
 
+import io.oneheap.bench.node.Assignment.Role;
 import io.oneheap.bench.node.Messages;
 import io.oneheap.bench.node.Order;
 import io.oneheap.bench.node.Phase;
+import io.oneheap.bench.rig.Machine;
+import io.oneheap.bench.rig.Node;
+import io.oneheap.bench.rig.Rig;
+import io.oneheap.bench.rig.Workspace;
 import io.oneheap.bench.workload.Findings;
 import io.oneheap.bench.workload.Ledgers;
-import io.oneheap.cluster.LocalCluster;
-import io.oneheap.cluster.NodeProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
 
-/** A run from start to finish, on a cluster of its own. */
+/** A run from start to finish. */
 public final class Benchmark {
   /** For loading and for the audit. A node that dies is noticed at once. */
   private static final Duration STEP_LIMIT = Duration.ofHours(1);
@@ -36,37 +39,42 @@ public final class Benchmark {
   }
 
   public Result run() {
-    try (Rig rig = new Rig(settings)) {
-      LocalCluster cluster = rig.launchServers();
-      progress.accept("Starting an active and two mirrors in " + cluster.directory());
-      cluster.awaitServing();
-
-      List<NodeProcess> nodes = load(rig);
+    Machine machine = settings.machine();
+    try (Workspace workspace = new Workspace(machine.parent(), machine.keep())) {
+      Rig rig =
+          new Rig(
+              settings.workload(),
+              settings.scale(),
+              settings.subject(),
+              machine,
+              workspace,
+              progress);
+      List<Node> nodes = load(rig);
       int warmUpSeconds = warmUp(rig, nodes);
       List<Figures> phases = measure(rig, nodes);
 
       progress.accept("Auditing from new nodes, which know only what the servers saved");
-      NodeProcess.stopAll(nodes);
+      rig.stop(nodes);
       return Result.of(settings, warmUpSeconds, phases, audit(rig, nodes));
     }
   }
 
-  private List<NodeProcess> load(Rig rig) {
+  private List<Node> load(Rig rig) {
     int count = settings.scale().nodes();
     progress.accept("Starting " + count + " nodes and loading the data");
     boolean replaced = settings.workload().startsCold();
-    List<NodeProcess> nodes = rig.startNodes(replaced ? "loader" : "node", count);
+    List<Node> nodes = rig.startNodes(replaced ? Role.LOADER : Role.NODE, count);
     ask(nodes, new Order.Load());
     if (replaced) {
-      NodeProcess.stopAll(nodes);
-      nodes = rig.startNodes("node", count);
+      rig.stop(nodes);
+      nodes = rig.startNodes(Role.NODE, count);
     }
     ask(nodes, new Order.Prepare());
     return nodes;
   }
 
   /** Runs the first phase as a closed loop, and returns for how many seconds. */
-  private int warmUp(Rig rig, List<NodeProcess> nodes) {
+  private int warmUp(Rig rig, List<Node> nodes) {
     Settings.WarmUp limits = settings.warmUp();
     Phase first = settings.plan().phases().get(0);
     int seconds = 0;
@@ -87,7 +95,7 @@ public final class Benchmark {
     return seconds;
   }
 
-  private List<Figures> measure(Rig rig, List<NodeProcess> nodes) {
+  private List<Figures> measure(Rig rig, List<Node> nodes) {
     Plan plan = settings.plan();
     List<Figures> results = new ArrayList<>();
     for (Phase phase : plan.phases()) {
@@ -100,19 +108,18 @@ public final class Benchmark {
     return results;
   }
 
-  private Findings audit(Rig rig, List<NodeProcess> nodes) {
+  private Findings audit(Rig rig, List<Node> nodes) {
     Ledgers ledgers = new Ledgers();
-    nodes.forEach(node -> ledgers.add(rig.ledger(node)));
+    nodes.forEach(node -> ledgers.add(node.ledger()));
     int wanted = Math.min(MOST_AUDITORS, settings.scale().sessions() / SESSIONS_PER_AUDITOR);
-    List<NodeProcess> auditors =
-        rig.startNodes("auditor", Math.max(1, Math.min(wanted, nodes.size())));
+    List<Node> auditors = rig.startNodes(Role.AUDITOR, Math.max(1, Math.min(wanted, nodes.size())));
     Findings findings = new Findings();
     ask(auditors, new Order.Audit(ledgers.toText()))
         .forEach(line -> findings.add(Messages.read(line, Findings.class)));
     return findings;
   }
 
-  private static List<String> ask(List<NodeProcess> nodes, Order order) {
+  private static List<String> ask(List<Node> nodes, Order order) {
     String line = Messages.writeOrder(order);
     nodes.forEach(node -> node.send(line));
     return nodes.stream().map(node -> node.receive(STEP_LIMIT)).toList();

@@ -1,8 +1,7 @@
 package io.oneheap.bench;
 
+import io.oneheap.bench.rig.Servers;
 import io.oneheap.cluster.ClusterException;
-import io.oneheap.cluster.LocalCluster;
-import io.oneheap.server.ServerStatus;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -16,29 +15,29 @@ import java.util.Map;
 final class Costs {
   /** Adds up the growth of one counter in each of several processes. */
   private static final class Growth {
-    private final Map<Long, Long> latest = new HashMap<>();
+    private final Map<String, Long> latest = new HashMap<>();
     private long total;
 
     /** A process that the first sample did not see has started since, from zero. */
-    void see(long pid, long value, boolean first) {
-      total += first ? 0 : value - latest.getOrDefault(pid, 0L);
-      latest.put(pid, value);
+    void see(String process, long value, boolean first) {
+      total += first ? 0 : value - latest.getOrDefault(process, 0L);
+      latest.put(process, value);
     }
   }
 
-  private final LocalCluster cluster;
+  private final Servers servers;
   private final Growth serverCpuNanos = new Growth();
   private final Growth serverBytesSent = new Growth();
   private final Growth loopbackBytes = new Growth();
   private boolean first = true;
 
-  Costs(LocalCluster cluster) {
-    this.cluster = cluster;
+  Costs(Servers servers) {
+    this.servers = servers;
   }
 
   void sample() {
-    loopbackBytes.see(0, readLoopbackBytes(), first);
-    cluster.servers().forEach(server -> server.status().ifPresent(this::see));
+    loopbackBytes.see("", readLoopbackBytes(), first);
+    servers.use().forEach(this::see);
     first = false;
   }
 
@@ -55,10 +54,9 @@ final class Costs {
     return loopbackBytes.total;
   }
 
-  private void see(ServerStatus status) {
-    ServerStatus.Counters counters = status.counters();
-    serverCpuNanos.see(status.pid(), status.cpuNanos(), first);
-    serverBytesSent.see(status.pid(), counters.nodeBytesSent() + counters.peerBytesSent(), first);
+  private void see(Servers.Use use) {
+    serverCpuNanos.see(use.process(), use.cpuNanos(), first);
+    serverBytesSent.see(use.process(), use.bytesSent(), first);
   }
 
   private static long readLoopbackBytes() {

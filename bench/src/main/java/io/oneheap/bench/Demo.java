@@ -1,5 +1,7 @@
 package io.oneheap.bench;
 
+import io.oneheap.bench.rig.Machine;
+import io.oneheap.bench.rig.Subject;
 import io.oneheap.bench.workload.Scale;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.Jvm;
@@ -63,6 +65,7 @@ public final class Demo {
                 List.of(THREADS),
                 List.of(REQUESTS_PER_SECOND))
             .withFaults(FAULTS),
-        new Settings.Machine(small, small, parent, /* keep= */ false));
+        Subject.LOCAL,
+        new Machine(small, small, parent, /* keep= */ false));
   }
 }

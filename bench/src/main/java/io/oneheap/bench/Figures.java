@@ -67,6 +67,7 @@ public record Figures(
     Usage usage = whole.usage().minus(late.usage());
     Latencies latencies = whole.latencies();
     List<Double> shares = timeline.shares().stream().map(Figures::rounded).toList();
+    long bytes = usage.bytesSent() + costs.serverBytesSent(); // Peers count none.
     long hits = whole.count(RequestClass.HIT);
     long reads = hits + whole.count(RequestClass.MISS);
     return new Figures(
@@ -78,7 +79,7 @@ public record Figures(
         latencies.p99Millis(),
         latencies.p999Millis(),
         latencies.maxMillis(),
-        ratio(usage.bytesSent() + costs.serverBytesSent(), requests),
+        ratio(bytes == 0 ? costs.loopbackBytes() : bytes, requests),
         ratio(costs.loopbackBytes(), requests),
         ratio(costs.serverCpuNanos(), requests * 1000),
         ratio(usage.cpuNanos(), requests * 1000),

@@ -1,5 +1,6 @@
 package io.oneheap.bench;
 
+import io.oneheap.bench.rig.Rig;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.cluster.NodeProcess;
 import io.oneheap.server.ServerStatus;

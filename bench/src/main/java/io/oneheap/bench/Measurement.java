@@ -5,8 +5,10 @@ import io.oneheap.bench.node.Order;
 import io.oneheap.bench.node.Phase;
 import io.oneheap.bench.node.Readings;
 import io.oneheap.bench.node.Second;
+import io.oneheap.bench.rig.LocalNode;
+import io.oneheap.bench.rig.Node;
+import io.oneheap.bench.rig.Rig;
 import io.oneheap.cluster.Await;
-import io.oneheap.cluster.NodeProcess;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -30,23 +32,23 @@ final class Measurement {
   private static final Duration LAST_REPORT_LIMIT = Duration.ofMinutes(3);
 
   private final Rig rig;
-  private final List<NodeProcess> nodes;
+  private final List<Node> nodes;
   private final Phase phase;
   private final Consumer<String> progress;
   private final Timeline timeline;
   private final Costs costs;
   private final List<Injection> injections = new ArrayList<>();
-  private final Set<NodeProcess> killed = new HashSet<>();
+  private final Set<Node> killed = new HashSet<>();
   private int nodesStruck;
   private int secondsShown;
 
-  Measurement(Rig rig, List<NodeProcess> nodes, Phase phase, Consumer<String> progress) {
+  Measurement(Rig rig, List<Node> nodes, Phase phase, Consumer<String> progress) {
     this.rig = rig;
     this.nodes = nodes;
     this.phase = phase;
     this.progress = progress;
     this.timeline = new Timeline(nodes.size(), phase.seconds());
-    this.costs = new Costs(rig.cluster());
+    this.costs = new Costs(rig.servers());
   }
 
   Figures run(Map<Integer, Fault> faults) {
@@ -82,8 +84,8 @@ final class Measurement {
 
   private void strike(Fault fault, int second) {
     costs.sample();
-    NodeProcess node = nodes.get(nodesStruck);
-    Injection injection = new Injection(fault, second, rig, node);
+    Node node = nodes.get(nodesStruck);
+    Injection injection = new Injection(fault, second, rig, ((LocalNode) node).process());
     injections.add(injection);
     if (fault.strikesNode()) {
       timeline.strike(nodesStruck++);
@@ -116,7 +118,7 @@ final class Measurement {
 
   private Map<String, Double> gatherReadings() {
     Map<String, Double> highest = new TreeMap<>();
-    for (NodeProcess node : nodes) {
+    for (Node node : nodes) {
       if (!killed.contains(node)) {
         Messages.read(node.receive(LAST_REPORT_LIMIT), Readings.class)
             .byName()

@@ -49,6 +49,12 @@ public record Plan(
     return new Plan(phases, headline, reference, newFaults);
   }
 
+  /** Leaves out the phase that needs a fault. */
+  public Plan withoutFaults() {
+    int kept = faults.isEmpty() ? phases.size() : phases.size() - 1;
+    return new Plan(phases.subList(0, kept), headline, reference, Map.of());
+  }
+
   /** The reference comes after the others, so that warming up cannot flatter them. */
   private static Plan fanout(Phase base, Scale scale) {
     Phase busy = base.withChores("10000 changes/s", 10_000);

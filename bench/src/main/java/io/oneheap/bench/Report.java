@@ -33,7 +33,7 @@ public final class Report {
     print("");
     print(
         "%s: %d nodes, %s, %d s, seed %d",
-        result.workload(),
+        result.workload() + (result.peer() == null ? "" : " on " + result.peer()),
         result.scale().nodes(),
         phase.phase(),
         phase.seconds(),

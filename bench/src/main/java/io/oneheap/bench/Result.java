@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 /** What a run measured. The names are those of the JSON, which docs/benchmarks.md explains. */
 public record Result(
     String workload,
+    @Nullable String peer,
     String audit,
     List<String> problems,
     int seatsInCarts,
@@ -30,6 +31,7 @@ public record Result(
     Plan plan = settings.plan();
     return new Result(
         settings.workload().toString(),
+        settings.subject().peerName(),
         problems.isEmpty() ? "ok" : "failed",
         problems,
         findings.seatsInCarts(),

@@ -2,18 +2,17 @@ package io.oneheap.cli;
 
 import io.oneheap.bench.Benchmark;
 import io.oneheap.bench.Fault;
-import io.oneheap.bench.NodeOptions;
 import io.oneheap.bench.Plan;
 import io.oneheap.bench.Report;
 import io.oneheap.bench.Result;
 import io.oneheap.bench.Settings;
-import io.oneheap.bench.Settings.Machine;
 import io.oneheap.bench.Settings.WarmUp;
+import io.oneheap.bench.rig.Peer;
+import io.oneheap.bench.rig.Subject;
 import io.oneheap.bench.workload.Scale;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.Jvm;
-import io.oneheap.protocol.Units;
-import java.nio.file.Path;
+import io.oneheap.protocol.net.Address;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -22,6 +21,7 @@ import java.util.Objects;
 import java.util.concurrent.ThreadLocalRandom;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -29,9 +29,11 @@ import picocli.CommandLine.Parameters;
     name = "bench",
     sortOptions = false,
     abbreviateSynopsis = true,
-    description = "Measures a workload on a local cluster of its own. Fails if the audit does.")
+    description =
+        "Measures a workload, by default on a local cluster of its own. Fails if the audit does.")
 @SuppressWarnings("NullAway.Init") // picocli sets the workload
 final class BenchCommand extends Subcommand {
+  static final int MAX_NODES = 1000;
   private static final String DEFAULT = " Default: ${DEFAULT-VALUE}.";
   private static final int MAX_SECONDS = 86_400;
   private static final int MAX_DEFAULT_WARM_UP_SECONDS = 120;
@@ -96,16 +98,29 @@ final class BenchCommand extends Subcommand {
   @Nullable Fault fault;
 
   @Option(
+      names = "--peer",
+      paramLabel = "NAME",
+      description = "Measures another product on the same work. An unknown name lists them all.")
+  @Nullable String peer;
+
+  @Option(
+      names = "--servers",
+      paramLabel = "HOST:PORT",
+      description = "Measures servers that run already, with an empty heap.")
+  @Nullable String servers;
+
+  @Option(
+      names = "--listen",
+      paramLabel = "HOST:PORT",
+      description =
+          "With --servers: takes the nodes from the `oneheap bench-worker`s that call here.")
+  @Nullable String listen;
+
+  @Option(
       names = "--server-cpus",
       paramLabel = "LIST",
       description = "Pins the servers to these CPUs, such as 0-7.")
   @Nullable String serverCpus;
-
-  @Option(
-      names = "--node-cpus",
-      paramLabel = "LIST",
-      description = "Pins the nodes to these CPUs, such as 8-19.")
-  @Nullable String nodeCpus;
 
   @Option(
       names = "--server-option",
@@ -113,26 +128,7 @@ final class BenchCommand extends Subcommand {
       description = "A JVM option for the servers. May be repeated.")
   List<String> serverOptions = new ArrayList<>();
 
-  @Option(
-      names = "--node-heap",
-      paramLabel = "SIZE",
-      description = "Each node's Java heap. Default: 2g, or less if they would not fit.")
-  @Nullable String nodeHeap;
-
-  @Option(
-      names = "--node-option",
-      paramLabel = "OPTION",
-      description = "A JVM option for the nodes. May be repeated.")
-  List<String> nodeOptions = new ArrayList<>();
-
-  @Option(
-      names = "--dir",
-      paramLabel = "DIR",
-      description = "Where to make the run's directory; choose a real disk." + DEFAULT)
-  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
-
-  @Option(names = "--keep", description = "Keeps the run's directory, with its logs.")
-  boolean keep;
+  @Mixin final NodeMachineOptions here = new NodeMachineOptions();
 
   @Option(names = "--json", description = "Prints the result as one line of JSON.")
   boolean json;
@@ -151,12 +147,29 @@ final class BenchCommand extends Subcommand {
     int nodeCount = Objects.requireNonNullElse(nodes, workload.defaultNodes());
     List<Integer> counts = threads.isEmpty() ? List.of(workload.defaultThreads()) : threads;
     requireOneStripe(stripes);
-    requireRange("--nodes", nodeCount, fault != null && fault.strikesNode() ? 2 : 1, 1000);
+    requireRange("--nodes", nodeCount, fault != null && fault.strikesNode() ? 2 : 1, MAX_NODES);
     counts.forEach(count -> requireRange("--threads", count, 1, 10_000));
     requireRange("--seconds", seconds, 1, MAX_SECONDS);
     requireRange("--sessions", sessions, nodeCount, 100_000_000);
     Scale scale = new Scale(nodeCount, Collections.max(counts), sessions, seed, plain);
-    return new Settings(workload, scale, warmUp(), plan(scale, counts), machine(nodeCount));
+    Subject subject = subject();
+    Jvm jvm =
+        NodeMachineOptions.pinned(this, "--server-cpus", serverCpus).plusOptions(serverOptions);
+    Plan plan = plan(scale, counts, subject.equals(Subject.LOCAL));
+    return new Settings(
+        workload, scale, warmUp(), plan, subject, here.machine(this, jvm, nodeCount));
+  }
+
+  private Subject subject() {
+    require(
+        peer == null || servers == null, "--peer starts its own servers, so leave out --servers");
+    require(peer == null || workload.needsOnlyADesk(), "--peer runs booking, roaming and hot");
+    require(
+        listen == null || servers != null, "--listen needs --servers that the workers can reach");
+    return new Subject(
+        peer == null ? null : parse("--peer", peer, Peer::named),
+        servers == null ? List.of() : parse("--servers", servers, Address::parseAll),
+        listen == null ? null : parse("--listen", listen, Address::parse));
   }
 
   private WarmUp warmUp() {
@@ -167,34 +180,18 @@ final class BenchCommand extends Subcommand {
     return new WarmUp(warmUpSeconds, warmUpSeconds);
   }
 
-  private Plan plan(Scale scale, List<Integer> counts) {
+  private Plan plan(Scale scale, List<Integer> counts, boolean canStrike) {
+    require(
+        fault == null || canStrike, "--fault strikes only the OneHeap cluster that a run starts");
     rates.forEach(rate -> require(rate >= 0 && rate < 1e9, "--rate must be from 0 to below 1e9"));
     require(
         !Plan.isFixedFor(workload) || (counts.size() == 1 && rates.size() <= 1 && fault == null),
         workload + " has its own phases, so it takes one --threads, one --rate and no --fault");
     Plan plan = Plan.of(workload, scale, seconds, counts, rates.isEmpty() ? List.of(0.0) : rates);
+    if (!canStrike) {
+      return plan.withoutFaults();
+    }
     return fault == null ? plan : plan.withFaults(Map.of((seconds - 1) / 2, fault));
-  }
-
-  private Machine machine(int nodeCount) {
-    long heapBytes =
-        nodeHeap == null
-            ? NodeOptions.heapBytes(nodeCount)
-            : parse("--node-heap", nodeHeap, Units::parseBytes);
-    return new Machine(
-        pinned("--server-cpus", serverCpus).plusOptions(serverOptions),
-        pinned("--node-cpus", nodeCpus)
-            .plusOptions(NodeOptions.of(nodeCount, heapBytes))
-            .plusOptions(nodeOptions),
-        parent,
-        keep);
-  }
-
-  private Jvm pinned(String option, @Nullable String cpus) {
-    require(
-        cpus == null || cpus.matches("\\d+(-\\d+)?(,\\d+(-\\d+)?)*"),
-        option + " takes a list of CPUs, such as 0-3,8");
-    return Jvm.current().withCpus(cpus);
   }
 
   private void requireRange(String option, int value, int lowest, int highest) {

@@ -2,6 +2,8 @@ package io.oneheap.cli;
 
 import io.oneheap.chaos.ChaosCommand;
 import io.oneheap.cluster.ClusterException;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.server.ServerMain;
 import java.io.PrintWriter;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -23,7 +25,10 @@ import picocli.CommandLine.UnmatchedArgumentException;
       DownCommand.class,
       StatusCommand.class,
       AgentPathCommand.class,
+      InitCommand.class,
+      ServerMain.class,
       BenchCommand.class,
+      BenchWorkerCommand.class,
       ChaosCommand.class,
       RecoverCommand.class
     },
@@ -44,6 +49,7 @@ public final class OneHeapCommand {
   static CommandLine commandLine() {
     return new CommandLine(new OneHeapCommand())
         .setExpandAtFiles(false) // A directory's name may start with @.
+        .registerConverter(Address.class, Address::parse)
         .setUsageHelpWidth(100)
         .setParameterExceptionHandler(OneHeapCommand::explainUsage)
         .setExecutionExceptionHandler(OneHeapCommand::explainFailure);

@@ -40,6 +40,12 @@ class MistakesTest {
           bench booking --nodes 1 --fault kill-node | 2 | --nodes must be from 2
           bench booking --sessions 3               | 2 | --sessions must be from 8
           bench hot --rate NaN                     | 2 | --rate
+          bench spill --rate 1,2                   | 2 | its own phases
+          bench day --peer valkey-locks            | 2 | booking, roaming and hot
+          bench hot --listen 127.0.0.1:1           | 2 | needs --servers
+          bench hot --servers 127.0.0.1:1 --fault kill-node | 2 | --fault strikes only
+          bench-worker --driver nonsense           | 2 | host:port
+          server --dir DIR --servers nonsense      | 2 | host:port
           bench hot --node-cpus all                | 2 | list of CPUs
           """)
   void isExplained(String command, int exitCode, String explanation) {
@@ -59,6 +65,13 @@ class MistakesTest {
     Files.createDirectory(directory.resolve("server-0"));
     assertFails("up --dir DIR --port " + Ports.free(3), 1, "cluster.properties");
     assertThat(directory.resolve("server-0")).isEmptyDirectory();
+  }
+
+  @Test
+  void initNeverCreatesAHeapOverAnother() {
+    assertThat(OneHeapCommand.commandLine().execute("init", "--dir", directory.toString()))
+        .isZero();
+    assertFails("init --dir DIR", 1, "already holds a server's files");
   }
 
   private void assertFails(String command, int exitCode, String explanation) {

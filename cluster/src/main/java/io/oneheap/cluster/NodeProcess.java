@@ -48,6 +48,17 @@ public final class NodeProcess implements AutoCloseable {
                 "-Doneheap.servers=" + spec.servers());
     // The agent comes first, so its classes win over their unshaded twins, as in a user's program.
     String classPath = agent + File.pathSeparator + Jvm.ownClassPath();
+    return launch(jvm, classPath, log, main, arguments);
+  }
+
+  /** Like {@link #start}, for a child that has nothing to do with the heap. */
+  public static NodeProcess startWithoutAgent(
+      Jvm jvm, Path log, Class<?> main, String... arguments) {
+    return launch(jvm, Jvm.ownClassPath(), log, main, arguments);
+  }
+
+  private static NodeProcess launch(
+      Jvm jvm, String classPath, Path log, Class<?> main, String... arguments) {
     ProcessBuilder launcher =
         jvm.launcher(classPath, main, List.of(arguments))
             .redirectError(Redirect.appendTo(log.toFile()));

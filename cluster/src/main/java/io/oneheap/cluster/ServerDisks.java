@@ -9,7 +9,7 @@ import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.util.List;
 
-/** The two ways in which a heap begins. Both work on the directories of stopped servers. */
+/** The ways in which a heap begins. All work on the directories of stopped servers. */
 public final class ServerDisks {
   private static final SecureRandom RANDOM = new SecureRandom();
 
@@ -22,6 +22,19 @@ public final class ServerDisks {
         DataDirectory.createHeap(directory, heap);
       }
     }
+  }
+
+  /**
+   * Creates an empty heap on one server, which the other two will copy, and returns its id. The id
+   * is always new, so no later call can pass an empty disk off as a copy of this heap.
+   */
+  public static long init(Path directory) {
+    try {
+      createHeap(List.of(directory));
+    } catch (IOException e) {
+      throw new ClusterException("Could not create a heap in " + directory, e);
+    }
+    return restartFrom(directory).newHeap();
   }
 
   /** Makes one server's directory the only source of a new heap. What it lacks is lost. */

@@ -22,7 +22,10 @@ import picocli.CommandLine.ParameterException;
 import picocli.CommandLine.Spec;
 
 /** The command line of one server process. */
-@Command(name = "oneheap-server", description = "Runs one server of a stripe.", sortOptions = false)
+@Command(
+    name = "server",
+    description = "Runs one server of a stripe, in the foreground.",
+    sortOptions = false)
 @SuppressWarnings("NullAway.Init") // picocli sets the required options
 public final class ServerMain implements Callable<Integer> {
   private static final long STOP_SECONDS = 5;
@@ -68,11 +71,12 @@ public final class ServerMain implements Callable<Integer> {
       })
   @Nullable String capacity;
 
-  @Option(names = "--help", usageHelp = true, description = "Shows this help.")
-  boolean help;
-
   /** Exits with 1 if the server cannot run, and with 2 if the command is wrong. */
   public static void main(String[] args) {
+    System.exit(commandLine().execute(args));
+  }
+
+  private static void takeOverProcess() {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
     System.getProperties()
         .putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
@@ -85,11 +89,11 @@ public final class ServerMain implements Callable<Integer> {
             Runtime.getRuntime().halt(1);
           }
         });
-    System.exit(commandLine().execute(args));
   }
 
   static CommandLine commandLine() {
-    return new CommandLine(new ServerMain())
+    return new CommandLine(
+            CommandSpec.forAnnotatedObject(new ServerMain()).mixinStandardHelpOptions(true))
         .setExpandAtFiles(false)
         .registerConverter(Address.class, Address::parse);
   }
@@ -102,6 +106,7 @@ public final class ServerMain implements Callable<Integer> {
     } catch (IllegalArgumentException e) {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
     }
+    takeOverProcess();
     Server server = new Server();
     CountDownLatch stopped = new CountDownLatch(1);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, stopped), "oneheap-stop"));

@@ -1,6 +1,8 @@
 package io.oneheap.bench.node;
 
 import io.oneheap.Heap;
+import io.oneheap.bench.rig.Peer;
+import io.oneheap.bench.workload.Desk;
 import io.oneheap.bench.workload.Findings;
 import io.oneheap.bench.workload.Ledger;
 import io.oneheap.bench.workload.Ledgers;
@@ -8,6 +10,7 @@ import io.oneheap.bench.workload.Workload;
 import io.oneheap.bench.workload.Workload.Client;
 import io.oneheap.bench.workload.Workload.Post;
 import io.oneheap.cluster.CommandChannel;
+import io.oneheap.protocol.net.Address;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -41,9 +44,17 @@ public final class BenchNode {
   private BenchNode(CommandChannel channel, Assignment assignment, Path ledger) throws IOException {
     this.channel = channel;
     this.assignment = assignment;
-    Heap heap = Heap.connect();
-    this.workload = assignment.workload().open(heap, assignment.scale());
-    this.meter = new Meter(() -> Usage.ofProcess().plus(Usage.ofHeap(heap.statistics())));
+    if (assignment.peer() == null) {
+      Heap heap = Heap.connect();
+      this.workload = assignment.workload().open(heap, assignment.scale());
+      this.meter = new Meter(() -> Usage.ofProcess().plus(Usage.ofHeap(heap.statistics())));
+    } else {
+      long cacheBytes = Runtime.getRuntime().maxMemory() / 4; // As OneHeap's default.
+      Desk desk =
+          Peer.named(assignment.peer()).connect(Address.parseAll(assignment.servers()), cacheBytes);
+      this.workload = assignment.workload().open(desk, assignment.scale());
+      this.meter = new Meter(Usage::ofProcess);
+    }
     this.post =
         new Post(assignment.index(), Ledger.open(ledger, workload.counters()), meter::stale);
     this.random = new SplittableRandom(assignment.scale().seed() - assignment.index());
@@ -85,11 +96,11 @@ public final class BenchNode {
   }
 
   private void run(long startEpochMillis, Phase phase) throws InterruptedException {
-    double stagger = (double) assignment.index() / assignment.peers();
+    double stagger = (double) assignment.index() / assignment.count();
     new Run(meter, startEpochMillis, phase.seconds(), stagger)
         .execute(
             clients.subList(0, phase.threads()),
-            phase.ratePerSecond() / assignment.peers(),
+            phase.ratePerSecond() / assignment.count(),
             workload.chores(post, phase.choresPerSecond(), random),
             second -> channel.send(Messages.write(second)));
   }
@@ -112,11 +123,11 @@ public final class BenchNode {
     Runnable work =
         () -> {
           int item;
-          while ((item = next.getAndAdd(assignment.peers())) < workload.items()) {
+          while ((item = next.getAndAdd(assignment.count())) < workload.items()) {
             action.accept(item);
           }
         };
-    int count = Math.min(MOST_ITEM_THREADS_PER_NODE, 1 + ITEM_THREADS / assignment.peers());
+    int count = Math.min(MOST_ITEM_THREADS_PER_NODE, 1 + ITEM_THREADS / assignment.count());
     List<Thread> threads = Stream.generate(() -> new Thread(work)).limit(count).toList();
     threads.forEach(Thread::start);
     for (Thread thread : threads) {

@@ -21,7 +21,7 @@ final class HeapDesk implements Desk {
   @Override
   public void open(int id, Session session) {
     if (!service.open(id, session)) {
-      throw new AssertionError("The heap holds a session " + id + " already. Start an empty one.");
+      throw new AssertionError("The heap holds a session " + id + " that nobody created");
     }
   }
 

@@ -48,12 +48,24 @@ public enum WorkloadKind {
         new BookingService(heap, scale.plain() ? SeatStep.PLAIN : SeatStep.DELEGATED);
     Desk desk = new HeapDesk(service);
     return switch (this) {
-      case BOOKING -> Booking.atHome(desk, scale);
-      case ROAMING -> Booking.roaming(desk, scale);
       case DAY -> new Day(service, desk, scale);
-      case HOT -> new Hot(desk);
       case FANOUT -> new Fanout(service.notice(), desk, scale);
       case SPILL -> new Spill(service, desk, heap::statistics, scale);
+      default -> open(desk, scale);
+    };
+  }
+
+  /** Returns whether other products can run it too. */
+  public boolean needsOnlyADesk() {
+    return this == BOOKING || this == ROAMING || this == HOT;
+  }
+
+  public Workload open(Desk desk, Scale scale) {
+    return switch (this) {
+      case BOOKING -> Booking.atHome(desk, scale);
+      case ROAMING -> Booking.roaming(desk, scale);
+      case HOT -> new Hot(desk);
+      default -> throw new IllegalArgumentException(this + " runs only on OneHeap");
     };
   }
 

@@ -1,4 +1,4 @@
-package io.oneheap.bench;
+package io.oneheap.bench.rig;
 
 import com.sun.management.OperatingSystemMXBean;
 import java.lang.management.ManagementFactory;
@@ -33,7 +33,10 @@ public final class NodeOptions {
       options.addAll(
           List.of("-XX:+UseG1GC", "-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"));
     } else {
-      options.addAll(List.of("-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1"));
+      // Each of so many nodes gets few requests, and would go on interpreting them for minutes.
+      options.addAll(
+          List.of(
+              "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1", "-XX:CompileThresholdScaling=0.05"));
     }
     return options;
   }

@@ -1,0 +1,38 @@
+package io.oneheap.bench.rig;
+
+import io.oneheap.bench.workload.Desk;
+import io.oneheap.bench.workload.WorkloadKind;
+import io.oneheap.cluster.Jvm;
+import io.oneheap.protocol.net.Address;
+import java.util.List;
+import java.util.ServiceLoader;
+
+/** Another product, set up for the same work. The peers module provides them, if it is built. */
+public interface Peer {
+  /** How that module offers its peers. */
+  interface Catalog {
+    List<Peer> peers();
+  }
+
+  /** Throws {@link IllegalArgumentException}, with the choices, if there is none of this name. */
+  static Peer named(String name) {
+    List<Peer> all =
+        ServiceLoader.load(Catalog.class).findFirst().map(Catalog::peers).orElse(List.of());
+    return all.stream()
+        .filter(peer -> peer.name().equals(name))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalArgumentException(
+                    "There is no peer %s. This build has %s."
+                        .formatted(name, all.stream().map(Peer::name).toList())));
+  }
+
+  String name();
+
+  /** Starts its servers on the loopback address and on the CPUs of {@code jvm}. */
+  Servers start(WorkloadKind workload, Workspace workspace, Jvm jvm);
+
+  /** Called on a node. A near cache may take up to {@code cacheBytes}. */
+  Desk connect(List<Address> servers, long cacheBytes);
+}

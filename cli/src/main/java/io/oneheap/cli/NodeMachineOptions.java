@@ -1,0 +1,58 @@
+package io.oneheap.cli;
+
+import io.oneheap.bench.rig.Machine;
+import io.oneheap.bench.rig.NodeOptions;
+import io.oneheap.cluster.Jvm;
+import io.oneheap.protocol.Units;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Option;
+
+/** The options of every command that runs benchmark nodes on this machine. */
+final class NodeMachineOptions {
+  @Option(
+      names = "--node-cpus",
+      paramLabel = "LIST",
+      description = "Pins the nodes to these CPUs, such as 8-19.")
+  @Nullable String cpus;
+
+  @Option(
+      names = "--node-heap",
+      paramLabel = "SIZE",
+      description = "Each node's Java heap. Default: 2g, or less if they would not fit.")
+  @Nullable String heap;
+
+  @Option(
+      names = "--node-option",
+      paramLabel = "OPTION",
+      description = "A JVM option for the nodes. May be repeated.")
+  List<String> options = new ArrayList<>();
+
+  @Option(
+      names = "--dir",
+      paramLabel = "DIR",
+      description =
+          "Where to make the run's directory; choose a real disk. Default: ${DEFAULT-VALUE}.")
+  Path parent = Path.of(System.getProperty("java.io.tmpdir"));
+
+  @Option(names = "--keep", description = "Keeps the run's directory, with its logs.")
+  boolean keep;
+
+  Machine machine(Subcommand command, Jvm servers, int nodes) {
+    long heapBytes =
+        heap == null
+            ? NodeOptions.heapBytes(nodes)
+            : command.parse("--node-heap", heap, Units::parseBytes);
+    Jvm jvm = pinned(command, "--node-cpus", cpus).plusOptions(NodeOptions.of(nodes, heapBytes));
+    return new Machine(servers, jvm.plusOptions(options), parent, keep);
+  }
+
+  static Jvm pinned(Subcommand command, String option, @Nullable String cpus) {
+    command.require(
+        cpus == null || cpus.matches("\\d+(-\\d+)?(,\\d+(-\\d+)?)*"),
+        option + " takes a list of CPUs, such as 0-3,8");
+    return Jvm.current().withCpus(cpus);
+  }
+}

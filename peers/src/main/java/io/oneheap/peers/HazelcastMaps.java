@@ -1,0 +1,31 @@
+package io.oneheap.peers;
+
+import com.hazelcast.client.HazelcastClient;
+import com.hazelcast.client.config.ClientConfig;
+import com.hazelcast.core.HazelcastInstance;
+import com.hazelcast.map.IMap;
+import io.oneheap.protocol.net.Address;
+import java.util.List;
+
+/** A client's maps. It calls each key's owner directly. */
+record HazelcastMaps(
+    IMap<Integer, byte[]> sessions, IMap<Integer, byte[]> details, IMap<Integer, byte[]> seatMaps) {
+
+  static HazelcastMaps connect(List<Address> members, boolean fewThreads) {
+    ClientConfig config = new ClientConfig().setProperty("hazelcast.phone.home.enabled", "false");
+    if (fewThreads) {
+      config
+          .setProperty("hazelcast.client.io.input.thread.count", "1")
+          .setProperty("hazelcast.client.io.output.thread.count", "1")
+          .setProperty("hazelcast.client.response.thread.count", "0");
+    }
+    config
+        .getNetworkConfig()
+        .setAddresses(members.stream().map(Address::toString).toList())
+        .getAutoDetectionConfig()
+        .setEnabled(false);
+    HazelcastInstance client = HazelcastClient.newHazelcastClient(config);
+    return new HazelcastMaps(
+        client.getMap("sessions"), client.getMap("details"), client.getMap("seatMaps"));
+  }
+}

@@ -1,0 +1,114 @@
+package io.oneheap.peers;
+
+import com.hazelcast.config.Config;
+import com.hazelcast.config.InMemoryFormat;
+import com.hazelcast.config.MapConfig;
+import com.hazelcast.config.NetworkConfig;
+import com.hazelcast.core.Hazelcast;
+import com.hazelcast.core.HazelcastInstance;
+import io.oneheap.bench.rig.Servers;
+import io.oneheap.bench.rig.Workspace;
+import io.oneheap.cluster.CommandChannel;
+import io.oneheap.cluster.Jvm;
+import io.oneheap.cluster.NodeProcess;
+import io.oneheap.cluster.Ports;
+import io.oneheap.protocol.net.Address;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/**
+ * One of three Hazelcast servers, with one synchronous backup, no discovery and no phoning home.
+ */
+public final class HazelcastMember {
+  private static final int MEMBERS = 3;
+  private static final Duration JOIN_LIMIT = Duration.ofMinutes(2);
+
+  private static final List<String> JVM_OPTIONS =
+      List.of(
+          "-Xms4g",
+          "-Xmx4g",
+          "-XX:+UseG1GC",
+          "-XX:+AlwaysPreTouch",
+          "-XX:+UseTransparentHugePages",
+          "-XX:ActiveProcessorCount=4",
+          // Hazelcast asks for these, and is slower without them.
+          "--add-modules=java.se",
+          "--add-exports=java.base/jdk.internal.ref=ALL-UNNAMED",
+          "--add-opens=java.base/java.lang=ALL-UNNAMED",
+          "--add-opens=java.base/sun.nio.ch=ALL-UNNAMED",
+          "--add-opens=java.management/sun.management=ALL-UNNAMED",
+          "--add-opens=jdk.management/com.sun.management.internal=ALL-UNNAMED");
+
+  /** With locks, pools that fit the cores give twice the rate of the default ones. */
+  private static final List<String> FEW_THREADS =
+      List.of(
+          "-Dhazelcast.operation.thread.count=2",
+          "-Dhazelcast.io.thread.count=1",
+          "-Dhazelcast.operation.response.thread.count=1");
+
+  private HazelcastMember() {}
+
+  static Servers startThree(Workspace workspace, Jvm given, boolean forLocks) {
+    int port = Ports.free(MEMBERS);
+    List<Address> addresses =
+        IntStream.range(port, port + MEMBERS).mapToObj(p -> new Address(Ports.HOST, p)).toList();
+    Jvm jvm =
+        new Jvm(given.javaHome(), JVM_OPTIONS, given.cpus())
+            .plusOptions(forLocks ? FEW_THREADS : List.of())
+            .plusOptions(given.options());
+    List<NodeProcess> members = new ArrayList<>();
+    for (int index = 0; index < MEMBERS; index++) {
+      var log = workspace.directory().resolve("server-" + index + ".log");
+      String[] arguments =
+          Stream.concat(Stream.of(forLocks, index), addresses.stream())
+              .map(String::valueOf)
+              .toArray(String[]::new);
+      members.add(
+          workspace.start(
+              () -> NodeProcess.startWithoutAgent(jvm, log, HazelcastMember.class, arguments),
+              NodeProcess::kill));
+    }
+    members.forEach(member -> member.receive(JOIN_LIMIT));
+    return new PeerServers(addresses, members.stream().map(NodeProcess::pid).toList());
+  }
+
+  /** Takes whether clients lock, this member's index, and then every member's address. */
+  public static void main(String[] args) {
+    CommandChannel channel = CommandChannel.open();
+    List<Address> members = Stream.of(args).skip(2).map(Address::parse).toList();
+    join(members, Integer.parseInt(args[1]), Boolean.parseBoolean(args[0]));
+    channel.send("");
+  }
+
+  static HazelcastInstance join(List<Address> members, int index, boolean forLocks) {
+    Config config =
+        new Config()
+            .setProperty("hazelcast.phone.home.enabled", "false")
+            .setProperty("hazelcast.socket.bind.any", "false")
+            .setProperty("hazelcast.shutdownhook.enabled", "false")
+            .setProperty("hazelcast.wait.seconds.before.join", "0")
+            .setProperty("hazelcast.initial.min.cluster.size", Integer.toString(members.size()));
+    NetworkConfig network =
+        config.getNetworkConfig().setPort(members.get(index).port()).setPortAutoIncrement(false);
+    network.getInterfaces().setEnabled(true).addInterface(Ports.HOST);
+    network.getJoin().getMulticastConfig().setEnabled(false);
+    network.getJoin().getAutoDetectionConfig().setEnabled(false);
+    network
+        .getJoin()
+        .getTcpIpConfig()
+        .setEnabled(true)
+        .setMembers(members.stream().map(Address::toString).toList());
+    config.addMapConfig(
+        new MapConfig("default")
+            .setBackupCount(1)
+            .setStatisticsEnabled(false)
+            .setInMemoryFormat(forLocks ? InMemoryFormat.BINARY : InMemoryFormat.OBJECT));
+    config
+        .getSerializationConfig()
+        .addDataSerializableFactory(HazelcastProcessors.FACTORY, HazelcastProcessors::create);
+    return Hazelcast.newHazelcastInstance(config);
+  }
+}

@@ -1,0 +1,63 @@
+package io.oneheap.peers;
+
+import io.oneheap.bench.rig.Peer;
+import io.oneheap.bench.rig.Servers;
+import io.oneheap.bench.rig.Workspace;
+import io.oneheap.bench.workload.Desk;
+import io.oneheap.bench.workload.WorkloadKind;
+import io.oneheap.cluster.Jvm;
+import io.oneheap.protocol.net.Address;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** Every set-up, by the name that {@code --peer} takes. */
+public final class Peers implements Peer.Catalog {
+  private enum Style {
+    HAZELCAST_LOCKS("hazelcast-locks"),
+    HAZELCAST_PROCESSORS("hazelcast-processors"),
+    VALKEY_LOCKS("valkey-locks"),
+    VALKEY_SCRIPTS("valkey-scripts");
+
+    final String label;
+
+    Style(String label) {
+      this.label = label;
+    }
+  }
+
+  @Override
+  public List<Peer> peers() {
+    return Stream.of(Style.values())
+        .flatMap(style -> Stream.<Peer>of(new SetUp(style, false), new SetUp(style, true)))
+        .toList();
+  }
+
+  private record SetUp(Style style, boolean nearCache) implements Peer {
+    @Override
+    public String name() {
+      return style.label + (nearCache ? "-cached" : "");
+    }
+
+    @Override
+    public Servers start(WorkloadKind workload, Workspace workspace, Jvm jvm) {
+      return switch (style) {
+        case HAZELCAST_LOCKS -> HazelcastMember.startThree(workspace, jvm, /* forLocks= */ true);
+        case HAZELCAST_PROCESSORS ->
+            HazelcastMember.startThree(workspace, jvm, /* forLocks= */ false);
+        case VALKEY_LOCKS, VALKEY_SCRIPTS -> ValkeyServers.start(workload, workspace, jvm);
+      };
+    }
+
+    @Override
+    public Desk connect(List<Address> servers, long cacheBytes) {
+      Store store =
+          switch (style) {
+            case HAZELCAST_LOCKS -> new HazelcastLocks(servers, nearCache);
+            case HAZELCAST_PROCESSORS -> new HazelcastProcessors(servers);
+            case VALKEY_LOCKS -> new ValkeyLocks(servers);
+            case VALKEY_SCRIPTS -> new ValkeyScripts(servers);
+          };
+      return new PeerDesk(store, nearCache ? cacheBytes : 0);
+    }
+  }
+}
