@@ -157,6 +157,7 @@ final class TestStripe {
       busy = false;
       for (TestServer server : servers) {
         server.core.flush();
+        busy |= server.core.isBehind();
         busy |= !disksHeld && server.runDisk();
       }
       busy |= !events.isEmpty();
