@@ -128,8 +128,7 @@ final class Desk {
   }
 
   private boolean hasFailed() {
-    return strand.failure != null
-        || strand.dependencies.failure() != null;
+    return strand.failure != null || strand.dependencies.failure() != null;
   }
 
   private boolean enter(Handle target) {

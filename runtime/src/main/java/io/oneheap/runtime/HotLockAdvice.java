@@ -15,13 +15,7 @@ final class HotLockAdvice {
     String site =
         StackWalker.getInstance()
             .walk(frames -> frames.filter(f -> !f.getClassName().startsWith(OWN_CODE)).findFirst())
-            .map(
-                frame ->
-                    frame.getClassName()
-                        + "."
-                        + frame.getMethodName()
-                        + ":"
-                        + frame.getLineNumber())
+            .map(HotLockAdvice::describe)
             .orElse("an unknown place");
     String lock = monitor.getClass().getName() + " at " + site;
     if (node.hotLocks().found(lock)) {
@@ -31,5 +25,11 @@ final class HotLockAdvice {
               + " synchronized method of the locked object, marked @io.oneheap.Delegated.",
           lock);
     }
+  }
+
+  /** A synchronized method takes its lock before its first line. */
+  private static String describe(StackWalker.StackFrame frame) {
+    String line = frame.getLineNumber() < 0 ? "" : ":" + frame.getLineNumber();
+    return frame.getClassName() + "." + frame.getMethodName() + line;
   }
 }

@@ -3,6 +3,7 @@ package io.oneheap.chaos.check;
 import io.oneheap.chaos.history.Call;
 import io.oneheap.chaos.history.Kind;
 import io.oneheap.chaos.history.Sighting;
+import io.oneheap.chaos.history.Span;
 import java.util.HashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -77,12 +78,17 @@ record WriteCheck(Evidence evidence, Verdicts verdicts) {
     checkBalance(ledger.number, balance);
   }
 
-  /** A write must have read what it replaced, after the previous writer let go. */
+  /**
+   * A write must have read what it replaced, after the previous writer let go. A delegated call
+   * knows what it read only once it has returned, and never when its turn was.
+   */
   private void checkTurn(Call call, Sighting replaced, @Nullable Call previous) {
+    boolean delegated = call.held().equals(Span.NONE);
+    Span before = previous == null || delegated ? Span.NONE : previous.held();
     verdicts.expect(
         Promise.EXCLUSIVE,
-        call.seen().contains(replaced)
-            && (previous == null || previous.held().untilMicros() <= call.held().fromMicros()),
+        (call.seen().contains(replaced) || (delegated && !call.isAcknowledged()))
+            && (before.equals(Span.NONE) || before.untilMicros() <= call.held().fromMicros()),
         () -> call + " took effect on " + replaced + ", and its turn overlaps that of " + previous);
   }
 

@@ -1,5 +1,6 @@
 package io.oneheap.chaos.load;
 
+import io.oneheap.Delegated;
 import io.oneheap.chaos.history.Call;
 import java.util.HashMap;
 import java.util.Map;
@@ -32,6 +33,28 @@ final class Account {
     Receipt(long writer) {
       this.writer = writer;
     }
+  }
+
+  /** Thrown after a deposit, which stands. */
+  static final class Complaint extends Exception {
+    private static final long serialVersionUID = 1;
+
+    final long previousWriter;
+
+    Complaint(long previousWriter) {
+      this.previousWriter = previousWriter;
+    }
+  }
+
+  /** Pays in, and returns or throws the previous writer. */
+  @Delegated
+  synchronized long deposit(long id, boolean complain) throws Complaint {
+    long previous = lastWriter((int) (id % VIEWS));
+    pay(id, Call.payment(id, true));
+    if (complain) {
+      throw new Complaint(previous);
+    }
+    return previous;
   }
 
   void pay(long id, long amount) {

@@ -28,6 +28,7 @@ public final class LoadMain {
       List.of(
           new Job<>("mixer", 10, Duration.ZERO, Teller::new, Teller::mix),
           new Job<>("home", 10, Duration.ZERO, Teller::new, Teller::workAtHome),
+          new Job<>("delegator", 3, READER_PAUSE, Teller::new, Teller::delegate),
           new Job<>("dawdler", 1, Duration.ZERO, Teller::new, Teller::dawdle),
           new Job<>("own-reader", 1, READER_PAUSE, Teller::new, Teller::readOwnAccount),
           new Job<>("own-watcher", 1, READER_PAUSE, Teller::new, Teller::watchOwnAccount),

@@ -114,6 +114,11 @@ final class Recorder {
       write(Outcome.UNFINISHED, Clock.NEVER);
     }
 
+    /** Must come before a delegated call. Its caller cannot say when the lock is held. */
+    void delegating() {
+      write(Outcome.UNFINISHED, Clock.NEVER);
+    }
+
     void acknowledged() {
       acknowledgedMicros = clock.micros();
     }

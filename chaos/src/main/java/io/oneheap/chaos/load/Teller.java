@@ -74,6 +74,25 @@ final class Teller {
     Await.sleep(Duration.ofMillis(random.nextInt(120)));
   }
 
+  /** Calls a delegated method of a hot account, or of one that few plain sections disturb. */
+  void delegate() {
+    int number = random.nextInt(4) == 0 ? accountIn(Bank.HOT_GROUP) : Bank.ACCOUNTS - 1;
+    boolean complain = random.nextInt(8) == 0;
+    recorder.call(
+        Kind.WRITE,
+        List.of(number),
+        call -> {
+          call.delegating();
+          try {
+            call.saw(number, bank.accounts[number].deposit(call.id, complain));
+          } catch (Account.Complaint e) {
+            call.saw(number, e.previousWriter);
+          }
+          call.acknowledged();
+        });
+    recorder.call(Kind.WATCH, List.of(), call -> glance(call, number));
+  }
+
   /** Reuses one cached grant, which is how a cut-off node would come to read stale data. */
   void readOwnAccount() {
     read(ownQuietAccount);

@@ -1,0 +1,5 @@
+/** Delegated methods, on real nodes. */
+@NullMarked
+package io.oneheap.systemtests.delegation;
+
+import org.jspecify.annotations.NullMarked;
