@@ -12,7 +12,7 @@ import org.springframework.web.client.RestClient;
 public class BootShop {
   @GetMapping("/visit")
   String visit() {
-    return Shop.open().visit();
+    return System.getProperty("shop") == null ? "closed" : Shop.open().visit();
   }
 
   public static void main(String[] arguments) {

@@ -6,6 +6,11 @@ class Wallet(val owner: String) {
 
   private val coins = mutableListOf<Coin>()
   private val recent = intArrayOf(0, 0, 0)
+  private val currencies = listOf("GBP", "EUR")
+  private val limits = mutableMapOf("GBP" to 100)
+  private val cards = mutableListOf("debit")
+  private var vouchers = emptyList<String>()
+  private var tags = setOf("new", "retail")
   lateinit var note: String
 
   var balance = 0L
@@ -16,6 +21,12 @@ class Wallet(val owner: String) {
       coins += Coin(0).copy(pence = pence)
       balance += pence
       note = "paid $pence"
+      limits.merge(currencies.first(), -pence, Int::plus)
+      cards += "card $pence"
+      vouchers = (vouchers + "voucher").toList().drop(1)
+      tags = tags - "new"
+      check(limits["GBP"] == 100 - balance.toInt() && cards.size == coins.size + 1)
+      check(vouchers.isEmpty() && tags == setOf("retail"))
       recent[0] = pence
       recent.reverse()
     }

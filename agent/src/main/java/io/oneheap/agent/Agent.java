@@ -20,14 +20,16 @@ public final class Agent {
   public static void premain(@Nullable String options, Instrumentation instrumentation)
       throws Throwable {
     try {
+      Packages packages = Packages.fromAgentOptions(options);
+      Thread warmer = new Thread(new Weaver(packages)::warmUp, "oneheap-warm-up");
+      warmer.setDaemon(true);
+      warmer.start();
       Lookup insider = insider(instrumentation);
       Retransformer retransformer = new Retransformer(instrumentation);
-      Installation installation =
-          Installation.install(Packages.fromAgentOptions(options), insider, retransformer);
+      Installation installation = Installation.install(packages, insider, retransformer);
       Bridge.define(insider);
-      retransformer.start();
       installation.leaveAtExit();
-      instrumentation.addTransformer(new Transformer(installation, instrumentation));
+      retransformer.start(new Transformer(installation, instrumentation));
     } catch (HeapSetupException e) {
       // An exception from here would bury the message under the JVM's own crash report.
       System.err.println(e.getMessage());

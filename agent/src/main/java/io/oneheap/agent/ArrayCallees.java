@@ -88,6 +88,8 @@ final class ArrayCallees {
   static boolean mayBeUnwoven(String owner, String method, String descriptor) {
     if (!takesArray(descriptor)) {
       return false;
+    } else if (method.equals("<init>")) {
+      return Reach.isNeverWoven(owner); // A constructor is never inherited or native.
     }
     for (int at = descriptor.indexOf('['); at >= 0; at = descriptor.indexOf('[', at + 1)) {
       if ("L[".indexOf(descriptor.charAt(at + 1)) < 0 && at < descriptor.lastIndexOf(')')) {

@@ -104,7 +104,10 @@ final class ArrayWeaver {
   }
 
   private void weaveCall(MethodInsnNode call) {
-    if (hierarchy.callsNative(call)) {
+    if (isKotlinsListOf(call)) {
+      call.owner = Type.getInternalName(ArrayCalls.class);
+      return;
+    } else if (hierarchy.callsNative(call)) {
       weaveNativeCall(call);
       return;
     } else if (KeeperWeaver.follows(call.owner, call.name)) {
@@ -128,6 +131,14 @@ final class ArrayWeaver {
     }
     Optional<String> declarer = any ? hierarchy.unwovenDeclarer(call) : Optional.empty();
     declarer.ifPresent(owner -> weaveArguments(call, owner, parameters, mayBeArray));
+  }
+
+  /** Kotlin's own gives an {@code Arrays.asList}, which cannot be shared. */
+  private boolean isKotlinsListOf(MethodInsnNode call) {
+    return !hierarchy.isForLibrary()
+        && call.name.equals("listOf")
+        && call.owner.equals("kotlin/collections/CollectionsKt")
+        && ArrayCallees.takesArray(call.desc);
   }
 
   private void weaveNativeCall(MethodInsnNode call) {

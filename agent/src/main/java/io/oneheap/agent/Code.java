@@ -86,8 +86,10 @@ final class Code {
       for (AbstractInsnNode instruction : method.instructions) {
         if (instruction instanceof FrameNode frame) {
           List<Object> locals = new ArrayList<>(frame.local);
-          long wide =
-              locals.stream().filter(List.of(Opcodes.LONG, Opcodes.DOUBLE)::contains).count();
+          int wide = 0;
+          for (Object local : locals) {
+            wide += Opcodes.LONG.equals(local) || Opcodes.DOUBLE.equals(local) ? 1 : 0;
+          }
           while (locals.size() + wide < variable.index()) {
             locals.add(Opcodes.TOP);
           }

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -18,7 +19,9 @@ final class Hierarchy {
   private final ClassLoader loader;
   private final Map<String, Optional<Outline>> cache;
   private final boolean forLibrary;
-  private Map<String, byte[]> atHand = Map.of();
+  private String libraryName = "";
+  private byte[] libraryFile = {};
+  private Set<String> ownNatives = Set.of();
 
   /** For a library it reads far fewer class files, which would slow an application's start. */
   Hierarchy(
@@ -40,8 +43,10 @@ final class Hierarchy {
   }
 
   /** Spares the loader a search for the library class that it is loading. */
-  void noteLibrary(String name, byte[] classFile) {
-    atHand = Map.of(name, classFile);
+  void noteLibrary(String name, byte[] classFile, Set<String> natives) {
+    libraryName = name;
+    libraryFile = classFile;
+    ownNatives = natives;
   }
 
   /** Returns a class and its superclasses, nearest first, as far as they can be found. */
@@ -77,7 +82,8 @@ final class Hierarchy {
   Optional<String> unwovenDeclarer(MethodInsnNode call) {
     if (Reach.isNeverWoven(call.owner) || call.owner.startsWith("[")) {
       return Optional.of(call.owner);
-    } else if (forLibrary && !ArrayCallees.mayBeUnwoven(call.owner, call.name, call.desc)) {
+    } else if (call.name.equals("<init>")
+        || (forLibrary && !ArrayCallees.mayBeUnwoven(call.owner, call.name, call.desc))) {
       return Optional.empty();
     }
     String method = call.name + call.desc;
@@ -91,17 +97,28 @@ final class Hierarchy {
 
   /** Tells whether a call goes to native code that is not the JDK's. */
   boolean callsNative(MethodInsnNode call) {
-    if (Reach.isNeverWoven(call.owner) || call.owner.startsWith("[")) {
-      return false;
-    } else if (forLibrary
-        && !atHand.containsKey(call.owner)
-        && !ArrayCallees.mayBeUnwoven(call.owner, call.name, call.desc)) {
+    if (call.owner.equals(libraryName)) {
+      return ownNatives.contains(call.name + call.desc);
+    } else if (call.itf
+        || call.name.equals("<init>")
+        || !mayTakeShared(call)
+        || Reach.isNeverWoven(call.owner)
+        || call.owner.startsWith("[")) {
       return false;
     }
     String method = call.name + call.desc;
     return findSupertype(call.owner, each -> each.methods().containsKey(method))
         .filter(each -> each.reach() != Reach.NOTHING && !each.weaves(method))
         .isPresent();
+  }
+
+  private boolean mayTakeShared(MethodInsnNode call) {
+    return forLibrary
+        ? ArrayCallees.mayBeUnwoven(call.owner, call.name, call.desc)
+        : ArrayCallees.takesArray(call.desc)
+            || call.desc.contains("Ljava/lang/Object;")
+            || isNamed(call.owner)
+            || packages.areMentionedIn(call.desc);
   }
 
   boolean isForLibrary() {
@@ -122,11 +139,11 @@ final class Hierarchy {
   }
 
   private Optional<Outline> read(String name) {
-    byte[] classFile = atHand.get(name);
-    if (classFile != null) {
-      return Optional.of(parse(name, classFile));
+    if (name.equals(libraryName)) {
+      return Optional.of(parse(name, libraryFile));
     }
-    try (InputStream in = loader.getResourceAsStream(name + ".class")) {
+    ClassLoader source = name.startsWith("java/") ? ClassLoader.getPlatformClassLoader() : loader;
+    try (InputStream in = source.getResourceAsStream(name + ".class")) {
       return in == null ? Optional.empty() : Optional.of(parse(name, in.readAllBytes()));
     } catch (IOException e) {
       throw new UncheckedIOException("cannot read the class file of " + name, e);

@@ -22,6 +22,9 @@ import org.objectweb.asm.tree.MethodNode;
  * keeps its fields, its modifiers and all but private methods, and so its serialVersionUID.
  */
 final class LibraryWeaver {
+  /** No hook needs more. Working out the exact depth would slow an application's start. */
+  private static final int STACK_FOR_HOOKS = 4;
+
   private final ClassReader reader;
   private final int[] needs;
   private final Hierarchy hierarchy;
@@ -40,11 +43,12 @@ final class LibraryWeaver {
   }
 
   /** Returns null if the class has nothing to hook. */
-  static byte @Nullable [] weave(byte[] classFile, Hierarchy hierarchy) {
-    ClassReader reader = new ClassReader(classFile);
-    int[] needs = Survey.needsOfMethods(reader);
+  static byte @Nullable [] weave(byte[] classFile, ClassReader reader, Hierarchy hierarchy) {
+    Survey survey = new Survey(classFile, reader);
+    int[] needs = survey.needsOfMethods();
     for (int need : needs) {
       if (need != 0) {
+        hierarchy.noteLibrary(reader.getClassName(), classFile, survey.natives());
         return new LibraryWeaver(reader, needs, hierarchy).weave();
       }
     }
@@ -53,11 +57,12 @@ final class LibraryWeaver {
 
   private byte[] weave() {
     while (true) {
-      ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
+      ClassWriter writer = new ClassWriter(reader, 0);
       ClassNode node = copyUnchosen(writer);
       MethodReferences.expose(node, hierarchy);
       if (weaveAll(node)) {
         for (MethodNode method : node.methods) {
+          method.maxStack += STACK_FOR_HOOKS;
           method.accept(writer);
         }
         try {

@@ -88,6 +88,7 @@ final class MethodReferences {
     MethodNode lambda =
         new MethodNode(ACC_PRIVATE | ACC_STATIC | ACC_SYNTHETIC, name, descriptor, null, null);
     lambda.maxLocals = parameters.stream().mapToInt(Type::getSize).sum();
+    lambda.maxStack = lambda.maxLocals + 2;
     GeneratorAdapter code = new GeneratorAdapter(lambda, lambda.access, name, descriptor);
     if (constructs) {
       code.newInstance(owner);

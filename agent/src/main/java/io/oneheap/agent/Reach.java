@@ -16,8 +16,11 @@ enum Reach {
   /** A class in the named packages. Its instances can be shared. */
   INSTANCES;
 
-  /** It makes the collections that form binding stores in an application's objects. */
-  private static final String SPRINGS_COLLECTIONS = "org/springframework/core/CollectionFactory";
+  /** They make the collections that form binding stores in an application's objects. */
+  private static final Set<String> SPRINGS_COLLECTIONS =
+      Set.of(
+          "org/springframework/core/CollectionFactory",
+          "org/springframework/core/convert/support/ArrayToCollectionConverter");
 
   private static final Set<String> JDK_PACKAGES = jdkPackages();
 
@@ -28,12 +31,17 @@ enum Reach {
     if (packages.contain(name)) {
       return INSTANCES;
     }
-    if (name.equals(SPRINGS_COLLECTIONS)) {
+    if (SPRINGS_COLLECTIONS.contains(name) || makesKotlinsCollections(name)) {
       return CODE;
     }
     // Searching the bytes is far cheaper than parsing, and a false match only weaves more.
     String text = new String(classFile, StandardCharsets.ISO_8859_1);
     return packages.areMentionedIn(text) ? CODE : LIBRARY;
+  }
+
+  /** Kotlin has no {@code new} for most collections. These files hold its functions for that. */
+  private static boolean makesKotlinsCollections(String name) {
+    return name.startsWith("kotlin/collections/") && name.contains("Kt_");
   }
 
   static boolean isNeverWoven(String name) {

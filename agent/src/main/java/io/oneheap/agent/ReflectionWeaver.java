@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Type.INT_TYPE;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
 import io.oneheap.agent.Code.Temporary;
@@ -20,7 +21,6 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
-import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -165,7 +165,7 @@ final class ReflectionWeaver {
   }
 
   private static void weaveArrayAccess(MethodNode method, MethodInsnNode call, boolean reads) {
-    Temporary index = Temporary.in(method, Type.INT_TYPE);
+    Temporary index = Temporary.in(method, INT_TYPE);
     if (reads) {
       method.instructions.insertBefore(
           call,
@@ -176,17 +176,32 @@ final class ReflectionWeaver {
               index.load()));
       return;
     }
+    // The JDK checks and converts the value by setting it in a scratch array.
     Temporary value = Temporary.in(method, Type.getArgumentTypes(call.desc)[2]);
-    Type string = Type.getType(String.class);
+    Temporary array = Temporary.in(method, OBJECT);
+    Temporary scratch = Temporary.in(method, OBJECT);
     method.instructions.insertBefore(
         call,
         Code.listOf(
             value.store(),
             index.store(),
             new InsnNode(DUP),
-            new LdcInsnNode("java.lang.reflect.Array." + call.name),
-            Code.hook(ArrayCalls.class, "refuseIfShared", VOID_TYPE, OBJECT, string),
+            array.store(),
             index.load(),
+            Code.hook(ReflectiveAccess.class, "scratchFor", OBJECT, OBJECT, INT_TYPE),
+            new InsnNode(DUP),
+            scratch.store(),
+            array.load(),
+            scratch.load(),
+            index.load(),
+            Code.hook(ReflectiveAccess.class, "indexIn", INT_TYPE, OBJECT, OBJECT, INT_TYPE),
             value.load()));
+    method.instructions.insert(
+        call,
+        Code.listOf(
+            array.load(),
+            scratch.load(),
+            index.load(),
+            Code.hook(ReflectiveAccess.class, "store", VOID_TYPE, OBJECT, OBJECT, INT_TYPE)));
   }
 }

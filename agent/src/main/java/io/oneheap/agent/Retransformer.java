@@ -8,7 +8,9 @@ import io.oneheap.runtime.Rewriter;
 import io.oneheap.runtime.Showing;
 import io.oneheap.runtime.Unwoven;
 import io.oneheap.runtime.atomics.Diversion;
+import java.io.InputStream;
 import java.io.ObjectOutputStream;
+import java.lang.instrument.ClassDefinition;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
@@ -51,13 +53,17 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     this.instrumentation = instrumentation;
   }
 
-  /** Weaves the class loaders that came before the agent. The {@link Transformer} does the rest. */
-  synchronized void start() throws Throwable {
+  /** Registers the transformer, and weaves the class loaders that came before it. */
+  synchronized void start(Transformer transformer) throws Throwable {
     LoaderWeaver finder = new LoaderWeaver();
     finder.apply(ClassLoader.getSystemClassLoader(), Rewriter.class.getName()); // Links it.
     Bridge.FIND_CLASS.set(finder);
-    instrumentation.addTransformer(this, true);
-    List<Class<?>> loaders = new ArrayList<>(List.of(ClassLoader.class));
+    instrumentation.addTransformer(transformer);
+    // Redefining goes through that transformer, and spares every class a call of this one.
+    try (InputStream in = ClassLoader.class.getResourceAsStream("ClassLoader.class")) {
+      instrumentation.redefineClasses(new ClassDefinition(ClassLoader.class, in.readAllBytes()));
+    }
+    List<Class<?>> loaders = new ArrayList<>();
     for (Class<?> type : instrumentation.getAllLoadedClasses()) {
       if (ClassLoader.class.isAssignableFrom(type) && !type.getModule().isNamed()) {
         loaders.add(type);
@@ -203,6 +209,9 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
   private void change(List<Class<?>> types, UnaryOperator<byte[]> change) throws Throwable {
     if (changed.containsAll(types)) {
       return;
+    }
+    if (changes.isEmpty()) {
+      instrumentation.addTransformer(this, true);
     }
     for (Class<?> type : types) {
       changes.put(type, change);

@@ -6,9 +6,9 @@ import static org.objectweb.asm.Opcodes.DASTORE;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.IASTORE;
-import static org.objectweb.asm.Opcodes.INVOKEDYNAMIC;
 import static org.objectweb.asm.Opcodes.LASTORE;
 import static org.objectweb.asm.Opcodes.NEWARRAY;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.SALOAD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
@@ -24,6 +24,7 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.AnalyzerAdapter;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
@@ -35,16 +36,21 @@ final class StackTypes {
   /** The instructions that meet an array which only the operand stack has ever held. */
   private final Set<AbstractInsnNode> onFreshArray = new HashSet<>();
 
+  private final boolean knowsTypes;
+
   /** Knows nothing, as for a class file with no frames. */
-  StackTypes() {}
+  StackTypes() {
+    knowsTypes = false;
+  }
 
   StackTypes(String owner, MethodNode method) {
+    knowsTypes = true;
     AnalyzerAdapter analyzer =
         new AnalyzerAdapter(owner, method.access, method.name, method.desc, null);
     BitSet fresh = new BitSet(); // By place on the stack.
     for (AbstractInsnNode instruction : method.instructions) {
       if (analyzer.stack != null) {
-        if (isAskedAbout(instruction.getOpcode())) {
+        if (isAskedAbout(instruction)) {
           stacks.put(instruction, new ArrayList<>(analyzer.stack));
         }
         followFreshArrays(instruction, analyzer.stack.size() - 1, fresh);
@@ -54,10 +60,13 @@ final class StackTypes {
   }
 
   /** Keeping the stack at every instruction would slow an application's start. */
-  private static boolean isAskedAbout(int opcode) {
+  private static boolean isAskedAbout(AbstractInsnNode instruction) {
+    int opcode = instruction.getOpcode();
     return (opcode >= IALOAD && opcode <= SALOAD)
         || (opcode >= IASTORE && opcode <= SASTORE)
-        || (opcode >= ARETURN && opcode <= INVOKEDYNAMIC);
+        || opcode == ARETURN
+        || opcode == PUTFIELD
+        || (instruction instanceof MethodInsnNode call && !call.desc.startsWith("()"));
   }
 
   /** A compiler fills a new array by repeating {@code dup}, the index, the value and a store. */
@@ -93,7 +102,7 @@ final class StackTypes {
 
   /** Tells whether nothing is known of a reference, so that it could be an array. */
   boolean mayBeObjectAt(AbstractInsnNode instruction, int words) {
-    return stacks.isEmpty() || Code.OBJECT.getInternalName().equals(at(instruction, words));
+    return !knowsTypes || Code.OBJECT.getInternalName().equals(at(instruction, words));
   }
 
   boolean isUnconstructedThis(AbstractInsnNode instruction, int words) {

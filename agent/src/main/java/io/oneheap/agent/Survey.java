@@ -2,12 +2,14 @@ package io.oneheap.agent;
 
 import static org.objectweb.asm.Opcodes.AASTORE;
 import static org.objectweb.asm.Opcodes.ACC_NATIVE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ANEWARRAY;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.BIPUSH;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.GOTO;
 import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.IASTORE;
 import static org.objectweb.asm.Opcodes.ICONST_0;
@@ -27,7 +29,6 @@ import static org.objectweb.asm.Opcodes.SASTORE;
 import static org.objectweb.asm.Opcodes.SIPUSH;
 import static org.objectweb.asm.Opcodes.TABLESWITCH;
 
-import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.Set;
 import org.objectweb.asm.ClassReader;
@@ -45,7 +46,9 @@ final class Survey {
           + "1111111111111111111111111111111111111111111111111111111111111131111111"
           + "11111111111113333333333333333200111111333333355323113311043355";
 
+  private static final int ALOAD_0 = 42;
   private static final int WIDE = 196;
+  private static final int ENUM_VALUES_LENGTH = 10;
   private static final int METHOD_HANDLE_TAG = 15;
 
   /** The method uses a monitor or reflection. */
@@ -62,6 +65,7 @@ final class Survey {
 
   private static final int KNOWN = 8;
 
+  private final byte[] classFile;
   private final ClassReader reader;
   private final char[] buffer;
 
@@ -69,53 +73,74 @@ final class Survey {
   private final byte[] members;
 
   private final Set<String> natives = new HashSet<>();
-  private final int lambdas;
+  private int lambdas;
 
-  private Survey(ClassReader reader) {
+  Survey(byte[] classFile, ClassReader reader) {
+    this.classFile = classFile;
     this.reader = reader;
     this.buffer = new char[reader.getMaxStringLength()];
     this.members = new byte[reader.getItemCount()];
-    this.lambdas = hasHookedMethodReference() ? HOOKED : 0;
+  }
+
+  /** Returns the class's native methods, by name and descriptor, after {@link #needsOfMethods}. */
+  Set<String> natives() {
+    return natives;
+  }
+
+  /** Tells whether a class has the method through which the JVM asks a loader for a class. */
+  static boolean mayBeLoader(ClassReader reader) {
+    char[] buffer = new char[reader.getMaxStringLength()];
+    int at = methodsOf(reader) + 2;
+    for (int left = reader.readUnsignedShort(at - 2); left > 0; left--) {
+      // Most names differ in length, and need no decoding.
+      int name = reader.getItem(reader.readUnsignedShort(at + 2));
+      if (reader.readUnsignedShort(name) == LoaderWeaver.METHOD.length()
+          && reader.readUTF8(at + 2, buffer).equals(LoaderWeaver.METHOD)) {
+        return true;
+      }
+      at = endOfMember(reader, at);
+    }
+    return false;
+  }
+
+  private static int fieldsOf(ClassReader reader) {
+    return reader.header + 8 + 2 * reader.readUnsignedShort(reader.header + 6);
+  }
+
+  /** Returns the offset of the count of methods. */
+  private static int methodsOf(ClassReader reader) {
+    int at = fieldsOf(reader) + 2;
+    for (int fields = reader.readUnsignedShort(at - 2); fields > 0; fields--) {
+      at = endOfMember(reader, at);
+    }
+    return at;
   }
 
   /**
    * Returns what each method needs, in their order: {@link #HOOKED}, {@link #ARRAYS}, both or 0.
    */
-  static int[] needsOfMethods(ClassReader reader) {
-    return new Survey(reader).needsOfMethods();
-  }
-
-  static boolean mayBeLoader(byte[] classFile) {
-    String text = new String(classFile, StandardCharsets.ISO_8859_1);
-    return text.contains(LoaderWeaver.DESCRIPTOR) && text.contains(LoaderWeaver.METHOD);
-  }
-
-  private int[] needsOfMethods() {
-    int at = reader.header + 8 + 2 * u2(reader.header + 6);
-    int fields = u2(at);
-    at += 2;
-    for (int i = 0; i < fields; i++) {
-      at = endOfMember(at);
-    }
+  int[] needsOfMethods() {
+    int at = methodsOf(reader);
     int methods = u2(at);
     at += 2;
-    for (int i = 0, method = at; i < methods; i++, method = endOfMember(method)) {
+    for (int i = 0, method = at; i < methods; i++, method = endOfMember(reader, method)) {
       if ((u2(method) & ACC_NATIVE) != 0) {
-        natives.add(text(method + 2));
+        natives.add(text(method + 2) + text(method + 4));
       }
     }
+    lambdas = hasHookedMethodReference() ? HOOKED : 0;
     int[] needs = new int[methods];
     for (int i = 0; i < methods; i++) {
       int found = ofMethod(at);
       needs[i] = (found & ARRAYS) == ARRAYS ? found : found & HOOKED;
-      at = endOfMember(at);
+      at = endOfMember(reader, at);
     }
     return needs;
   }
 
-  private int endOfMember(int member) {
+  private static int endOfMember(ClassReader reader, int member) {
     int at = member + 8;
-    for (int left = u2(member + 6); left > 0; left--) {
+    for (int left = reader.readUnsignedShort(member + 6); left > 0; left--) {
       at += 6 + reader.readInt(at + 2);
     }
     return at;
@@ -125,7 +150,7 @@ final class Survey {
     int at = method + 8;
     for (int left = u2(method + 6); left > 0; left--) {
       if (text(at).equals("Code")) {
-        int found = ofCode(at + 14, reader.readInt(at + 10));
+        int found = ofCode(at + 14, reader.readInt(at + 10), (u2(method) & ACC_STATIC) != 0);
         return (found & ARRAYS) == USES_ARRAY && ArrayCallees.takesArray(text(method + 4))
             ? found | GETS_ARRAY
             : found;
@@ -135,36 +160,76 @@ final class Survey {
     return 0;
   }
 
-  private int ofCode(int start, int length) {
+  private int ofCode(int start, int length, boolean isStatic) {
+    if (isEnumValues(start, length)) {
+      return 0;
+    }
     int found = 0;
+    int fills = 0; // The stores that initialisers of new arrays have yet to make.
+    long recent = 0; // The last opcodes, a byte each.
     for (int at = start; at < start + length; at += lengthAt(at, start)) {
-      int opcode = reader.readByte(at);
+      int opcode = classFile[at] & 0xFF;
+      recent = recent << 8 | opcode;
       if (opcode >= GETSTATIC && opcode <= INVOKEINTERFACE) {
         found |= opcode == PUTSTATIC || opcode == PUTFIELD ? 0 : ofMember(u2(at + 1));
       } else if (opcode >= IALOAD && opcode <= SALOAD) {
         found |= USES_ARRAY;
-      } else if (opcode >= IASTORE && opcode <= SASTORE) {
-        found |= USES_ARRAY | ofNewArrayBefore(at + 1);
-      } else if (opcode == NEWARRAY || opcode == ANEWARRAY || opcode == MULTIANEWARRAY) {
-        found |= ofNewArrayBefore(at + lengthAt(at, start));
+      } else if (opcode >= IASTORE && opcode <= SASTORE && fills == 0) {
+        found |= USES_ARRAY;
+      } else if ((opcode >= IASTORE && opcode <= SASTORE)
+          || opcode == NEWARRAY
+          || opcode == ANEWARRAY
+          || opcode == MULTIANEWARRAY) {
+        int next = at + lengthAt(at, start);
+        fills += (isFilledAt(next) ? 1 : 0) - (opcode <= SASTORE ? 1 : 0);
+        found |= isFilledAt(next) || isGoneAt(next) ? 0 : GETS_ARRAY;
       } else if (opcode == CHECKCAST) {
-        found |= reader.readClass(at + 1, buffer).startsWith("[") ? GETS_ARRAY : 0;
+        found |= isArrayClass(u2(at + 1)) ? GETS_ARRAY : 0;
       } else if (opcode == INVOKEDYNAMIC) {
         found |= lambdas | ofResult(text(nameAndType(u2(at + 1)) + 2));
       } else if (opcode == MONITORENTER) {
-        found |= HOOKED;
+        found |= !isStatic && locksOwnInstance(recent) ? 0 : HOOKED;
       }
     }
     return found;
   }
 
-  /** A new array is the method's alone while it is filled on the stack, and gone once passed on. */
-  private int ofNewArrayBefore(int next) {
+  /** Matches {@code return (E[]) $VALUES.clone()}, without which most enums need no weaving. */
+  private boolean isEnumValues(int start, int length) {
+    return length == ENUM_VALUES_LENGTH
+        && reader.readByte(start) == GETSTATIC
+        && text(nameAndType(u2(start + 1))).equals("$VALUES");
+  }
+
+  /** Matches {@code synchronized (this)} where no instance is ever shared, even of a subclass. */
+  private boolean locksOwnInstance(long recent) {
+    // Between come a dup and an astore. A goto before would show that this is one arm of a ?:.
+    return (recent >> 16 & 0xFFFF) == (ALOAD_0 << 8 | DUP)
+        && (recent >> 32 & 0xFF) != GOTO
+        && hasInstanceField();
+  }
+
+  private boolean hasInstanceField() {
+    int at = fieldsOf(reader) + 2;
+    for (int left = u2(at - 2); left > 0; left--) {
+      if ((u2(at) & ACC_STATIC) == 0) {
+        return true;
+      }
+      at = endOfMember(reader, at);
+    }
+    return false;
+  }
+
+  /** A new array is the method's alone while it is filled on the stack. */
+  private boolean isFilledAt(int next) {
+    return reader.readByte(next) == DUP && pushesIndex(reader.readByte(next + 1));
+  }
+
+  private boolean isGoneAt(int next) {
     int opcode = reader.readByte(next);
-    boolean filled = opcode == DUP && pushesIndex(reader.readByte(next + 1));
-    boolean gone =
-        opcode == ARETURN || opcode == AASTORE || (opcode >= PUTSTATIC && opcode <= INVOKEDYNAMIC);
-    return filled || gone ? 0 : GETS_ARRAY;
+    return opcode == ARETURN
+        || opcode == AASTORE
+        || (opcode >= PUTSTATIC && opcode <= INVOKEDYNAMIC);
   }
 
   /** Tells whether an instruction is how a compiler gives the index in an array's initialiser. */
@@ -188,17 +253,56 @@ final class Survey {
 
   private int ofMember(int index) {
     if (members[index] == 0) {
-      String name = text(nameAndType(index));
-      String descriptor = text(nameAndType(index) + 2);
-      // Compilers keep an enum's constants and its switch tables in arrays of their own.
-      int found = name.startsWith("$") ? 0 : ofResult(descriptor);
-      if (descriptor.startsWith("(")) {
-        String owner = reader.readClass(reader.getItem(index), buffer);
-        found |= ofCall(owner, name, descriptor) | (natives.contains(name) ? ARRAYS : 0);
-      }
-      members[index] = (byte) (found | KNOWN);
+      members[index] = (byte) (mayMatter(index) ? ofDecodedMember(index) | KNOWN : KNOWN);
     }
     return members[index] & ~KNOWN;
+  }
+
+  /** Rules out most members from their bytes, since decoding is the survey's main cost. */
+  private boolean mayMatter(int member) {
+    int nameAndType = nameAndType(member);
+    int descriptor = reader.getItem(u2(nameAndType + 2));
+    for (int at = descriptor + 2, end = at + u2(descriptor); at < end; at++) {
+      if (classFile[at] == '[') {
+        return true;
+      }
+    }
+    if (classFile[descriptor + 2] != '(') {
+      return false;
+    }
+    int owner = reader.getItem(u2(reader.getItem(u2(reader.getItem(member)))));
+    int name = reader.getItem(u2(nameAndType));
+    return !natives.isEmpty()
+        || startsWith(owner, "[")
+        || startsWith(owner, "java/")
+        || startsWith(owner, "sun/")
+        || startsWith(name, "wait")
+        || startsWith(name, "notify");
+  }
+
+  private boolean isArrayClass(int index) {
+    return startsWith(reader.getItem(u2(reader.getItem(index))), "[");
+  }
+
+  private boolean startsWith(int utf8, String prefix) {
+    int matched = 0;
+    while (matched < prefix.length() && classFile[utf8 + 2 + matched] == prefix.charAt(matched)) {
+      matched++;
+    }
+    return matched == prefix.length();
+  }
+
+  private int ofDecodedMember(int index) {
+    String name = text(nameAndType(index));
+    String descriptor = text(nameAndType(index) + 2);
+    // Compilers keep an enum's constants and its switch tables in arrays of their own.
+    int found = name.startsWith("$") ? 0 : ofResult(descriptor);
+    if (!descriptor.startsWith("(")) {
+      return found;
+    }
+    String owner = reader.readClass(reader.getItem(index), buffer);
+    boolean isNative = !natives.isEmpty() && natives.contains(name + descriptor);
+    return found | ofCall(owner, name, descriptor) | (isNative ? ARRAYS : 0);
   }
 
   private static int ofResult(String descriptor) {

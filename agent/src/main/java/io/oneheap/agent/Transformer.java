@@ -8,6 +8,7 @@ import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Type;
 
 /** Hands each class of the application to the weaver as it loads. */
 final class Transformer implements ClassFileTransformer {
@@ -21,6 +22,11 @@ final class Transformer implements ClassFileTransformer {
     this.installation = installation;
     this.instrumentation = instrumentation;
     this.weaver = new Weaver(installation.packages());
+    // What sends the agent's own classes away is linked now. Once one of those were loading, that
+    // would be a circularity, which the JVM remembers.
+    if (!Reach.isNeverWoven(Type.getInternalName(Transformer.class))) {
+      throw new IllegalStateException("The agent must not weave itself");
+    }
   }
 
   @Override
@@ -32,7 +38,7 @@ final class Transformer implements ClassFileTransformer {
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
     if (given != null && Reach.isNeverWoven(given)) {
-      return null;
+      return redefined == ClassLoader.class ? LoaderWeaver.weave(classFile) : null;
     }
     String name = given;
     try {
@@ -41,7 +47,7 @@ final class Transformer implements ClassFileTransformer {
         installation.addLoader(loader);
         openToRuntime(module, name);
       }
-      return weaver.weaveAll(loader, name, classFile);
+      return weaver.weave(loader, name, classFile);
     } catch (RuntimeException | LinkageError | StackOverflowError e) {
       // The JVM ignores a transformer's exception and loads the class as it was, free to touch the
       // dead fields of shared objects. A class file that it rejects is the only way to refuse.

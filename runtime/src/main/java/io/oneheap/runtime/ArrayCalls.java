@@ -196,6 +196,11 @@ public final class ArrayCalls {
     return handleOf(array) == null ? Arrays.asList(array) : new SharedArrayList(array);
   }
 
+  /** Stands in for Kotlin's function, whose callers always pass a new array. */
+  public static List<@Nullable Object> listOf(@Nullable Object[] elements) {
+    return Arrays.stream(elements).toList();
+  }
+
   /** Returns a list that follows the array, also if that is shared later. */
   public static List<@Nullable Object> viewOf(@Nullable Object[] array) {
     return new SharedArrayList(Objects.requireNonNull(array));

@@ -27,6 +27,9 @@ import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -56,6 +59,18 @@ final class JdkValues implements Catalog {
     addText(ZoneId.ofOffset("UTC", ZoneOffset.UTC).getClass(), ZoneId::of);
     add(Locale.class, JdkValues::tagOf, tag -> Locale.forLanguageTag((String) requireNonNull(tag)));
     add(Optional.class, optional -> ((Optional<?>) optional).orElse(null), Optional::ofNullable);
+    add(
+        OptionalInt.class,
+        optional -> optional.stream().boxed().findAny().orElse(null),
+        part -> part == null ? OptionalInt.empty() : OptionalInt.of((Integer) part));
+    add(
+        OptionalLong.class,
+        optional -> optional.stream().boxed().findAny().orElse(null),
+        part -> part == null ? OptionalLong.empty() : OptionalLong.of((Long) part));
+    add(
+        OptionalDouble.class,
+        optional -> optional.stream().boxed().findAny().orElse(null),
+        part -> part == null ? OptionalDouble.empty() : OptionalDouble.of((Double) part));
     add(
         YearMonth.class,
         month -> month.atDay(1).toEpochDay(),

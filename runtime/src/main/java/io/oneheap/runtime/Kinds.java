@@ -21,6 +21,7 @@ final class Kinds {
   private static final List<Catalog> CATALOGS =
       List.of(
           new JdkValues(),
+          new KotlinValues(),
           new CoordinationCatalog(),
           new CollectionCatalog(),
           new AtomicCatalog(),

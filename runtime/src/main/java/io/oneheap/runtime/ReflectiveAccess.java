@@ -3,6 +3,7 @@ package io.oneheap.runtime;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.Handle;
+import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import org.jspecify.annotations.Nullable;
 
@@ -77,6 +78,29 @@ public final class ReflectiveAccess {
       Handle handle = requireNonNull(Shared.handleOf(target));
       int number = Layout.numberOf(field);
       FieldAccess.set(handle, number, Layout.of(handle).realValue(requireNonNull(scratch), number));
+    }
+  }
+
+  /**
+   * Returns the array on which to call a setter of {@link Array}: a scratch one, if it is shared.
+   */
+  public static @Nullable Object scratchFor(@Nullable Object array, int index) {
+    if (array == null || Identities.findArray(array) == null) {
+      return array;
+    }
+    return index >= 0 && index < Array.getLength(array) ? Elements.newLike(array, 1) : array;
+  }
+
+  public static int indexIn(@Nullable Object array, @Nullable Object scratch, int index) {
+    return scratch == array ? index : 0;
+  }
+
+  /** Follows a setter of {@link Array}, and moves the value from the scratch array to the slot. */
+  public static void store(Object array, Object scratch, int index) {
+    if (scratch == array) {
+      ArrayCalls.written(array);
+    } else {
+      ArrayCalls.arraycopy(scratch, 0, array, index, 1);
     }
   }
 
