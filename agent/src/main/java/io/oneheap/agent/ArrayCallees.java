@@ -122,6 +122,11 @@ final class ArrayCallees {
         && COPYING_PACKAGES.stream().noneMatch(declarer::startsWith);
   }
 
+  /** Tells whether a JDK method returns an array that its object goes on using, unguarded. */
+  static boolean returnsKeptArray(String owner, String method) {
+    return owner.startsWith("java/awt/image/DataBuffer") && method.equals("getData");
+  }
+
   static boolean letsGo(String owner, String method) {
     return CLASSES.contains(owner) || (owner.startsWith("java/") && METHODS.contains(method));
   }

@@ -107,6 +107,9 @@ final class ArrayWeaver {
     if (isKotlinsListOf(call)) {
       call.owner = Type.getInternalName(ArrayCalls.class);
       return;
+    } else if (ArrayCallees.returnsKeptArray(call.owner, call.name)) {
+      method.instructions.insert(call, handOver(call, "giveAway"));
+      return;
     } else if (hierarchy.callsNative(call)) {
       weaveNativeCall(call);
       return;
@@ -152,12 +155,18 @@ final class ArrayWeaver {
       before.insert(operand.store());
       before.add(operand.load());
       if (Code.isReference(type)) {
-        before.add(new InsnNode(DUP));
-        before.add(new LdcInsnNode(call.owner.replace('/', '.') + "." + call.name));
-        before.add(Code.hook(ArrayCalls.class, "giveToNative", VOID_TYPE, OBJECT, STRING));
+        before.add(handOver(call, "giveToNative"));
       }
     }
     method.instructions.insertBefore(call, before);
+  }
+
+  /** Tells a hook of the value on the stack, and names the callee. */
+  private static InsnList handOver(MethodInsnNode call, String hook) {
+    return Code.listOf(
+        new InsnNode(DUP),
+        new LdcInsnNode(call.owner.replace('/', '.') + "." + call.name),
+        Code.hook(ArrayCalls.class, hook, VOID_TYPE, OBJECT, STRING));
   }
 
   private void replace(MethodInsnNode call) {

@@ -315,6 +315,7 @@ final class Survey {
     }
     int arrays = ArrayCallees.mayBeUnwoven(owner, name, descriptor) ? USES_ARRAY : 0;
     if ((name.equals("clone") && owner.equals("java/lang/Object"))
+        || ArrayCallees.returnsKeptArray(owner, name)
         || ArrayCallees.takesArrayAsObject(owner, name)) {
       arrays = ARRAYS;
     }

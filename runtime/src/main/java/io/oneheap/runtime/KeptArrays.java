@@ -24,7 +24,7 @@ final class KeptArrays {
     String callee = CALLEES.get(array);
     if (callee != null) {
       throw new UnshareableException(
-          "It was passed to "
+          "It has been through "
               + callee
               + ", which may still use it where OneHeap cannot see. Share array.clone().");
     }

@@ -131,9 +131,10 @@ class ReflectionIT extends TwoNodes {
             Ticket.class.getDeclaredField("next").set(ticket, new Ticket());
             assertThatThrownBy(() -> price.set(ticket, "7"))
                 .isInstanceOf(IllegalArgumentException.class);
-            assertThatThrownBy(() -> Array.setLong(ticket.times, 0, 1))
-                .isInstanceOf(UnshareableException.class);
+            Array.setLong(ticket.times, 0, 41);
           }
+          assertThatThrownBy(() -> Array.setLong(ticket.times, 0, 1))
+              .isInstanceOf(UnlockedWriteException.class);
         });
     root.locked(
         alice,
@@ -141,6 +142,7 @@ class ReflectionIT extends TwoNodes {
           assertThat(Ticket.class.getDeclaredField("price").getDouble(ticket)).isEqualTo(7.0);
           assertThat(Ticket.class.getDeclaredField("coach").getInt(ticket)).isEqualTo('A');
           assertThat(ticket.next.price).isEqualTo(1);
+          assertThat(ticket.times[0]).isEqualTo(41);
         });
   }
 

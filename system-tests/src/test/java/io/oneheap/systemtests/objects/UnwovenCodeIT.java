@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.unwoven.Library;
+import java.awt.image.DataBufferInt;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayReader;
@@ -104,6 +105,8 @@ class UnwovenCodeIT extends TwoNodes {
               assertThatThrownBy(() -> box.set(ints)).hasMessageContaining("Library.inspect");
               assertThatThrownBy(() -> box.set(parameters))
                   .hasMessageContaining("LogRecord.setParameters");
+              assertThatThrownBy(() -> box.set(new DataBufferInt(1).getData()))
+                  .hasMessageContaining("DataBufferInt.getData");
               box.set(bytes.clone());
             });
   }
