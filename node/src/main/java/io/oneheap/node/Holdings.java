@@ -91,7 +91,7 @@ final class Holdings {
       }
     }
     morePieces = nextPlace < cache.handles.placeCount();
-    link.send(stripe -> stripe.holds(piece.toLongArray(), morePieces));
+    link.sendUpkeep(stripe -> stripe.holds(piece.toLongArray(), morePieces));
   }
 
   private boolean tidy(Handle handle) {

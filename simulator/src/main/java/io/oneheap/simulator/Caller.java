@@ -90,7 +90,7 @@ final class Caller {
    * Returns whether the call is over. With any patience but the first, it may not have the lock.
    */
   boolean acquire(long lock, Mode mode, Patience patience) {
-    Handle handle = node.handle(lock);
+    Handle handle = lockHandle(lock);
     if (asking == null) {
       asking = new Asking(lock, simulation.claims.beginUse(lock));
     }
@@ -115,6 +115,15 @@ final class Caller {
     }
     stopAsking();
     return true;
+  }
+
+  private Handle lockHandle(long lock) {
+    for (Cell cell : simulation.layout.volatiles) {
+      if (cell.lock == lock) {
+        return node.core.guardOf(node.handle(cell.object));
+      }
+    }
+    return node.handle(lock);
   }
 
   /** Withdraws a call that is waiting to take a lock. */
@@ -146,32 +155,39 @@ final class Caller {
     }
   }
 
-  boolean release(long lock) {
+  /** With {@code unchanged}, the thread says that it wrote nothing under this lock. */
+  boolean release(long lock, boolean unchanged) {
     Handle handle = node.handle(lock);
     Held mine = find(lock);
     if (mine != null && mine.depth > 1) {
       mine.depth--;
-      return node.core.release(strand, handle);
+      return release(handle, unchanged);
     }
     try {
-      if (!node.core.release(strand, handle)) {
+      if (!release(handle, unchanged)) {
         return false;
       }
     } finally {
       if (mine != null && !strand.holds(handle)) {
-        letGo(mine);
+        letGo(mine, unchanged);
       }
     }
     if (strand.holds(handle)) {
       return true; // It is kept until the atomic stretch ends.
     }
-    if (Objects.requireNonNull(leaving).mode() == Mode.WRITE || held.isEmpty()) {
+    if ((Objects.requireNonNull(leaving).mode() == Mode.WRITE && !unchanged) || held.isEmpty()) {
       Promise.HONEST_FAILURES.check(!sectionFailed, "%s failed, yet its release returned", name);
       simulation.trace.note(name, "thread's release returns");
       viewpoint.vouched();
       endSectionIfLast();
     }
     return true;
+  }
+
+  private boolean release(Handle handle, boolean unchanged) {
+    return unchanged
+        ? node.core.releaseUnchanged(strand, handle)
+        : node.core.release(strand, handle);
   }
 
   /** Reads a cell, by the lock-free path if that is wanted and open. */
@@ -314,10 +330,13 @@ final class Caller {
     return news;
   }
 
-  private void letGo(Held mine) {
+  private void letGo(Held mine, boolean unchanged) {
     leaving = mine.hold;
     simulation.trace.note(name, "thread lets go", mine.hold.lock());
-    if (mine.hold.mode() == Mode.WRITE) {
+    if (mine.hold.mode() == Mode.WRITE && unchanged) {
+      simulation.trace.note(name, "thread leaves a lock unchanged");
+      node.behindLocks.put(mine.hold.lock(), viewpoint.unsavedAhead());
+    } else if (mine.hold.mode() == Mode.WRITE) {
       List<Long> writeLocks = new ArrayList<>(held.size());
       for (Held each : held) {
         if (each.hold.mode() == Mode.WRITE) {

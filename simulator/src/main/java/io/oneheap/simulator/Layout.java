@@ -30,6 +30,10 @@ final class Layout {
 
   final List<Group> groups = new ArrayList<>();
   final List<Cell> buckets = new ArrayList<>();
+
+  /** One in each group's lock object. The object's guard is its lock. */
+  final List<Cell> volatiles = new ArrayList<>();
+
   final List<Cell> cells = new ArrayList<>();
 
   /** The first image of each object that exists before any program runs. */
@@ -56,6 +60,9 @@ final class Layout {
               append("detail" + i, Cell.Kind.FIELD, newId(), lock),
               append("link" + i, Cell.Kind.LINK, lock, lock),
               append("list" + i, Cell.Kind.LIST, addBallast(newId(), i + bucketCount), lock)));
+    }
+    for (int i = 0; i < groupCount; i++) {
+      volatiles.add(append("volatile" + i, Cell.Kind.FIELD, locks[i], Ids.guard(locks[i])));
     }
     long tallies = newId();
     for (int i = 0; i < bucketCount; i++) {

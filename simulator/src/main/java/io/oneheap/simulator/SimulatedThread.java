@@ -120,7 +120,14 @@ final class SimulatedThread {
   }
 
   SimulatedThread unlock(long lock) {
-    return step(() -> caller.release(lock));
+    return step(() -> caller.release(lock, false));
+  }
+
+  /**
+   * Takes a cell's lock for writing, and only reads, as a {@code compareAndSet} that fails does.
+   */
+  SimulatedThread failToChange(Cell cell) {
+    return lock(cell.lock).read(cell).step(() -> caller.release(cell.lock, true));
   }
 
   /** Reads as woven code does: by the lock-free path if it is open. */

@@ -168,6 +168,11 @@ final class Viewpoint {
       awaited = draft;
     }
     draft = null;
+    return unsavedAhead();
+  }
+
+  /** Returns the unsaved batches that the thread is ordered after. */
+  List<Batch> unsavedAhead() {
     orderedAfter.removeIf(batch -> batch.fate != Batch.Fate.PUBLISHED);
     return List.copyOf(orderedAfter);
   }

@@ -107,6 +107,8 @@ final class Workload {
       }
     } else if (chance(extrasPercent)) {
       attempt(thread, drawLock(thread));
+    } else if (world.oneIn(20)) {
+      thread.failToChange(drawCell(drawLock(thread)));
     } else if (world.oneIn(10)) {
       long lock = drawLock(thread);
       section(thread, lock, Mode.READ, new ArrayList<>());
@@ -170,7 +172,11 @@ final class Workload {
         writable.remove(Long.valueOf(lock));
         return;
       }
-      section(thread, inner, drawMode(), writable);
+      if (world.oneIn(4)) {
+        thread.failToChange(drawCell(inner));
+      } else {
+        section(thread, inner, drawMode(), writable);
+      }
       work(thread, lock, writable);
     } else if (mode == Mode.WRITE && chance(extrasPercent)) {
       List<Long> heldNow = List.copyOf(writable);
@@ -248,6 +254,9 @@ final class Workload {
     Cell created = chance(newObjectPercent) ? drawNewObject(thread.node) : null;
     if (created != null) {
       return created.lock;
+    }
+    if (world.oneIn(6)) {
+      return world.pick(layout.volatiles).lock;
     }
     return world.oneIn(4) ? world.pick(layout.buckets).lock : world.pick(layout.groups).lock();
   }
