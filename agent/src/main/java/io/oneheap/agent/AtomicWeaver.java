@@ -26,7 +26,7 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Rewrites the JDK's atomic classes, so that a shared instance is diverted to the runtime whoever
- * calls it. Only methods that use a field change. The others are built on those.
+ * calls it. Only methods that use a field or take a function change. The others are built on those.
  */
 final class AtomicWeaver {
   private static final Type PREDICATE = Type.getType(Predicate.class);
@@ -50,6 +50,10 @@ final class AtomicWeaver {
       throw new UnweavableException(node.name + " lacks the methods that OneHeap knows");
     }
     methods.forEach(AtomicWeaver::divert);
+    // The JDK's loops would be right, but between nodes most of their attempts lose.
+    node.methods.stream()
+        .filter(method -> takesFunction(method.name))
+        .forEach(method -> method.instructions.insert(callIfShared(method, false)));
   }
 
   /**

@@ -25,7 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>It is a tree with 64 children to a branch, and versions share what they have in common. An
  * object of up to 64 slots is one leaf. Changing one slot of a large one copies only the path to
  * it. A leaf is an {@code Object[]} of values or, if the body is packed, a {@code byte[]}. A small
- * object that came from the stripe is a {@link WireLeaf} instead.
+ * object that came from the stripe is a {@link WireLeaf} instead, and a long one that has been
+ * spliced in the middle is {@link RaggedLeaves}.
  */
 public final class Slots {
   private static final int BITS = 6;
@@ -62,8 +63,11 @@ public final class Slots {
     this.shift = (byte) shiftFor(length);
     this.width = (byte) width;
     this.weight = weight;
-    this.first =
-        width == Body.VALUES && root instanceof Object[] ? (Object[]) node(0, 0) : NO_VALUES;
+    if (width == Body.VALUES && root instanceof Object[]) {
+      this.first = (Object[]) node(0, 0);
+    } else {
+      this.first = root instanceof RaggedLeaves ragged ? ragged.leading(FAN) : NO_VALUES;
+    }
   }
 
   /** Returns a body of these values. */
@@ -123,14 +127,12 @@ public final class Slots {
 
   void write(Output out) {
     Body.writeHeader(out, width, length);
-    for (int start = 0; start < length; start += FAN) {
-      Object leaf = node(0, start);
-      if (leaf instanceof byte[] bytes) {
-        out.writeBytes(bytes, 0, bytes.length);
+    for (int slot = 0; slot < length; slot += width == Body.VALUES ? 1 : FAN) {
+      if (width == Body.VALUES) {
+        Values.write(out, get(slot));
       } else {
-        for (Object value : (Object[]) leaf) {
-          Values.write(out, value);
-        }
+        byte[] leaf = (byte[]) node(0, slot);
+        out.writeBytes(leaf, 0, leaf.length);
       }
     }
   }
@@ -150,7 +152,12 @@ public final class Slots {
   }
 
   private @Nullable Object getPastFirst(int slot) {
-    return slot < length ? ((Object[]) node(0, slot))[slot & MASK] : null;
+    if (slot >= length) {
+      return null;
+    }
+    return root instanceof RaggedLeaves ragged
+        ? ragged.get(slot)
+        : ((Object[]) node(0, slot))[slot & MASK];
   }
 
   /** Returns the first slots of a body of values, in an array that nobody may change. */
@@ -251,7 +258,11 @@ public final class Slots {
     }
     Object old = width == Body.VALUES ? get(slot) : null;
     long gained = width == Body.VALUES ? weigh(value) - weigh(old) : 0;
-    Slots next = new Slots(copyPath(root, shift, slot, value), length, width, weight + gained);
+    Object changed =
+        root instanceof RaggedLeaves ragged
+            ? ragged.with(slot, value)
+            : copyPath(root, shift, slot, value);
+    Slots next = new Slots(changed, length, width, weight + gained);
     next.references = mayRefer(old) || mayRefer(value) ? null : references;
     return next;
   }
@@ -285,6 +296,20 @@ public final class Slots {
       lost += weigh(get(slot));
     }
     int newLength = length - removed + inserted;
+    int moved = length - index - removed;
+    if (root instanceof RaggedLeaves && newLength < RaggedLeaves.MIN_SLOTS) {
+      return values(
+          newLength,
+          slot ->
+              slot < index
+                  ? get(slot)
+                  : slot < index + inserted ? null : get(slot - inserted + removed));
+    } else if (root instanceof RaggedLeaves
+        || (width == Body.VALUES && moved >= RaggedLeaves.MIN_SLOTS)) {
+      RaggedLeaves ragged =
+          root instanceof RaggedLeaves already ? already : RaggedLeaves.of(length, this::get);
+      return new Slots(ragged.splice(index, removed, inserted), newLength, width, weight - lost);
+    }
     LeafMaker leaves =
         (start, count) -> {
           Object leaf = width == Body.VALUES ? new Object[count] : new byte[count * width];
@@ -308,7 +333,7 @@ public final class Slots {
   }
 
   private boolean has(int level, int slot) {
-    return level <= shift && slot < length;
+    return level <= shift && slot < length && !(root instanceof RaggedLeaves);
   }
 
   /** Returns the branch, or at level 0 the leaf, that holds a slot. */

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -52,6 +53,29 @@ class SlotsTest {
       Slots decoded = Slots.read(out.toInput(), id -> Handle.create(id, 1));
       assertThat(contents(decoded)).isEqualTo(twin);
       assertThat(decoded.splice(0, 0, 0).weightBytes()).isEqualTo(slots.weightBytes());
+    }
+  }
+
+  /** Each round drains the front and grows at one place, so leaves both merge and split. */
+  @Test
+  void manySmallSplicesInALongBodyMatchAPlainList() {
+    Random random = new Random(1);
+    List<Long> twin = new ArrayList<>(LongStream.range(0, 6_000).boxed().toList());
+    Slots slots = Slots.values(twin.size(), twin::get);
+    for (int round = 0; round < 12; round++) {
+      double place = round % 3 == 0 ? 1 : random.nextDouble();
+      for (long step = 0; step < 700; step++) {
+        int gone = round % 2 == 0 ? 0 : twin.size() - 2;
+        int index = (int) (place * (twin.size() - 2));
+        slots = slots.splice(gone, 2, 0).splice(index, 0, 1).with(index, -step);
+        twin.subList(gone, gone + 2).clear();
+        twin.add(index, -step);
+        if (twin.size() < 1_000) {
+          break;
+        }
+      }
+      assertThat(contents(slots)).isEqualTo(twin);
+      assertThat(slots.weightBytes()).isEqualTo(Slots.values(twin.size(), twin::get).weightBytes());
     }
   }
 

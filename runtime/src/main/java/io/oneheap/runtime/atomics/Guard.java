@@ -3,9 +3,9 @@ package io.oneheap.runtime.atomics;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Slots;
-import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.Hold;
 import io.oneheap.runtime.Shared;
 import org.jspecify.annotations.Nullable;
 
@@ -13,13 +13,9 @@ import org.jspecify.annotations.Nullable;
  * The lock on an object's volatile state. It is not the object's monitor, so a read never waits for
  * a {@code synchronized} block. An instance is one hold of a write lock. Not for programs.
  */
-public final class Guard implements AutoCloseable {
-  private final Node node = Shared.node();
-  private final Strand strand = node.strand();
+public final class Guard extends Hold {
   private final Handle object;
-  private final Handle lock;
   private final String what;
-  private boolean written;
 
   /**
    * Takes {@code lock} in order to change {@code object}.
@@ -27,10 +23,9 @@ public final class Guard implements AutoCloseable {
    * @param what the field or class, for errors
    */
   Guard(Handle object, Handle lock, String what) {
+    super(lock, Mode.WRITE);
     this.object = object;
-    this.lock = lock;
     this.what = what;
-    node.acquire(strand, lock, Mode.WRITE);
   }
 
   static Guard take(Handle object, String what) {
@@ -62,16 +57,6 @@ public final class Guard implements AutoCloseable {
 
   void setEncoded(int slot, @Nullable Object slotValue) {
     node.set(strand, object, slot, slotValue);
-    written = true;
-  }
-
-  /** Lets go. Only a hold that wrote counts as a release, so a failed attempt splits no batch. */
-  @Override
-  public void close() {
-    if (written) {
-      node.release(strand, lock);
-    } else {
-      node.releaseUnchanged(strand, lock);
-    }
+    written(true);
   }
 }

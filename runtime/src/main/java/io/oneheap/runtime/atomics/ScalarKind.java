@@ -8,14 +8,19 @@ import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.Shared;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
+import java.util.function.IntBinaryOperator;
+import java.util.function.IntUnaryOperator;
+import java.util.function.LongBinaryOperator;
+import java.util.function.LongUnaryOperator;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/**
- * An atomic int, long, boolean or reference. Every memory ordering gets the strongest. The methods
- * that take a function stay the JDK's loops over these, so no function runs under the guard.
- */
+/** An atomic int, long, boolean or reference. Every memory ordering gets the strongest. */
 final class ScalarKind<T> extends AtomicKind<T> {
   private static final int VALUE = 0;
   private static final Set<String> READS = Set.of("get", "getPlain", "getOpaque", "getAcquire");
@@ -63,6 +68,10 @@ final class ScalarKind<T> extends AtomicKind<T> {
       case "incrementAndGet" -> plus(getAndAdd(handle, 1), 1);
       case "decrementAndGet" -> plus(getAndAdd(handle, -1), -1);
       case "addAndGet" -> plus(getAndAdd(handle, longOf(first)), longOf(first));
+      case "getAndUpdate" -> update(handle, old -> apply(first, old), false);
+      case "updateAndGet" -> update(handle, old -> apply(first, old), true);
+      case "getAndAccumulate" -> update(handle, old -> apply(second, old, first), false);
+      case "accumulateAndGet" -> update(handle, old -> apply(second, old, first), true);
       default -> throw unknown(method);
     };
   }
@@ -81,6 +90,50 @@ final class ScalarKind<T> extends AtomicKind<T> {
       guard.setEncoded(VALUE, plus(old, delta));
       return old;
     }
+  }
+
+  /** The function runs outside the guard, as it may use other locks, but within a turn. */
+  private @Nullable Object update(
+      Handle handle, UnaryOperator<@Nullable Object> function, boolean returnsNew) {
+    try (UpdateTurn turn = new UpdateTurn(handle)) {
+      while (true) {
+        Object old;
+        try (Guard guard = Guard.take(handle, name())) { // A read grant would have to be traded in.
+          old = Shared.get(guard.version(), VALUE);
+        }
+        Object updated = function.apply(old);
+        try (Guard guard = Guard.take(handle, name())) {
+          if (holds(guard.version(), old)) {
+            guard.set(VALUE, updated);
+            turn.passOn();
+            return returnsNew ? updated : old;
+          }
+        }
+      }
+    }
+  }
+
+  @SuppressWarnings("unchecked")
+  private @Nullable Object apply(@Nullable Object function, @Nullable Object old) {
+    requireNonNull(function);
+    if (type == AtomicInteger.class) {
+      return ((IntUnaryOperator) function).applyAsInt((int) longOf(old));
+    } else if (type == AtomicLong.class) {
+      return ((LongUnaryOperator) function).applyAsLong(longOf(old));
+    }
+    return ((UnaryOperator<@Nullable Object>) function).apply(old);
+  }
+
+  @SuppressWarnings("unchecked")
+  private @Nullable Object apply(
+      @Nullable Object function, @Nullable Object old, @Nullable Object given) {
+    requireNonNull(function);
+    if (type == AtomicInteger.class) {
+      return ((IntBinaryOperator) function).applyAsInt((int) longOf(old), (int) longOf(given));
+    } else if (type == AtomicLong.class) {
+      return ((LongBinaryOperator) function).applyAsLong(longOf(old), longOf(given));
+    }
+    return ((BinaryOperator<@Nullable Object>) function).apply(old, given);
   }
 
   /** Shares {@code value} only on success, since a retry loop goes on changing it. */

@@ -22,7 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The locks, latches, semaphores and queues that can be shared. */
 public final class CoordinationCatalog implements Catalog {
-  private static final String GUARD = "io.oneheap.Guard";
+  // Stored heaps know these by their first names.
+  private static final String GAUGE = "io.oneheap.Guard";
   private static final String LOCK = "io.oneheap.Lock";
 
   private static final Map<String, Kind> KINDS = new HashMap<>();
@@ -31,7 +32,7 @@ public final class CoordinationCatalog implements Catalog {
   private static final Map<String, Supplier<Class<?>>> SUBSTITUTES = new HashMap<>();
 
   static {
-    add(GUARD, parts -> new Guard((long) parts[0]));
+    add(GAUGE, parts -> new Gauge((long) parts[0]));
     add(LOCK, parts -> new LockCore((boolean) parts[0], (boolean) parts[1]));
     add(
         Condition.class.getName(),
@@ -53,11 +54,11 @@ public final class CoordinationCatalog implements Catalog {
     add(
         CountDownLatch.class,
         () -> ShareableCountDownLatch.class,
-        parts -> new ShareableCountDownLatch(0, (Guard) parts[0]));
+        parts -> new ShareableCountDownLatch(0, (Gauge) parts[0]));
     add(
         Semaphore.class,
         () -> ShareableSemaphore.class,
-        parts -> new ShareableSemaphore((Guard) parts[0], (boolean) parts[1]));
+        parts -> new ShareableSemaphore((Gauge) parts[0], (boolean) parts[1]));
     QueueSubstitute.ALL.forEach(queue -> add(queue.plainType, queue::type, queue::assemble));
   }
 
@@ -83,8 +84,8 @@ public final class CoordinationCatalog implements Catalog {
 
   @Override
   public @Nullable Kind kindOf(Class<?> type) {
-    if (type == Guard.class || type == LockCore.class) {
-      return kindNamed(type == Guard.class ? GUARD : LOCK);
+    if (type == Gauge.class || type == LockCore.class) {
+      return kindNamed(type == Gauge.class ? GAUGE : LOCK);
     } else if (type == LockCondition.class) {
       return kindNamed(Condition.class.getName());
     }
@@ -122,8 +123,8 @@ public final class CoordinationCatalog implements Catalog {
 
     @Override
     public void shared(Object instance, Handle handle, @Nullable Object[] values) {
-      if (instance instanceof Guard guard) {
-        guard.shared((long) requireNonNull(values[0]));
+      if (instance instanceof Gauge gauge) {
+        gauge.shared((long) requireNonNull(values[0]));
       }
     }
 

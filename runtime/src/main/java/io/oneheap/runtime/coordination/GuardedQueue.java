@@ -23,7 +23,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Every blocking and concurrent queue: a shareable collection under a {@link Guard}. A bulk call is
+ * Every blocking and concurrent queue: a shareable collection under a {@link Gauge}. A bulk call is
  * one batch, and an iterator walks the elements as they were when it was made.
  */
 final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
@@ -33,15 +33,15 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   final boolean fair;
   private @Nullable Handle handle;
 
-  GuardedQueue(Object substitute, Guard guard, Queue<E> elements, int capacity, boolean fair) {
-    super(guard, elements, capacity, fair);
+  GuardedQueue(Object substitute, Gauge gauge, Queue<E> elements, int capacity, boolean fair) {
+    super(gauge, elements, capacity, fair);
     this.substitute = substitute;
     this.fair = fair;
   }
 
   @Override
   public int size() {
-    return guard.read(elements::size);
+    return gauge.read(elements::size);
   }
 
   @Override
@@ -55,7 +55,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public boolean contains(@Nullable Object element) {
-    return element != null && guard.read(() -> elements.contains(element));
+    return element != null && gauge.read(() -> elements.contains(element));
   }
 
   @Override
@@ -145,7 +145,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   }
 
   private List<E> now() {
-    return guard.read(() -> new ArrayList<>(elements));
+    return gauge.read(() -> new ArrayList<>(elements));
   }
 
   @Override
@@ -176,9 +176,9 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public @Nullable Object[] oneheapParts() {
-    // The guard is first, so any change to the elements after they are read moves its number.
+    // The gauge is first, so any change to the elements after they are read moves its number.
     Object stored = elements instanceof BinaryHeap<E> heap ? heap.list() : elements;
-    return new @Nullable Object[] {guard, stored, capacity, fair, comparator()};
+    return new @Nullable Object[] {gauge, stored, capacity, fair, comparator()};
   }
 
   @Override

@@ -6,15 +6,15 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * This node's threads that wait for the same thing from a {@link Guard}. Only the first watches it,
+ * This node's threads that wait for the same thing from a {@link Gauge}. Only the first watches it,
  * so a change wakes one thread on each node.
  */
 final class Line {
-  private final Guard guard;
+  private final Gauge gauge;
   private final ReentrantLock front;
 
-  Line(Guard guard, boolean fair) {
-    this.guard = guard;
+  Line(Gauge gauge, boolean fair) {
+    this.gauge = gauge;
     this.front = new ReentrantLock(fair);
   }
 
@@ -31,7 +31,7 @@ final class Line {
     T result = front.isFair() && length() > 0 ? null : attempt.get();
     if (result != null || limitNanos <= 0) {
       return result;
-    } else if (guard.oneheapHandle() != null) {
+    } else if (gauge.oneheapHandle() != null) {
       Waiters.requireAbleToWait();
     }
     long start = System.nanoTime();
@@ -42,7 +42,7 @@ final class Line {
     }
     try {
       while (true) {
-        Object version = guard.version();
+        Object version = gauge.version();
         result = attempt.get();
         long leftNanos =
             limitNanos == Waiters.FOREVER ? limitNanos : limitNanos - (System.nanoTime() - start);
@@ -51,7 +51,7 @@ final class Line {
         } else if (Thread.interrupted()) {
           throw new InterruptedException();
         }
-        guard.awaitChange(version, leftNanos);
+        gauge.awaitChange(version, leftNanos);
       }
     } finally {
       front.unlock();

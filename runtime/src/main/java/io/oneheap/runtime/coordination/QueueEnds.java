@@ -15,26 +15,26 @@ import org.jspecify.annotations.Nullable;
 
 /** The calls of a {@link GuardedQueue} that move one element. */
 abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E> {
-  final Guard guard;
+  final Gauge gauge;
   final Queue<E> elements;
   final int capacity;
   private final Line takers;
   private final Line putters;
 
-  QueueEnds(Guard guard, Queue<E> elements, int capacity, boolean fair) {
-    this.guard = guard;
+  QueueEnds(Gauge gauge, Queue<E> elements, int capacity, boolean fair) {
+    this.gauge = gauge;
     this.elements = elements;
     this.capacity = capacity;
-    takers = new Line(guard, fair);
-    putters = new Line(guard, fair);
+    takers = new Line(gauge, fair);
+    putters = new Line(gauge, fair);
   }
 
   /** Returns the result of {@code change}, or null if it was not {@code possible}. */
   final <T> @Nullable T change(BooleanSupplier possible, Supplier<T> change) {
-    return guard.changeIf(
+    return gauge.changeIf(
         possible,
         () -> {
-          guard.add(1);
+          gauge.add(1);
           return change.get();
         });
   }
@@ -111,7 +111,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E peekFirst() {
-    return guard.<@Nullable E>read(elements::peek);
+    return gauge.<@Nullable E>read(elements::peek);
   }
 
   @Override
@@ -170,7 +170,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E peekLast() {
-    return guard.<@Nullable E>read(() -> deque().peekLast());
+    return gauge.<@Nullable E>read(() -> deque().peekLast());
   }
 
   @Override

@@ -114,7 +114,7 @@ final class QueueSubstitute {
               ? new BinaryHeap<>((List<Object>) parts[1], (Comparator<Object>) parts[4])
               : (Queue<Object>) parts[1];
       return new GuardedQueue<>(
-          substitute, (Guard) parts[0], elements, (int) parts[2], (boolean) parts[3]);
+          substitute, (Gauge) parts[0], elements, (int) parts[2], (boolean) parts[3]);
     }
     int size = Integer.MAX_VALUE;
     boolean fair = false;
@@ -142,7 +142,7 @@ final class QueueSubstitute {
       throw new IllegalArgumentException("Too small a capacity: " + size);
     }
     int capacity = prioritized ? Integer.MAX_VALUE : size;
-    return new GuardedQueue<>(substitute, new Guard(0), elements, capacity, fair);
+    return new GuardedQueue<>(substitute, new Gauge(0), elements, capacity, fair);
   }
 
   private static @Nullable Comparator<?> orderOf(Collection<?> source) {

@@ -7,15 +7,15 @@ import org.jspecify.annotations.Nullable;
 
 /** What woven code creates for a {@link CountDownLatch}. Not for programs. */
 public final class ShareableCountDownLatch extends CountDownLatch implements Assembly {
-  private final Guard count;
+  private final Gauge count;
   private final Line line;
   private @Nullable Handle handle;
 
   public ShareableCountDownLatch(int count) {
-    this(count, new Guard(count));
+    this(count, new Gauge(count));
   }
 
-  ShareableCountDownLatch(int checked, Guard count) {
+  ShareableCountDownLatch(int checked, Gauge count) {
     super(checked);
     this.count = count;
     this.line = new Line(count, false);

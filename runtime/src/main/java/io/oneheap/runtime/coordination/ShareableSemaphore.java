@@ -10,7 +10,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   private static final long serialVersionUID = 1;
 
   final transient Line line;
-  private final transient Guard permits;
+  private final transient Gauge permits;
   private transient @Nullable Handle handle;
 
   public ShareableSemaphore(int permits) {
@@ -18,10 +18,10 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   }
 
   public ShareableSemaphore(int permits, boolean fair) {
-    this(new Guard(permits), fair);
+    this(new Gauge(permits), fair);
   }
 
-  ShareableSemaphore(Guard permits, boolean fair) {
+  ShareableSemaphore(Gauge permits, boolean fair) {
     super(0, fair);
     this.permits = permits;
     this.line = new Line(permits, fair);

@@ -28,6 +28,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -138,6 +139,22 @@ class AtomicsIT extends ThreeNodes {
 
   private static long hits() {
     return alice.call(heap -> counters(heap, "failover").hits.sum());
+  }
+
+  @Test
+  void anUpdatesFunctionMayWaitForAnotherUpdate() {
+    alice.run(
+        heap -> {
+          AtomicInteger number = heap.root("nested updates", AtomicInteger::new);
+          IntUnaryOperator afterTheOther =
+              old -> {
+                if (old == 0) {
+                  CompletableFuture.runAsync(() -> number.updateAndGet(other -> other + 10)).join();
+                }
+                return old + 1;
+              };
+          assertThat(number.updateAndGet(afterTheOther)).isEqualTo(11);
+        });
   }
 
   @Test

@@ -92,6 +92,22 @@ class LeaseIT {
                 () -> writeOnCue(heap, "atomic")));
   }
 
+  /** The body keeps the locks that it leaves, and they are released after the batch too. */
+  @Test
+  void anAtomicBodyWithNestedLocksThrowsOnlyIfItsBatchWasNotSaved() {
+    assertTruthfulWhenTheLeaseEndsAfterTheSave(
+        "nested",
+        heap ->
+            heap.atomically(
+                List.of(Tally.of(heap, "nested"), Tally.of(heap, "second lock")),
+                () -> {
+                  Tally.of(heap, "third lock").add(1);
+                  synchronized (Tally.of(heap, "nested")) {
+                    return writeOnCue(heap, "nested");
+                  }
+                }));
+  }
+
   @Test
   void aWriteLockThrowsOnlyIfItsBatchWasNotSaved() {
     assertTruthfulWhenTheLeaseEndsAfterTheSave(

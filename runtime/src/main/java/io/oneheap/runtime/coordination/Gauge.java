@@ -4,10 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
 import io.oneheap.node.Slots;
-import io.oneheap.node.Strand;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.Hold;
 import io.oneheap.runtime.Monitors;
 import io.oneheap.runtime.Shared;
 import java.util.concurrent.locks.Condition;
@@ -21,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * or the number of a queue's changes. Every change moves the number, so a thread can wait by
  * watching it, and waiting writes nothing.
  */
-final class Guard implements Assembly {
+final class Gauge implements Assembly {
   private final ReentrantLock local = new ReentrantLock();
   private final Condition changed = local.newCondition();
   private volatile @Nullable Handle attached;
@@ -33,7 +32,7 @@ final class Guard implements Assembly {
   private long localValue;
   private long localChanges;
 
-  Guard(long value) {
+  Gauge(long value) {
     localValue = value;
   }
 
@@ -87,21 +86,11 @@ final class Guard implements Assembly {
         local.unlock();
       }
     }
-    Handle shared = settle();
-    Node node = Shared.node();
-    Strand strand = node.strand();
-    node.acquire(strand, shared, mode);
-    boolean unchanged = false;
-    try {
+    try (Hold hold = new Hold(settle(), mode)) {
+      hold.written(true); // A body may throw after its change.
       T result = body.get();
-      unchanged = result == null;
+      hold.written(result != null);
       return result;
-    } finally {
-      if (unchanged) {
-        node.releaseUnchanged(strand, shared);
-      } else {
-        node.release(strand, shared);
-      }
     }
   }
 

@@ -1,0 +1,49 @@
+package io.oneheap.runtime.atomics;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.Shared;
+import java.util.concurrent.TimeUnit;
+
+/**
+ * A thread's turn among those that apply a function to one atomic, so that they do not undo each
+ * other's attempts. Nothing depends on it but speed: a function may wait for a thread that wants
+ * the turn, so one that has waited long enough goes on without.
+ */
+final class UpdateTurn implements AutoCloseable {
+  private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
+
+  private final Node node = Shared.node();
+  private final Strand strand = node.strand();
+  private final Handle lock;
+  private boolean held;
+
+  UpdateTurn(Handle atomic) {
+    // A wait set is guarded by its monitor, which leaves its own lock free for this.
+    lock = node.handle(Ids.waits(atomic.id()));
+    try {
+      held = node.acquire(strand, lock, Mode.WRITE, PATIENCE_NANOS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  /** Lets the next thread start while this one's write is saved. The caller holds the guard. */
+  void passOn() {
+    if (held) {
+      held = false;
+      node.releaseUnchanged(strand, lock);
+    }
+  }
+
+  /** The turn is a write lock, so a function that threw may have written under it. */
+  @Override
+  public void close() {
+    if (held) {
+      node.release(strand, lock);
+    }
+  }
+}
