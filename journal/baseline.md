@@ -29,6 +29,29 @@ Neither later commit is outside the baseline's range in throughput, so neither i
 of `8d17d09` is 12% lower, and its p99.9 was 140 to 206 ms against 94 to 178 ms. Garbage collection
 is the suspect, and its cost has not been measured alone.
 
+## Lock ping-pong
+
+The fear was that one lock wanted by 200 nodes would collapse to a few hundred acquisitions a second.
+At `baseline` it does not collapse, but it is slow at every size. These are single runs of
+`bench hot --plain --threads 8 --warm-up 15 --seconds 8` on a quiet machine, and every audit passed.
+
+| nodes | loop | requests/s | hand-offs/s | p50, ms | p99, ms | smallest share |
+|---|---|---|---|---|---|---|
+| 8 | closed | 3,391 | 427 | 17 | 40 | 1.00 |
+| 25 | closed | 2,675 | 338 | 72 | 109 | 0.99 |
+| 50 | closed | 3,568 | 452 | 110 | 141 | 0.99 |
+| 100 | closed | 3,449 | 437 | 231 | 268 | 0.96 |
+| 200 | closed | 2,534 and 2,963 | 322 and 377 | 618 and 514 | 758 and 651 | 0.89 and 0.90 |
+| 200 | 2,000/s offered | 1,964 | 436 | 239 | 532 | 1.00 |
+
+- The baseline already has a fair queue, one recall for each holder, and turns. Each hand-off serves
+  all 8 of a node's threads, and costs about 500 bytes a request however many nodes wait.
+- So the rate is 8 times the hand-offs, and a hand-off takes 2.2 to 3.1 ms. A caller waits for one
+  round of all nodes. The targets, 10,000/s and 250 ms, need a hand-off of 0.8 ms.
+- From 50 nodes on, the JVMs had a 160 MB heap, the serial collector and only the quick compiler, with
+  `-XX:CompileThresholdScaling=0.05`, and were started 0.2 s apart. That is why 50 nodes beat 25: a
+  node with a dozen turns a second stays in the interpreter and in profiled code for minutes.
+
 ## Before the baseline
 
 The first quiet runs gave 37,071 and 37,999 requests/s, below the 50,000 that we expected of a sound
