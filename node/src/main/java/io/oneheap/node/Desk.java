@@ -133,6 +133,11 @@ final class Desk {
 
   private boolean enter(Handle target) {
     servedSinceEntry = false;
+    Lock awaited = target.lock;
+    if (awaited != null && awaited.next() != null && awaited.next() != strand) {
+      awaited.enqueue(strand, Mode.WRITE); // Unlike a thread, it must not pass those who sleep.
+      return false;
+    }
     try {
       return sections.finish(
           strand, sections.mayGoOn(strand) && sections.enter(strand, target, Mode.WRITE));

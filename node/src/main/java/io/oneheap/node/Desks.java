@@ -18,7 +18,7 @@ final class Desks {
   /** A node that has made this many calls in a row, over this long, is the only caller. */
   private static final int SOLE_CALLS = 8;
 
-  private static final long SOLE_NANOS = 20_000_000;
+  private static final long SOLE_NANOS = 4 * NodeCore.TICK_NANOS;
 
   /** A lock's recent calls, whether they were served here or ran in place. */
   private static final class Flow {
