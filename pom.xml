@@ -25,6 +25,8 @@
     <module>bench</module>
     <module>chaos</module>
     <module>cli</module>
+    <module>spring-boot-starter</module>
+    <module>web-shop</module>
     <module>system-tests</module>
     <module>compatibility-tests</module>
   </modules>
@@ -32,6 +34,7 @@
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
+    <boot.version>4.2.0</boot.version>
   </properties>
 
   <dependencyManagement>

@@ -13,7 +13,6 @@
   <properties>
     <!-- The JDK of the servers and nodes that tests start. -->
     <child.java.home>${java.home}</child.java.home>
-    <boot.version>4.2.0</boot.version>
     <lombok.version>1.18.48</lombok.version>
   </properties>
 

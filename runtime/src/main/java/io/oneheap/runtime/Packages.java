@@ -28,6 +28,9 @@ public final class Packages {
           API + "shaded/",
           API + "transport/");
 
+  /** The Spring starter's shared classes. Their fields are private, so no mention matters. */
+  private static final String WEB_SESSIONS = API + "spring/stored/";
+
   private final List<String> prefixes;
 
   private Packages(List<String> prefixes) {
@@ -72,7 +75,8 @@ public final class Packages {
   }
 
   public boolean contain(String className) {
-    return startsWithAny(className, prefixes) && !isReserved(className);
+    return (startsWithAny(className, prefixes) && !isReserved(className))
+        || className.startsWith(WEB_SESSIONS);
   }
 
   public boolean areMentionedIn(String classFile) {

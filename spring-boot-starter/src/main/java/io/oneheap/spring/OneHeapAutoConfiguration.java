@@ -1,0 +1,60 @@
+package io.oneheap.spring;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.Heap;
+import java.util.HashMap;
+import java.util.Map;
+import org.springframework.boot.autoconfigure.AutoConfiguration;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
+import org.springframework.boot.context.properties.bind.Bindable;
+import org.springframework.boot.context.properties.bind.Binder;
+import org.springframework.boot.context.properties.source.ConfigurationPropertyName;
+import org.springframework.boot.health.autoconfigure.contributor.ConditionalOnEnabledHealthIndicator;
+import org.springframework.boot.health.contributor.HealthIndicator;
+import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.core.env.Environment;
+
+/** Supplies the {@link Heap}, and its health indicator. */
+@AutoConfiguration
+@ConditionalOnBooleanProperty(name = "oneheap.enabled", matchIfMissing = true)
+public final class OneHeapAutoConfiguration {
+  @Bean(destroyMethod = "") // The agent leaves the heap at exit.
+  @ConditionalOnMissingBean
+  Heap heap(Environment environment) {
+    nodeSettings(environment).forEach(System::setProperty);
+    return Heap.connect();
+  }
+
+  /** A node reads system properties. Spring's order of precedence already includes those. */
+  static Map<String, String> nodeSettings(Environment environment) {
+    Binder binder = Binder.get(environment);
+    Map<String, String> settings = new HashMap<>();
+    Bindable<Map<String, String>> all = Bindable.mapOf(String.class, String.class);
+    for (String key : requireNonNull(binder.bind("oneheap", all).orElse(Map.of())).keySet()) {
+      if (!key.equals("enabled") && !key.startsWith("session.")) {
+        // Bound again as a list, because a YAML list has a key for each element.
+        ConfigurationPropertyName name =
+            ConfigurationPropertyName.adapt("oneheap." + key.replaceFirst("\\.\\d+$", ""), '.');
+        binder
+            .bind(name, Bindable.listOf(String.class))
+            .ifBound(values -> settings.put(name.toString(), String.join(",", values)));
+      }
+    }
+    return settings;
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(HealthIndicator.class)
+  static class Health {
+    @Bean
+    @ConditionalOnMissingBean(name = "oneheapHealthIndicator")
+    @ConditionalOnEnabledHealthIndicator("oneheap")
+    HealthIndicator oneheapHealthIndicator(Heap heap) {
+      return new OneHeapHealthIndicator(heap);
+    }
+  }
+}

@@ -1,0 +1,62 @@
+package io.oneheap.spring.copy;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * How to take the objects of one class apart, and put them together again.
+ *
+ * @param type the class that a copy names
+ * @param blank makes the object before its parts, so that they may refer to it; or gives null
+ * @param builder returns the whole object, given the blank and the parts
+ */
+record Shape(
+    Class<?> type,
+    Function<Object, @Nullable Object[]> parts,
+    Supplier<@Nullable Object> blank,
+    BiFunction<@Nullable Object, List<@Nullable Object>, Object> builder) {
+
+  /** For objects that are made empty, and then filled. */
+  static <T> Shape filled(
+      Class<?> type,
+      Function<T, @Nullable Object[]> parts,
+      Supplier<T> blank,
+      BiConsumer<T, List<@Nullable Object>> fill) {
+    return new Shape(
+        type,
+        object -> parts.apply(cast(object)),
+        blank::get,
+        (object, all) -> {
+          fill.accept(cast(object), all);
+          return requireNonNull(object);
+        });
+  }
+
+  /** For objects that are made from their parts. */
+  static <T> Shape made(
+      Class<?> type,
+      Function<T, @Nullable Object[]> parts,
+      Function<List<@Nullable Object>, Object> make) {
+    return new Shape(
+        type, object -> parts.apply(cast(object)), () -> null, (none, all) -> make.apply(all));
+  }
+
+  /** For objects that one string describes. */
+  static <T> Shape text(Class<T> type, Function<T, String> print, Function<String, Object> parse) {
+    return Shape.<T>made(
+        type,
+        object -> new Object[] {print.apply(object)},
+        parts -> parse.apply(cast(parts.get(0))));
+  }
+
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // The caller's cast checks it.
+  static <T> T cast(@Nullable Object object) {
+    return (T) requireNonNull(object);
+  }
+}

@@ -1,0 +1,87 @@
+package io.oneheap.spring.session;
+
+import io.oneheap.spring.stored.StoredSession;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+import org.springframework.session.FindByIndexNameSessionRepository;
+
+/**
+ * The web sessions in the heap, for code that works on other sessions than its request's, or
+ * outside a request. A session exists from its creation, and each setter saves at once.
+ */
+public final class OneHeapSessionRepository
+    implements FindByIndexNameSessionRepository<OneHeapSession> {
+  private final Store store;
+
+  OneHeapSessionRepository(Store store) {
+    this.store = store;
+  }
+
+  Store store() {
+    return store;
+  }
+
+  @Override
+  public OneHeapSession createSession() {
+    return store.create(null);
+  }
+
+  /** Saves the changes that were made in place to copied attributes. */
+  @Override
+  public void save(OneHeapSession session) {
+    session.write();
+  }
+
+  @Override
+  public @Nullable OneHeapSession findById(String id) {
+    StoredSession stored = store.table().find(id);
+    return stored == null ? null : viewIfLive(stored);
+  }
+
+  @Override
+  public void deleteById(String id) {
+    store.delete(id);
+  }
+
+  @Override
+  public Map<String, OneHeapSession> findByIndexNameAndIndexValue(String index, String value) {
+    Map<String, OneHeapSession> found = new HashMap<>();
+    if (PRINCIPAL_NAME_INDEX_NAME.equals(index)) {
+      for (StoredSession stored : store.table().findByPrincipal(value)) {
+        OneHeapSession session = viewIfLive(stored);
+        if (session != null) {
+          found.put(session.getId(), session);
+        }
+      }
+    }
+    return found;
+  }
+
+  /**
+   * Runs {@code body} as if it were a request of this session: it holds the lock, may change
+   * attributes in place, and returns once its changes are saved.
+   *
+   * @throws IllegalStateException if there is no such session
+   * @throws SessionBusyException if the lock stays taken for too long
+   */
+  public <T extends @Nullable Object> T withLock(String id, Function<OneHeapSession, T> body) {
+    Visit visit = new Visit(store);
+    visit.beginDispatch();
+    try {
+      OneHeapSession session = visit.findById(id);
+      if (session == null) {
+        throw new IllegalStateException("The session has ended, or has changed its id.");
+      }
+      return body.apply(session);
+    } finally {
+      visit.endDispatch();
+    }
+  }
+
+  private @Nullable OneHeapSession viewIfLive(StoredSession stored) {
+    OneHeapSession session = store.view(stored, null);
+    return session == null || session.isExpired() ? null : session;
+  }
+}

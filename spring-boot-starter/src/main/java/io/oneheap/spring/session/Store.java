@@ -1,0 +1,93 @@
+package io.oneheap.spring.session;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.spring.copy.Copier;
+import io.oneheap.spring.stored.SessionTable;
+import io.oneheap.spring.stored.StoredSession;
+import java.time.Duration;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.springframework.session.SessionIdGenerator;
+import org.springframework.session.events.SessionCreatedEvent;
+import org.springframework.session.events.SessionDeletedEvent;
+import org.springframework.session.events.SessionExpiredEvent;
+
+/** The beginning and end of sessions, and what all their views share. Thread-safe. */
+record Store(
+    SessionTable table,
+    SessionLocks locks,
+    Copier copier,
+    SessionIdGenerator ids,
+    SessionEvents events,
+    Duration timeout) {
+
+  /** Returns null if the session has ended. */
+  @Nullable OneHeapSession view(StoredSession stored, @Nullable Visit visit) {
+    Map<String, Object> attributes = stored.attributes();
+    return attributes == null ? null : new OneHeapSession(this, stored, attributes, visit);
+  }
+
+  /**
+   * A request takes the lock before the session is saved, which needs no message, and lists the
+   * session with its first save. So a new session costs two batches, attributes included.
+   */
+  OneHeapSession create(@Nullable Visit visit) {
+    StoredSession stored = new StoredSession(ids.generate(), System.currentTimeMillis(), timeout);
+    boolean inRequest = visit != null && visit.isDispatching();
+    table.timetable().file(stored, inRequest ? () -> requireNonNull(visit).hold(stored) : () -> {});
+    OneHeapSession session = requireNonNull(view(stored, visit));
+    if (inRequest && stored.deadlineMillis() != StoredSession.NEVER) {
+      session.listLater();
+    } else {
+      table.list(stored);
+    }
+    return locks.under(
+        stored,
+        () -> {
+          events.publish(new SessionCreatedEvent(this, session));
+          return session;
+        });
+  }
+
+  /**
+   * Returns whether a session that was found under {@code id} still lives there, and ends it if its
+   * time has passed. Needs its lock.
+   */
+  boolean isLive(StoredSession stored, String id) {
+    if (stored.deadlineMillis() <= System.currentTimeMillis()) {
+      end(stored, true);
+      return false;
+    }
+    return !stored.hasEnded() && stored.id().equals(id);
+  }
+
+  void delete(String id) {
+    StoredSession stored = table.find(id);
+    if (stored != null) {
+      locks.under(stored, () -> isLive(stored, id) && end(stored, false));
+    }
+  }
+
+  /**
+   * Needs the lock. Listeners come first: if this node dies in between, another tells them again,
+   * which is better than never.
+   */
+  private boolean end(StoredSession stored, boolean expired) {
+    if (!stored.beginEnding()) {
+      return false;
+    }
+    try {
+      OneHeapSession session = requireNonNull(view(stored, null));
+      events.publish(
+          expired
+              ? new SessionExpiredEvent(this, session)
+              : new SessionDeletedEvent(this, session));
+      events.destroyBeans(session);
+      table.remove(stored);
+      return true;
+    } finally {
+      stored.finishEnding();
+    }
+  }
+}

@@ -1,0 +1,113 @@
+package io.oneheap.spring.stored;
+
+import io.oneheap.Heap;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The sessions of one namespace, by id and by principal. A caller that changes a session holds its
+ * lock, which comes before the lock of any key. Thread-safe.
+ */
+public final class SessionTable {
+  private final Heap heap;
+  private final Map<String, StoredSession> byId;
+  private final Map<String, Set<StoredSession>> byPrincipal;
+  private final Timetable timetable;
+
+  public SessionTable(Heap heap, String namespace) {
+    String prefix = "web sessions/" + namespace;
+    this.heap = heap;
+    this.byId = heap.root(prefix + "/ids", ConcurrentHashMap::new);
+    this.byPrincipal = heap.root(prefix + "/principals", ConcurrentHashMap::new);
+    this.timetable = new Timetable(heap.root(prefix + "/timetable", ConcurrentHashMap::new));
+  }
+
+  public Timetable timetable() {
+    return timetable;
+  }
+
+  public @Nullable StoredSession find(String id) {
+    return byId.get(id);
+  }
+
+  /** Call it after filing the session, so a node that dies in between leaves nothing for good. */
+  public void list(StoredSession session) {
+    byId.put(session.id(), session);
+  }
+
+  public void changeId(StoredSession session, String newId) {
+    heap.atomically(
+        List.of(session.lock()),
+        () -> {
+          byId.remove(session.id());
+          byId.put(newId, session);
+          session.id(newId);
+        });
+  }
+
+  public void changeTimeout(StoredSession session, Duration timeout) {
+    if (session.timeout().toMillis() != timeout.toMillis()) {
+      session.timeout(timeout, System.currentTimeMillis());
+      timetable.file(session, () -> {});
+    }
+  }
+
+  /** Takes one key at a time, because two sessions could want two keys in opposite orders. */
+  public void changePrincipal(StoredSession session, @Nullable String principal) {
+    String old = session.principal();
+    if (Objects.equals(old, principal)) {
+      return;
+    }
+    session.principal(principal);
+    if (principal != null) {
+      byPrincipal.compute(
+          principal,
+          (name, known) -> {
+            Set<StoredSession> sessions = known == null ? new HashSet<>() : known;
+            sessions.add(session);
+            return sessions;
+          });
+    }
+    forget(session, old);
+  }
+
+  public List<StoredSession> findByPrincipal(String principal) {
+    List<StoredSession> found = new ArrayList<>();
+    byPrincipal.computeIfPresent(
+        principal,
+        (name, sessions) -> {
+          found.addAll(sessions);
+          return sessions;
+        });
+    found.removeIf(session -> !principal.equals(session.principal()));
+    return found;
+  }
+
+  public void remove(StoredSession session) {
+    heap.atomically(
+        List.of(session.lock()),
+        () -> {
+          byId.remove(session.id());
+          forget(session, session.principal());
+          session.end();
+        });
+  }
+
+  private void forget(StoredSession session, @Nullable String principal) {
+    if (principal != null) {
+      byPrincipal.computeIfPresent(
+          principal,
+          (name, sessions) -> {
+            sessions.remove(session);
+            return sessions.isEmpty() ? null : sessions;
+          });
+    }
+  }
+}

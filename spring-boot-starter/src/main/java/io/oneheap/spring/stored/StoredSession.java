@@ -1,0 +1,149 @@
+package io.oneheap.spring.stored;
+
+import io.oneheap.UnshareableException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import org.jspecify.annotations.Nullable;
+
+/** One web session in the heap. Every change needs its {@link #lock}. */
+public final class StoredSession {
+  /** The deadline of a session that does not expire. */
+  public static final long NEVER = Long.MAX_VALUE;
+
+  private static final long MOST_SLACK_MILLIS = 60_000;
+  private static final int SLACKS_IN_A_TIMEOUT = 32;
+
+  private final Lock lock = new ReentrantLock();
+  private final long createdMillis;
+  private String id;
+  private long accessedMillis;
+  private long timeoutMillis;
+  private @Nullable String principal;
+
+  /** How often the timeout has changed. Only the timetable's entry for the latest one counts. */
+  private int timeoutChanges;
+
+  /** Null once the session has ended, so that the timetable does not keep its data alive. */
+  private @Nullable Map<String, Object> attributes = new HashMap<>();
+
+  @SuppressWarnings("unused") // Only ever written: see share.
+  private @Nullable Object probe;
+
+  /** Set while listeners hear of the end, since they may ask for it again. */
+  private transient boolean ending;
+
+  public StoredSession(String id, long nowMillis, Duration timeout) {
+    this.id = id;
+    this.createdMillis = nowMillis;
+    this.accessedMillis = nowMillis;
+    this.timeoutMillis = timeout.toMillis();
+  }
+
+  public Lock lock() {
+    return lock;
+  }
+
+  public String id() {
+    return id;
+  }
+
+  void id(String newId) {
+    id = newId;
+  }
+
+  public long createdMillis() {
+    return createdMillis;
+  }
+
+  public long accessedMillis() {
+    return accessedMillis;
+  }
+
+  /**
+   * Records an access, unless the last one on record is within the slack. That is what lets a
+   * request that only reads send nothing.
+   */
+  public void access(long millis) {
+    if (millis < accessedMillis || millis - accessedMillis >= slackMillis()) {
+      accessedMillis = millis;
+    }
+  }
+
+  public Duration timeout() {
+    return Duration.ofMillis(timeoutMillis);
+  }
+
+  void timeout(Duration timeout, long nowMillis) {
+    if (nowMillis - accessedMillis < slackMillis()) {
+      accessedMillis = nowMillis; // The new slack may not cover an access that went unrecorded.
+    }
+    timeoutMillis = timeout.toMillis();
+    timeoutChanges++;
+  }
+
+  int timeoutChanges() {
+    return timeoutChanges;
+  }
+
+  /** Includes the slack, so that an unrecorded access never makes a session expire early. */
+  public long deadlineMillis() {
+    return timeoutMillis <= 0 ? NEVER : accessedMillis + timeoutMillis + slackMillis();
+  }
+
+  private long slackMillis() {
+    return timeoutMillis <= 0
+        ? MOST_SLACK_MILLIS
+        : Math.min(MOST_SLACK_MILLIS, timeoutMillis / SLACKS_IN_A_TIMEOUT);
+  }
+
+  @Nullable String principal() {
+    return principal;
+  }
+
+  void principal(@Nullable String name) {
+    principal = name;
+  }
+
+  /**
+   * Each value is the attribute itself or a {@link StoredCopy}. Null once the session has ended.
+   */
+  public @Nullable Map<String, Object> attributes() {
+    return attributes;
+  }
+
+  public boolean hasEnded() {
+    return attributes == null;
+  }
+
+  /** Returns false if the session has ended, or is ending further up this thread's stack. */
+  public boolean beginEnding() {
+    if (ending || hasEnded()) {
+      return false;
+    }
+    ending = true;
+    return true;
+  }
+
+  void end() {
+    attributes = null;
+  }
+
+  /** Undoes {@link #beginEnding}, which matters if the end could not be saved. */
+  public void finishEnding() {
+    ending = false;
+  }
+
+  /** Shares an object if the heap can hold it, and returns whether it can. */
+  public boolean share(Object object) {
+    try {
+      probe = object;
+      probe = null;
+      return true;
+    } catch (UnshareableException e) {
+      return false;
+    }
+  }
+}

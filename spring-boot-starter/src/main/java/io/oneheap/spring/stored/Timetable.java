@@ -1,0 +1,139 @@
+package io.oneheap.spring.stored;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * When to look at each session next. An access does not move a session: one that is still in use
+ * when its time comes is filed again. Each node fills pages of its own, so filing moves no lock.
+ * Thread-safe.
+ *
+ * <p>Invariant: a live session with a deadline is on some page, for its latest timeout.
+ */
+public final class Timetable {
+  private static final int PAGE_SIZE = 256;
+  private static final int TIMES_IN_A_WAIT = 32;
+  private static final long FINEST_MILLIS = 1024;
+
+  /** The newest page of each time. */
+  private final Map<Long, Page> pages;
+
+  /** The page that this node is filling for each time. Not shared. */
+  private final Map<Long, Page> open = new ConcurrentHashMap<>();
+
+  private final Lock turning = new ReentrantLock();
+
+  static final class Page {
+    private final @Nullable Page older;
+    private final List<StoredSession> sessions = new ArrayList<>();
+    private final List<Integer> timeoutChanges = new ArrayList<>();
+    private boolean closed;
+
+    Page(@Nullable Page older) {
+      this.older = older;
+    }
+
+    synchronized boolean add(Entry entry, Runnable whenShared) {
+      if (closed || sessions.size() == PAGE_SIZE) {
+        return false;
+      }
+      timeoutChanges.add(entry.timeoutChanges);
+      sessions.add(entry.session);
+      whenShared.run();
+      return true;
+    }
+
+    synchronized List<Entry> close() {
+      closed = true;
+      List<Entry> entries = new ArrayList<>();
+      for (StoredSession session : sessions) {
+        entries.add(new Entry(session, timeoutChanges.get(entries.size())));
+      }
+      return entries;
+    }
+
+    synchronized void clear() {
+      sessions.clear();
+      timeoutChanges.clear();
+    }
+  }
+
+  /** A session on a page, with the number of the timeout for which it was filed. */
+  public record Entry(StoredSession session, int timeoutChanges) {
+    /** Returns false if the session has ended, or has a later entry. */
+    public boolean counts() {
+      return !session.hasEnded() && session.timeoutChanges() <= timeoutChanges;
+    }
+  }
+
+  Timetable(Map<Long, Page> pages) {
+    this.pages = pages;
+  }
+
+  /** Runs {@code whenShared} once the session is shared, and before it is saved. */
+  public void file(StoredSession session, Runnable whenShared) {
+    file(new Entry(session, session.timeoutChanges()), whenShared);
+  }
+
+  /** Files an entry for its session's deadline, or for soon if that has passed. */
+  public void file(Entry entry) {
+    file(entry, () -> {});
+  }
+
+  private void file(Entry entry, Runnable whenShared) {
+    long deadline = entry.session.deadlineMillis();
+    if (deadline == StoredSession.NEVER) {
+      return;
+    }
+    long now = System.currentTimeMillis();
+    // Later times are coarser, so there are a few hundred at most, whatever the timeouts.
+    long wait = Math.max(0, deadline - now);
+    long step = Long.highestOneBit(Math.max(FINEST_MILLIS, wait / TIMES_IN_A_WAIT));
+    long time = ((now + wait) / step + 1) * step;
+    Page page = open.get(time);
+    while (page == null || !page.add(entry, whenShared)) {
+      page = turn(time, page);
+    }
+  }
+
+  /** Returns the page after {@code full}. */
+  private Page turn(long time, @Nullable Page full) {
+    turning.lock();
+    try {
+      Page page = open.get(time);
+      if (page == null || page.equals(full)) {
+        page = requireNonNull(pages.compute(time, (same, older) -> new Page(older)));
+        long now = System.currentTimeMillis();
+        open.keySet().removeIf(each -> each < now);
+        open.put(time, page);
+      }
+      return page;
+    } finally {
+      turning.unlock();
+    }
+  }
+
+  /**
+   * Hands over each page whose time has come, and drops it once {@code handler} has returned. The
+   * handler must end, or file again, every entry that counts.
+   */
+  public void drainDue(Consumer<List<Entry>> handler) {
+    long now = System.currentTimeMillis();
+    for (long time : pages.keySet().stream().filter(each -> each <= now).sorted().toList()) {
+      Page newest = pages.get(time);
+      for (Page page = newest; page != null; page = page.older) {
+        handler.accept(page.close());
+        page.clear();
+      }
+      pages.remove(time, newest); // Fails if a late node has added a page, which then waits a turn.
+    }
+  }
+}

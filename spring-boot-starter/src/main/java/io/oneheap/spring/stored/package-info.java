@@ -1,0 +1,8 @@
+/**
+ * What the session store keeps in the heap. The agent always weaves this package, and the heap
+ * knows its classes and fields by name. Not for programs.
+ */
+@NullMarked
+package io.oneheap.spring.stored;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,159 @@
+package com.example.site;
+
+import com.example.site.Site.Cart;
+import io.oneheap.Heap;
+import io.oneheap.UnlockedWriteException;
+import io.oneheap.spring.session.OneHeapSessionRepository;
+import jakarta.servlet.http.HttpServletResponse;
+import jakarta.servlet.http.HttpSession;
+import java.io.IOException;
+import java.util.TreeSet;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.IntStream;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
+import org.springframework.boot.health.contributor.HealthIndicator;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RestController;
+
+/** Lets tests look behind the pages. */
+@RestController
+@ConditionalOnBooleanProperty(name = "oneheap.enabled", matchIfMissing = true)
+class Probes {
+  private static final String CART = "scopedTarget.cart";
+
+  private final Heap heap;
+  private final OneHeapSessionRepository sessions;
+  private final HealthIndicator health;
+  private final Semaphore gate = new Semaphore(0);
+  private volatile String verdict;
+
+  Probes(Heap heap, OneHeapSessionRepository sessions, HealthIndicator oneheapHealthIndicator) {
+    this.heap = heap;
+    this.sessions = sessions;
+    this.health = oneheapHealthIndicator;
+  }
+
+  @GetMapping("/sent")
+  long sent() {
+    return heap.statistics().bytesSent();
+  }
+
+  @GetMapping("/events")
+  long events(String named) {
+    return Site.EVENTS.getOrDefault(named, new LongAdder()).sum();
+  }
+
+  /** The heap frees an object only once this JVM has, which a quiet one may put off. */
+  @GetMapping("/collect")
+  void collect() {
+    System.gc();
+  }
+
+  @GetMapping("/health")
+  String health() {
+    return health.health().getStatus().getCode();
+  }
+
+  @GetMapping("/sessions")
+  String sessionsOf(String name) {
+    return new TreeSet<>(sessions.findByPrincipalName(name).keySet()).toString();
+  }
+
+  @GetMapping("/exists")
+  boolean exists(String id) {
+    return sessions.findById(id) != null;
+  }
+
+  @GetMapping("/delete")
+  void delete(String id) {
+    sessions.deleteById(id);
+  }
+
+  @GetMapping("/crowd")
+  void crowd(int size) {
+    Runnable join = () -> sessions.createSession().setAttribute("line", new Site.Line());
+    ForkJoinPool pool = new ForkJoinPool(64);
+    pool.submit(() -> IntStream.range(0, size).parallel().forEach(any -> join.run())).join();
+    pool.shutdown();
+  }
+
+  /** Commits the response in one way, and notes whether the last change was saved by then. */
+  @GetMapping("/commit")
+  void commit(HttpSession session, HttpServletResponse response, String by) throws IOException {
+    Cart cart = (Cart) session.getAttribute(CART);
+    response.setCharacterEncoding("UTF-8");
+    cart.increment();
+    switch (by) {
+      case "flushBuffer" -> response.flushBuffer();
+      case "flush" -> response.getWriter().flush();
+      case "close" -> response.getOutputStream().close();
+      case "redirect" -> response.sendRedirect("/count");
+      case "seeOther" -> response.sendRedirect("/count", 303);
+      case "error" -> response.sendError(404);
+      case "length" -> {
+        response.setContentLength(3);
+        response.getOutputStream().write(new byte[3]);
+      }
+      case "bytes", "printf" -> {
+        while (!response.isCommitted()) {
+          cart.increment();
+          if (by.equals("bytes")) {
+            response.getOutputStream().write(new byte[1000]);
+          } else {
+            response.getWriter().printf("%s", "€".repeat(1000));
+          }
+        }
+      }
+      case "secondFlush" -> {
+        response.flushBuffer();
+        cart.increment();
+        response.flushBuffer();
+      }
+      default -> response.getWriter().print("Too short to commit");
+    }
+    String id = session.getId();
+    int saved = CompletableFuture.supplyAsync(() -> heap.snapshot(() -> countOf(id))).join();
+    verdict = "committed " + response.isCommitted() + ", saved " + (saved == cart.count());
+  }
+
+  private int countOf(String id) {
+    return sessions.findById(id).<Cart>getAttribute(CART).count();
+  }
+
+  /** Takes the session's lock, so it waits for the end of the request above. */
+  @GetMapping("/verdict")
+  String verdict(HttpSession session) {
+    return verdict;
+  }
+
+  @GetMapping("/hold")
+  void hold(HttpSession session, HttpServletResponse response) throws IOException {
+    response.flushBuffer();
+    gate.acquireUninterruptibly();
+  }
+
+  @GetMapping("/later")
+  Callable<String> later(HttpSession session) {
+    Cart cart = (Cart) session.getAttribute(CART);
+    cart.increment();
+    return () -> {
+      int seen = cart.count();
+      Site.note("waiting " + session.getId());
+      gate.acquire();
+      try {
+        return "unlocked write " + cart.increment();
+      } catch (UnlockedWriteException expected) {
+        return seen + " " + sessions.withLock(session.getId(), locked -> cart.increment());
+      }
+    };
+  }
+
+  @GetMapping("/release")
+  void release() {
+    gate.release();
+  }
+}
