@@ -82,6 +82,10 @@ final class Copies {
       cache.use(handle);
       handle.pins++;
       watchers.computeIfAbsent(handle, unused -> new ArrayList<>()).add(strand);
+      if (handle.followed && !handle.awaited) {
+        handle.awaited = true;
+        link.send(stripe -> stripe.await(handle.id()));
+      }
     }
     return changed;
   }
@@ -270,6 +274,7 @@ final class Copies {
   /** Hands waiters their version now, or an object that keeps changing could starve them. */
   private void follow(Handle handle, Slots copy) {
     handle.followed = true;
+    handle.awaited = false;
     refresh(handle);
     List<Strand> readers = fetches.remove(handle);
     if (readers != null) {

@@ -54,6 +54,9 @@ public final class Handle extends Ref {
   /** Whether the stripe will invalidate {@link #copy} when it changes, on this connection. */
   boolean followed;
 
+  /** Whether the stripe has been told that a thread sleeps until the followed copy changes. */
+  boolean awaited;
+
   /** Whether the object has been seen to change, which makes it worth bringing with a grant. */
   boolean changes;
 

@@ -20,6 +20,9 @@ public final class Ids {
    */
   public static final long WELL_KNOWN_SERIALS = 1 << 18;
 
+  /** The bucket of the type table, where a place has a meaning. No map may use it. */
+  public static final long TYPE_TABLE = bucket(of(5, 0));
+
   private Ids() {}
 
   /** Returns the id of an ordinary object. Serial numbers start at 1. */

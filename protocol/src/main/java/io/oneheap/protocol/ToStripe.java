@@ -93,6 +93,9 @@ public interface ToStripe {
    */
   void subscribe(long id, int changes);
 
+  /** Says that a thread sleeps until this copy's next invalidation, which should not be delayed. */
+  void await(long id);
+
   /**
    * Asks not to be followed on these objects. The stripe invalidates each that it followed, which
    * also covers a copy that crossed this message.

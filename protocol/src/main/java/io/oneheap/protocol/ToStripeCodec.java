@@ -28,6 +28,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   private static final int HOLDS = 19;
   private static final int LEND = 30;
   private static final int SUBSCRIBE = 31;
+  private static final int AWAIT = 35;
   private static final int CALL = 40;
   private static final int DECLINE = 41;
   private static final int CONFIRM_CALLS = 42;
@@ -61,6 +62,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
       case LEND -> to.lend(Ids.read(in), readWants(in));
       case GIVE_BACK -> to.giveBack(Ids.read(in), in.readVar(), Mode.read(in), in.readVar());
       case FETCH -> to.fetch(readWants(in));
+      case AWAIT -> to.await(Ids.read(in));
       case SUBSCRIBE -> to.subscribe(Ids.read(in), in.readInt(Limits.PUSHES));
       case DROP -> to.drop(Ids.readAll(in));
       case SCAN ->
@@ -145,6 +147,11 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   @Override
   public void fetch(List<Want> wants) {
     writeWants(begin(FETCH), wants);
+  }
+
+  @Override
+  public void await(long id) {
+    begin(AWAIT).writeVar(id);
   }
 
   @Override

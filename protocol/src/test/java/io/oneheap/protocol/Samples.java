@@ -106,6 +106,7 @@ final class Samples {
     to.acquire(ID, Mode.READ, List.of(new Want(7, Want.NO_COPY), new Want(8, 9)));
     to.withdraw(ID);
     to.lend(ID, List.of(new Want(7, 8)));
+    to.await(ID);
     to.subscribe(ID, Limits.PUSHES);
     to.giveBack(ID, 10, Mode.NONE, 11);
     to.fetch(List.of(new Want(12, Long.MAX_VALUE)));

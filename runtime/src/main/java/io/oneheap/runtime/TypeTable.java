@@ -24,7 +24,6 @@ import org.jspecify.annotations.Nullable;
  */
 final class TypeTable {
   private static final long OWNER = Ids.of(4, 0);
-  private static final long BUCKET = Ids.bucket(Ids.of(5, 0));
   private static final int ENTRY_SLOTS = 3;
   private static final int NAME = 1;
   private static final int FIELDS = 2;
@@ -43,7 +42,7 @@ final class TypeTable {
 
   TypeTable(Node node) {
     this.node = node;
-    this.bucket = node.handle(BUCKET);
+    this.bucket = node.handle(Ids.TYPE_TABLE);
   }
 
   /** Adds whatever the table lacks of this type and these fields. */

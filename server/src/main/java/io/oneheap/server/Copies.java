@@ -133,6 +133,14 @@ final class Copies {
     }
   }
 
+  void await(Feed feed, long id) {
+    if (followers.contains(id, feed.number)) {
+      feed.awaited.add(id);
+    } else {
+      feed.outbox.makeDueNow(); // The invalidation may be waiting there.
+    }
+  }
+
   void drop(Feed feed, long[] ids) {
     for (long id : ids) {
       if (followers.remove(id, feed.number)) {
@@ -215,7 +223,7 @@ final class Copies {
   private int invalidate(Feed feed, long id) {
     feed.followed--;
     followed--;
-    feed.outbox.soon().invalidate(id);
+    (feed.awaited.remove(id) ? feed.outbox.now() : feed.outbox.soon()).invalidate(id);
     return feed.pushes.remove(id);
   }
 

@@ -5,6 +5,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Want;
 import io.oneheap.server.Outboxes.Outbox;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.ArrayDeque;
 import java.util.List;
 
@@ -27,6 +28,9 @@ final class Feed {
 
   /** For followed objects that the node reads steadily: how many more changes to push. */
   final Long2IntOpenHashMap pushes = new Long2IntOpenHashMap(0);
+
+  /** The followed objects whose invalidation will wake a thread. */
+  final LongOpenHashSet awaited = new LongOpenHashSet(0);
 
   private final Copies copies;
   private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();

@@ -250,6 +250,12 @@ final class NodeSession implements ToStripe {
   }
 
   @Override
+  public void await(long id) {
+    Feed feed = feed();
+    active().copies.await(feed, id);
+  }
+
+  @Override
   public void subscribe(long id, int changes) {
     Feed feed = feed();
     active().copies.subscribe(feed, id, changes);

@@ -95,7 +95,7 @@ final class Outboxes {
       return connection.queuedBytes() < ROOM_BYTES;
     }
 
-    private void makeDueNow() {
+    void makeDueNow() {
       if (!isDueNow) {
         isDueNow = true;
         dueNow.add(this);

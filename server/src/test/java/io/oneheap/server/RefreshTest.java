@@ -103,6 +103,21 @@ class RefreshTest {
   }
 
   @Test
+  void anAwaitedInvalidationDoesNotWaitForTheTick() {
+    long first = share("tiny");
+    reader.say(s -> s.await(id(1)));
+    change(1);
+    reader.hears("invalidate #1");
+
+    reader.fetch(id(1), first);
+    reader.hears("copy #1 [1, tiny]");
+    change(2);
+    reader.hearsNothing();
+    reader.say(s -> s.await(id(1)));
+    reader.hears("invalidate #1");
+  }
+
+  @Test
   void aSubscriberGetsAsManyChangesAsItAskedFor() {
     share("tiny");
     reader.say(s -> s.subscribe(id(1), 2));

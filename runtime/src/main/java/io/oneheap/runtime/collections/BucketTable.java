@@ -92,7 +92,8 @@ public final class BucketTable {
   }
 
   long bucketId(long keyHash) {
-    return Ids.bucket(StableHash.combine(keyHash, map.id()));
+    long id = Ids.bucket(StableHash.combine(keyHash, map.id()));
+    return id == Ids.TYPE_TABLE ? id + 1 : id;
   }
 
   /** Returns the first of this map's entries that {@code matches}, or {@link #ABSENT}. */

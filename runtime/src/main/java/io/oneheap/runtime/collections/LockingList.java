@@ -2,6 +2,7 @@ package io.oneheap.runtime.collections;
 
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Mode;
 import java.util.AbstractList;
@@ -71,7 +72,9 @@ final class LockingList<E extends @Nullable Object> extends AbstractList<E>
   }
 
   private List<E> now() {
-    return Collections.unmodifiableList(directed(locked(Mode.READ, range::oneVersion)));
+    Node node = contents().node();
+    Slots version = node.readGuarded(node.strand(), contents().handle());
+    return Collections.unmodifiableList(directed(range.elementsOf(version)));
   }
 
   private <T extends @Nullable Object> T change(Supplier<T> call) {

@@ -257,7 +257,10 @@ class SlotList<E extends @Nullable Object> extends AbstractList<E>
 
   /** Returns a read-only list of the elements now. */
   final List<E> oneVersion() {
-    Slots version = contents.read();
+    return elementsOf(contents.read());
+  }
+
+  final List<E> elementsOf(Slots version) {
     int size = size(version);
     ReadAhead reader = new ReadAhead(contents, 1);
     return new AbstractList<E>() {

@@ -71,7 +71,14 @@ final class Gauge implements Assembly {
       return null;
     }
     return this.<@Nullable T>locked(
-        Mode.WRITE, () -> possible.getAsBoolean() ? change.get() : null);
+        Mode.WRITE,
+        () -> {
+          if (possible.getAsBoolean()) {
+            return change.get();
+          }
+          value(); // Makes the copy clean again, so that the next attempt only reads.
+          return null;
+        });
   }
 
   /** A body that changes something returns a result. */

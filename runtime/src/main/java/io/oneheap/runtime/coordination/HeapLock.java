@@ -100,6 +100,10 @@ public final class HeapLock {
       LostHolds.release(handle);
     } else if (gate == null || mode == Mode.READ) {
       node.release(strand, handle);
+    } else if (holds(Mode.READ) == 0 && !strand.isAtomic()) {
+      node.releaseUnchanged(
+          strand, gate); // First, so that the next writer need not await the save.
+      node.release(strand, handle);
     } else {
       int reads = holds == 1 ? holds(Mode.READ) : 0;
       boolean[] saved = {false};
