@@ -202,16 +202,16 @@ final class ArrayWeaver {
       before.add(argument.load());
       if (!mayBeArray[i]) {
         continue;
+      } else if (call.name.startsWith("deep") && declarer.startsWith("java/util/")) {
+        before.add(Code.hook(Showing.class, "deeplyReadable", OBJECT, OBJECT));
+        before.add(new TypeInsnNode(CHECKCAST, parameters[i].getInternalName()));
+        continue;
       }
       before.add(new InsnNode(DUP));
       if (parameters[i].getSort() != Type.ARRAY
           && !ArrayCallees.mayWriteInside(declarer, call.name)) {
         before.add(Code.hook(Showing.class, "show", VOID_TYPE, OBJECT));
       } else if (ArrayCallees.letsGo(declarer, call.name)) {
-        if (call.name.startsWith("deep")) {
-          before.add(Code.hook(Showing.class, "show", VOID_TYPE, OBJECT));
-          before.add(new InsnNode(DUP));
-        }
         lend(call, argument, before, after);
       } else {
         before.add(new LdcInsnNode(callee));

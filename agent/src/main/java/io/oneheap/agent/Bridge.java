@@ -11,7 +11,6 @@ import java.lang.invoke.MethodHandles.Lookup;
 import java.security.ProtectionDomain;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import org.objectweb.asm.ClassWriter;
@@ -26,7 +25,7 @@ enum Bridge {
   DIVERTS(Predicate.class),
   CALL(Function.class),
   FOR_SERIALIZATION(Function.class),
-  SHOW(Consumer.class),
+  ARRAY_TO_READ(Function.class),
   REFUSE(BiConsumer.class),
   BACKING(Function.class),
   READABLE(Function.class),

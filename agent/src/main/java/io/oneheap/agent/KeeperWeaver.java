@@ -1,13 +1,15 @@
 package io.oneheap.agent;
 
 import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ASTORE;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
-import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.SWAP;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.objectweb.asm.Type;
@@ -19,12 +21,13 @@ import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Guards the JDK's <i>keepers</i>: classes that hold on to an array, which may be shared later.
- * Each time that one takes a shared array from its field, a method that only reads is shown the
- * contents, and any other throws.
+ * Each time that one takes a shared array from its field, a method that only reads gets a copy of
+ * the contents, and any other throws.
  */
 final class KeeperWeaver {
   private static final String LIST = "java/util/Arrays$ArrayList";
@@ -83,7 +86,7 @@ final class KeeperWeaver {
         if (instruction instanceof FieldInsnNode field
             && field.getOpcode() == GETFIELD
             && field.desc.startsWith("[")) {
-          method.instructions.insert(field, mayWrite ? refusal(node.name) : showing());
+          method.instructions.insert(field, mayWrite ? refusal(node.name) : readable(field.desc));
         }
       }
     }
@@ -93,18 +96,28 @@ final class KeeperWeaver {
    * Serialization finds arrays by itself, also in the JDK's collections and in libraries' fields.
    */
   static void weaveSerialization(MethodNode writeArray) {
-    InsnList code = showing();
+    // The stream must note the array's identity before it gets the copy.
+    AbstractInsnNode noted =
+        Arrays.stream(writeArray.instructions.toArray())
+            .filter(each -> each instanceof MethodInsnNode call && call.name.equals("assign"))
+            .findFirst()
+            .orElseThrow(() -> new UnweavableException("writeArray assigns no handle"));
+    InsnList code = readable("java/lang/Object");
     code.insert(new VarInsnNode(ALOAD, 1));
-    code.add(new InsnNode(POP));
-    writeArray.instructions.insert(code);
+    code.add(new VarInsnNode(ASTORE, 1));
+    writeArray.instructions.insert(noted, code);
   }
 
-  private static InsnList showing() {
+  private static InsnList readable(String type) {
     return Code.listOf(
-        new InsnNode(DUP),
-        Bridge.SHOW.load(),
+        Bridge.ARRAY_TO_READ.load(),
         new InsnNode(SWAP),
-        accept("java/util/function/Consumer", "(Ljava/lang/Object;)V"));
+        new MethodInsnNode(
+            INVOKEINTERFACE,
+            "java/util/function/Function",
+            "apply",
+            "(Ljava/lang/Object;)Ljava/lang/Object;"),
+        new TypeInsnNode(CHECKCAST, type));
   }
 
   private static InsnList refusal(String keeper) {
@@ -116,10 +129,10 @@ final class KeeperWeaver {
             "a "
                 + keeper.replace('/', '.')
                 + " that wrapped it before it was shared. Share array.clone()"),
-        accept("java/util/function/BiConsumer", "(Ljava/lang/Object;Ljava/lang/Object;)V"));
-  }
-
-  private static MethodInsnNode accept(String owner, String descriptor) {
-    return new MethodInsnNode(INVOKEINTERFACE, owner, "accept", descriptor);
+        new MethodInsnNode(
+            INVOKEINTERFACE,
+            "java/util/function/BiConsumer",
+            "accept",
+            "(Ljava/lang/Object;Ljava/lang/Object;)V"));
   }
 }

@@ -170,10 +170,7 @@ final class ReflectionWeaver {
       method.instructions.insertBefore(
           call,
           Code.listOf(
-              index.store(),
-              new InsnNode(DUP),
-              Code.hook(Showing.class, "showElements", VOID_TYPE, OBJECT),
-              index.load()));
+              index.store(), Code.hook(Showing.class, "readable", OBJECT, OBJECT), index.load()));
       return;
     }
     // The JDK checks and converts the value by setting it in a scratch array.

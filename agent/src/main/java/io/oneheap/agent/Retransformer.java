@@ -163,20 +163,19 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
       return;
     }
     Predicate<Object> diverts = Diversion::diverts;
-    Consumer<@Nullable Object> show = Showing::showElements;
+    Function<@Nullable Object, @Nullable Object> readable = Showing::readable;
     BiConsumer<@Nullable Object, String> refuse = Unwoven::refuseArray;
     // Loading a class may itself use an atomic or a keeper. So all that they ask is linked first.
     for (Object unshared : List.of(this, new byte[0])) {
-      show.accept(unshared);
       refuse.accept(unshared, "");
-      if (diverts.test(unshared)) {
+      if (diverts.test(unshared) || readable.apply(unshared) != unshared) {
         throw new IllegalStateException("A new object is never shared");
       }
     }
     Bridge.DIVERTS.set(diverts);
     Bridge.CALL.set((Function<@Nullable Object[], @Nullable Object>) Diversion::call);
     Bridge.FOR_SERIALIZATION.set((Function<Object, Object>) Diversion::forSerialization);
-    Bridge.SHOW.set(show);
+    Bridge.ARRAY_TO_READ.set(readable);
     Bridge.REFUSE.set(refuse);
     change(
         List.of(ObjectOutputStream.class),

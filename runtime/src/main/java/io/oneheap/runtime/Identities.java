@@ -40,6 +40,9 @@ final class Identities {
     /** The version that an array's real elements show, if that is known. */
     volatile @Nullable Slots shown;
 
+    /** The last copy that a reader was given. */
+    volatile Showing.@Nullable Copy copy;
+
     /**
      * False once a showing may have overwritten a write that raced the sharing. Guarded by this.
      */
@@ -98,10 +101,6 @@ final class Identities {
   /** Returns null for anything but a shared array. */
   static @Nullable Entry findArray(@Nullable Object object) {
     return object != null && ArrayFilter.mayBeShared(object) ? lookUp(object) : null;
-  }
-
-  static boolean isEmpty() {
-    return SIZE.get() == 0;
   }
 
   static @Nullable Entry lookUp(Object object) {
@@ -203,6 +202,7 @@ final class Identities {
         if (!entry.handle.isCached() && entry.handle.instance() instanceof Anchor anchor) {
           anchor.pinned = null;
           entry.shown = null;
+          entry.copy = null;
         }
       }
     }

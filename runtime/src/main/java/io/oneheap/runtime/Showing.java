@@ -4,10 +4,12 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.Slots;
 import java.lang.reflect.Array;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Deque;
 import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +26,14 @@ public final class Showing {
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
+  /** One version of an array, which nothing changes. */
+  record Copy(Slots version, Object elements) {}
+
   private Showing() {}
 
   /** Precedes a return from a woven method that unwoven code could have called. */
   public static void returning(@Nullable Object value) {
-    if (value != null && value.getClass().isArray()) {
+    if (SharedSorts.mask() != 0 && value != null && value.getClass().isArray()) {
       showUnlessCallerIsWoven(value, 1);
     }
   }
@@ -64,7 +69,7 @@ public final class Showing {
 
   /** Shows an array, and all arrays nested in it. Any other value is left alone. */
   public static void show(@Nullable Object value) {
-    if (value == null || !value.getClass().isArray() || Identities.isEmpty()) {
+    if (SharedSorts.mask() == 0 || value == null || !value.getClass().isArray()) {
       return;
     }
     showElements(value);
@@ -87,7 +92,7 @@ public final class Showing {
   }
 
   /** Shows one array, and none nested in it. */
-  public static void showElements(@Nullable Object array) {
+  private static void showElements(@Nullable Object array) {
     Identities.Entry entry = Identities.findArray(array);
     if (array != null && entry != null) {
       Slots version = Shared.read(entry.handle());
@@ -95,6 +100,46 @@ public final class Showing {
         showVersion(array, entry, version);
       }
     }
+  }
+
+  /**
+   * Returns what code that only reads should use for an array: a copy of this thread's version, if
+   * it is shared. Another thread could show its own version in the real elements meanwhile.
+   */
+  public static @Nullable Object readable(@Nullable Object array) {
+    Identities.Entry entry = Identities.findArray(array);
+    return array == null || entry == null ? array : copyToRead(array, entry);
+  }
+
+  /** Does {@link #readable} for an array and all arrays nested in it. */
+  public static @Nullable Object deeplyReadable(@Nullable Object value) {
+    return SharedSorts.mask() == 0 ? value : deeplyReadable(value, new IdentityHashMap<>(2));
+  }
+
+  private static @Nullable Object deeplyReadable(
+      @Nullable Object value, Map<Object, Object> copies) {
+    Object known = copies.get(value);
+    if (known != null) {
+      return known;
+    }
+    Object readable = readable(value);
+    if (!(readable instanceof Object[] outer) || !mayHoldArrays(outer)) {
+      return readable;
+    }
+    @Nullable Object[] copy = outer.clone();
+    copies.put(value, copy);
+    Arrays.setAll(copy, i -> deeplyReadable(outer[i], copies));
+    return copy;
+  }
+
+  private static Object copyToRead(Object array, Identities.Entry entry) {
+    Slots version = Shared.read(entry.handle());
+    Copy copy = entry.copy;
+    if (copy == null || copy.version() != version) {
+      copy = new Copy(version, showVersion(array, entry, version));
+      entry.copy = copy;
+    }
+    return copy.elements();
   }
 
   /** Throws if the array has been shared without a write just made to its real elements. */
@@ -117,7 +162,8 @@ public final class Showing {
             + " other threads use it.");
   }
 
-  private static void showVersion(Object array, Identities.Entry entry, Slots version) {
+  /** Returns a copy of what it has shown. */
+  private static Object showVersion(Object array, Identities.Entry entry, Slots version) {
     Object contents = Elements.copy(array, version, 0, version.length());
     synchronized (entry) {
       Slots before = entry.shown;
@@ -132,10 +178,11 @@ public final class Showing {
                 + ", and that write is lost. Give such code array.clone().");
       }
     }
+    return contents;
   }
 
   private static boolean mayHoldArrays(Object value) {
-    return value instanceof Object[]
-        && (value.getClass() == Object[].class || value.getClass().getComponentType().isArray());
+    Class<?> element = value.getClass().getComponentType();
+    return element != null && (element.isArray() || element.isAssignableFrom(int[].class));
   }
 }

@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
+import java.io.ByteArrayInputStream;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
+import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
@@ -122,6 +124,36 @@ class RacesIT extends TwoNodes {
                   .hasMessageContaining("HashMap.put");
               assertThat(read.get()).isEqualTo(1);
             });
+  }
+
+  /** The two threads read different versions, so the array's own memory cannot serve both. */
+  @Test
+  void theJdkReadsEachThreadsOwnVersionOfAnArray() {
+    share(() -> new byte[1])
+        .on(
+            alice,
+            bytes -> {
+              AtomicBoolean stop = new AtomicBoolean();
+              FutureTask<Boolean> outsider = new FutureTask<>(() -> alwaysReads(bytes, 0, stop));
+              synchronized (bytes) {
+                bytes[0] = 1;
+                new Thread(outsider).start();
+                boolean sawOwnWrite = alwaysReads(bytes, 1, stop);
+                assertThat(List.of(sawOwnWrite, outsider.get())).containsOnly(true);
+              }
+            });
+  }
+
+  private static boolean alwaysReads(byte[] bytes, int expected, AtomicBoolean stop) {
+    boolean right = true;
+    for (int i = 0; right && i < 50_000 && !stop.get(); i++) {
+      right =
+          Array.getByte(bytes, 0) == expected
+              && new ByteArrayInputStream(bytes).read() == expected
+              && Arrays.deepToString(new Object[] {bytes}).equals("[[" + expected + "]]");
+    }
+    stop.set(true);
+    return right;
   }
 
   /** The first round also races the rewriting of the class. */
