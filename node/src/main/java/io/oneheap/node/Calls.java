@@ -102,12 +102,7 @@ final class Calls {
     }
     // Without a new try, a failover would put every caller in the lock's queue.
     boolean again = call.outlivedConnection && call.answer.length == 0;
-    if (again) {
-      return call(strand, call.lock, call.arguments);
-    } else if (call.answer.length == 0) {
-      node.desks.expect(call.lock);
-    }
-    return call.answer;
+    return again ? call(strand, call.lock, call.arguments) : call.answer;
   }
 
   /** Before a welcome, an expiry follows, and the caller must wait for that to void its copies. */
@@ -115,6 +110,9 @@ final class Calls {
     Call call = open.get(number);
     if (call != null) {
       call.answer = Parcels.read(parcel, node.cache);
+      if (call.answer.length == 0) {
+        node.desks.expect(call.lock);
+      }
       if (welcomed) {
         open.remove(number);
         unconfirmed = true;

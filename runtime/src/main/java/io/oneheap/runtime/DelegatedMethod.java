@@ -95,7 +95,7 @@ public final class DelegatedMethod {
     return (Object) body.invokeExact(target, arguments);
   }
 
-  void warnOnce(String what, Luggage.Stuck cause) {
+  void warnOnce(String what, Exception cause) {
     if (!warned.getAndSet(true)) {
       LOG.log(
           System.Logger.Level.WARNING,

@@ -71,7 +71,7 @@ public final class Delegation {
         parcel[1 + i] = luggage.pack(arguments[i]);
       }
       return parcel;
-    } catch (Luggage.Stuck e) {
+    } catch (Luggage.Stuck | RuntimeException e) {
       method.warnOnce("an argument", e);
       return null;
     }
@@ -111,7 +111,7 @@ public final class Delegation {
         method.staysHere = false;
       }
       return answer;
-    } catch (Luggage.Stuck e) {
+    } catch (Luggage.Stuck | RuntimeException e) { // Packing runs the program's own conversions.
       method.staysHere = true;
       method.warnOnce(thrown == null ? "its result" : "what it throws", e);
       return null;

@@ -10,6 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Passes delegated calls to the nodes that have their locks, and the answers back, during one view.
@@ -38,6 +39,9 @@ final class Calls {
   private final Long2ObjectOpenHashMap<Long2ObjectOpenHashMap<Forward>> forwards =
       new Long2ObjectOpenHashMap<>();
 
+  /** For locks that no node had: the caller that was lately sent to get each. */
+  private final Long2ObjectOpenHashMap<Member> fetchers = new Long2ObjectOpenHashMap<>();
+
   private final ArrayDeque<Departure> departures = new ArrayDeque<>();
   private long nowNanos;
   private long sweptAtNanos;
@@ -59,7 +63,7 @@ final class Calls {
   void call(Member caller, long lock, long number, Input parcel) {
     Answers.checkParcel(parcel, keep); // The holder may have made its report already.
     keep.accept(lock);
-    Feed holder = locks.lastWriter(lock);
+    Feed holder = holderFor(caller, lock);
     if (holder == null || !holder.outbox.hasRoom()) {
       answered(
           caller.incarnation, number, DECLINED); // No node has seen it, so this needs no record.
@@ -71,6 +75,16 @@ final class Calls {
     }
     open.put(number, new Forward(holder, nowNanos));
     holder.outbox.now().serve(lock, caller.incarnation, number, parcel);
+  }
+
+  /** Only the first caller fetches a free lock. If all did, it would visit every one of them. */
+  private @Nullable Feed holderFor(Member caller, long lock) {
+    Feed writer = locks.lastWriter(lock);
+    if (writer != null) {
+      return writer;
+    }
+    Member fetcher = fetchers.putIfAbsent(lock, caller);
+    return fetcher == null || fetcher.life != Member.Life.LIVE ? null : fetcher.feed;
   }
 
   void decline(long caller, long number) {
@@ -123,6 +137,7 @@ final class Calls {
     nowNanos += elapsedNanos;
     if (nowNanos - sweptAtNanos >= SWEEP_NANOS) {
       sweptAtNanos = nowNanos;
+      fetchers.clear();
       declineAll(forward -> nowNanos - forward.atNanos() >= ServerSettings.LEASE_NANOS);
     }
     while (!departures.isEmpty() && nowNanos - departures.getFirst().atNanos() >= keptNanos) {

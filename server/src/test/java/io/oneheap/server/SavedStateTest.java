@@ -10,6 +10,8 @@ import io.oneheap.protocol.Output;
 import io.oneheap.replication.StateMachine;
 import io.oneheap.store.ObjectStore;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
@@ -59,6 +61,22 @@ class SavedStateTest {
     assertThat(copy.graceNanos()).isEqualTo(5);
     assertThat(copy.store().stamp(id(1))).isEqualTo(10);
     assertThat(copy.roster().live(7).lastBatch()).isEqualTo(1);
+  }
+
+  @Test
+  void aSnapshotKeepsWhichCallsAreAnsweredConfirmedAndForgotten() {
+    apply(state, out -> Records.join(out, 7, "n"));
+    apply(state, out -> SavedAnswers.confirm(out, 7, 3, new long[] {1, 2}));
+    apply(state, out -> SavedAnswers.decline(out, 7, 1));
+    apply(state, out -> SavedAnswers.forget(out, 8));
+
+    SavedState copy = restored(state.snapshot());
+    apply(copy, out -> SavedAnswers.decline(out, 7, 2));
+    apply(copy, out -> SavedAnswers.decline(out, 7, 3));
+    List<Long> answered = new ArrayList<>();
+    copy.answers().forEachOf(7, (caller, number, parcel) -> answered.add(number));
+    assertThat(answered).containsExactlyInAnyOrder(1L, 2L);
+    assertThat(copy.answers().hasForgotten(8)).isTrue();
   }
 
   @Test
