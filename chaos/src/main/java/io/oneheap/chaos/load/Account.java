@@ -2,6 +2,7 @@ package io.oneheap.chaos.load;
 
 import io.oneheap.Delegated;
 import io.oneheap.chaos.history.Call;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -15,6 +16,8 @@ final class Account {
   /** No call has this id. */
   private static final long GARBLED = -1;
 
+  private static final int TRAIL_LENGTH = 160;
+
   long balance;
   Page page = new Page(null, Call.NOBODY);
 
@@ -23,8 +26,13 @@ final class Account {
 
   private long writer = Call.NOBODY;
   private Receipt receipt = new Receipt(Call.NOBODY);
-  private final long[] cell = {Call.NOBODY};
   private final Map<Long, String> notes = new HashMap<>(Map.of(Call.NOBODY, ""));
+
+  /**
+   * Each write changes one place and the first, so that their exclusive or is the last writer. It
+   * is large enough to be refreshed by patches, and a step that one lacks garbles it.
+   */
+  private final long[] trail = new long[TRAIL_LENGTH];
 
   /** A new object for each write. */
   private static final class Receipt {
@@ -62,16 +70,17 @@ final class Account {
     notes.put(id, "paid " + amount);
     balance += amount;
     page = page.append(id);
+    trail[1 + (int) (id % (TRAIL_LENGTH - 1))] ^= id;
+    trail[0] ^= writer;
     writer = id;
     receipt = new Receipt(id);
-    cell[0] = id;
   }
 
   long lastWriter(int view) {
     return switch (view) {
       case 0 -> writer;
       case 1 -> receipt.writer;
-      case 2 -> cell[0];
+      case 2 -> Arrays.stream(trail.clone()).reduce(Call.NOBODY, (one, other) -> one ^ other);
       case 3 -> page.last();
       default -> {
         Object[] keys = notes.keySet().toArray();
