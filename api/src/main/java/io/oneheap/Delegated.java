@@ -11,7 +11,7 @@ import java.lang.annotation.Target;
  * so that a lock which many nodes want need not move between them.
  *
  * <p>A call takes effect exactly once, and returns when that is saved. The body may run on another
- * node and thread, and may run twice, so it should use only shared objects and its arguments. It
+ * node and thread, and more than once, so it should use only shared objects and its arguments. It
  * may not wait, or take another shared lock.
  */
 @Documented

@@ -172,20 +172,25 @@ final class Desk {
 
   /** Returns false if the run must wait for the lease, or for room. */
   private boolean publish(Run run) {
-    boolean published = false;
+    boolean failed = false;
     try {
       if (!run.undone && !run.results.isEmpty()) {
         if (!sections.finish(strand, sections.mayGoOn(strand) && node.batches.hasRoom(strand))) {
           return false;
         }
-        published = publishNow(run);
+        failed = !publishNow(run);
       }
     } catch (HeapException e) {
-      run.undo(); // The section has failed, so the desk lets go of the lock next.
+      failed = true; // So has the section, and the desk lets go of the lock next.
     }
     ended = null;
     node.batches.dropDrafts(strand);
-    (published ? run.declined : run.calls).forEach(this::decline);
+    (failed ? run.calls : run.declined).forEach(this::decline);
+    for (int i = run.calls.size() - 1; run.undone && i >= 0; i--) {
+      if (!run.declined.contains(run.calls.get(i))) {
+        queue.addFirst(run.calls.get(i));
+      }
+    }
     return true;
   }
 

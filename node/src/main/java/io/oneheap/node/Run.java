@@ -68,8 +68,11 @@ public final class Run {
     declined.add(calls.get(position()));
   }
 
-  /** Drops what every body has written, and leaves all the calls to their callers. */
+  /** Declines a call whose body has started. All writes are dropped, so the others run again. */
   public void undo() {
+    if (next() != null) {
+      decline();
+    }
     undone = true;
   }
 
