@@ -46,6 +46,28 @@ accesses with no tree and no frame analysis.
 The two unshared programs have a target of 5%. Their medians miss it and their best rounds meet it,
 so they need a quiet machine before anything is concluded.
 
+### A second attempt at the start
+
+These are wall times from launch to exit. The variants ran side by side on four cores each, taking
+turns on them, on a busy machine. Each row is the mean of nine or ten starts against no agent.
+
+| Variant | Added |
+|---|---|
+| An agent that does nothing | -2%, which is the noise |
+| The weaver above | 31% |
+| With the guards for keepers, native methods and loaders | 36%, 38% |
+| With a survey that decodes less | 33% |
+| With a thread that links the passes meanwhile | 29% |
+| With that thread also running the passes 40 times, to warm the JIT | 33%. Dropped |
+| **The linking thread, fewer methods chosen, and one transformer instead of two** | 28%, 31% |
+| The same, with the weaver excluded from C2 by a directives file | 25%. Dropped: an agent can set that only through internals |
+
+So this won back what the new guards cost, and no more. The profile is flat: 790 classes and 264,000
+instructions go through ASM, which takes about 250 ms even warm. Reading class files looked like a
+sixth of the cost, but most of that was opening jars, which the application would have done anyway.
+Patching bytes is still the next step. From the profile it would reach about 22%, since methods that
+lock would stay on ASM, and it would be a second weaver.
+
 ## A write that races the sharing
 
 The sharer sets the handle and then compares the real fields with its image. A setter now writes the
@@ -56,8 +78,7 @@ shared. Setting that flag stops every thread once, which covers a write that was
 The first version repeated a late write through the shared path. The new test caught it throwing
 "nothing changed" for a write that the image had included. It now repeats only a write that is missing.
 
-Array elements have no such check. It would keep the JIT from optimising every array loop in every
-library, so that race is still reported only in part.
+Arrays and collections got [the same check later](weaving-unwoven-code.md).
 
 ## Other tools
 
