@@ -6,11 +6,14 @@ import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ASTORE;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.RETURN;
 
 import io.oneheap.runtime.collections.Peers;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collection;
 import java.util.EnumSet;
 import java.util.Iterator;
@@ -21,6 +24,7 @@ import java.util.Spliterator;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Label;
 import org.objectweb.asm.Type;
@@ -41,10 +45,11 @@ final class PeerWeaver {
   private static final Type FUNCTION = Type.getType(Function.class);
   private static final String ENUM_SET = "java/util/EnumSet";
   private static final String OUTER = "this$0";
-  private static final Set<String> WRITES =
-      Set.of("add", "addAll", "clear", "remove", "removeAll", "retainAll");
+  private static final String BIT_SET = "java/util/BitSet";
+  private static final Pattern WRITES =
+      Pattern.compile("(add|and|clear|flip|or|remove|retain|set|xor).*");
   private static final Set<String> PEER_TYPES =
-      Set.of("java/util/BitSet", "java/util/Collection", "java/util/EnumMap", "java/util/Map");
+      Set.of(BIT_SET, "java/util/Collection", "java/util/EnumMap", "java/util/Map");
 
   private PeerWeaver() {}
 
@@ -83,25 +88,30 @@ final class PeerWeaver {
 
   static void weave(ClassNode node) {
     for (MethodNode method : node.methods) {
-      if ((method.access & (ACC_PUBLIC | ACC_STATIC | ACC_ABSTRACT | ACC_BRIDGE)) != ACC_PUBLIC) {
-        continue;
+      if (method.name.equals("clone") || method.name.equals("writeObject")) {
+        if (node.name.equals(ENUM_SET) || node.name.equals(BIT_SET)) {
+          runOnACopy(node, method);
+        }
+      } else if ((method.access & (ACC_PUBLIC | ACC_STATIC | ACC_ABSTRACT | ACC_BRIDGE))
+          == ACC_PUBLIC) {
+        weave(node, method);
       }
-      if (node.nestHostClass != null) {
-        beforeReturns(method, code -> loadOuter(code, node));
-      } else if (node.name.equals("java/util/PriorityQueue")) {
-        if ((method.access & ACC_FINAL) != 0) {
-          forwardIfShared(method);
-        }
-      } else if (method.name.equals("clone")) {
-        if (node.name.equals(ENUM_SET)) {
-          cloneACopy(method);
-        }
-      } else {
-        readCopiesOfPeers(method);
-        if (node.superName.equals(ENUM_SET)) {
-          beforeReturns(method, GeneratorAdapter::loadThis);
-          forwardIfShared(method);
-        }
+    }
+  }
+
+  private static void weave(ClassNode node, MethodNode method) {
+    if (node.nestHostClass != null) {
+      beforeReturns(method, code -> loadOuter(code, node));
+    } else if (node.name.equals("java/util/PriorityQueue")) {
+      if ((method.access & ACC_FINAL) != 0) {
+        forwardIfShared(method, Collection.class);
+      }
+    } else {
+      readCopiesOfPeers(method);
+      boolean bits = node.name.equals(BIT_SET);
+      if ((bits || node.superName.equals(ENUM_SET)) && !method.name.equals("<init>")) {
+        beforeReturns(method, GeneratorAdapter::loadThis);
+        forwardIfShared(method, bits ? BitSet.class : Collection.class);
       }
     }
   }
@@ -126,7 +136,7 @@ final class PeerWeaver {
                 code -> {
                   Bridge.REQUIRE_PLAIN.load().accept(code);
                   loadCollection.accept(code);
-                  code.push(WRITES.contains(method.name));
+                  code.push(WRITES.matcher(method.name).matches());
                   code.valueOf(Type.BOOLEAN_TYPE);
                   code.invokeInterface(Type.getType(BiConsumer.class), ACCEPT);
                 }));
@@ -134,7 +144,7 @@ final class PeerWeaver {
     }
   }
 
-  private static void forwardIfShared(MethodNode method) {
+  private static void forwardIfShared(MethodNode method, Class<?> backing) {
     prepend(
         method,
         code -> {
@@ -144,21 +154,23 @@ final class PeerWeaver {
           code.invokeInterface(FUNCTION, APPLY);
           code.dup();
           code.ifNull(plain);
-          code.checkCast(Type.getType(Collection.class));
+          code.checkCast(Type.getType(backing));
           code.loadArgs();
           String erased = method.desc.replace("java/lang/Enum", "java/lang/Object");
-          code.invokeInterface(Type.getType(Collection.class), new Method(method.name, erased));
+          int opcode = backing.isInterface() ? INVOKEINTERFACE : INVOKEVIRTUAL;
+          code.visitMethodInsn(
+              opcode, Type.getInternalName(backing), method.name, erased, backing.isInterface());
           code.returnValue();
           code.mark(plain);
           code.pop();
         });
   }
 
-  private static void cloneACopy(MethodNode clone) {
+  private static void runOnACopy(ClassNode node, MethodNode method) {
     prepend(
-        clone,
+        method,
         code -> {
-          readable(code, code::loadThis, Type.getObjectType(ENUM_SET));
+          readable(code, code::loadThis, Type.getObjectType(node.name));
           code.visitVarInsn(ASTORE, 0);
         });
   }

@@ -6,6 +6,7 @@ import io.oneheap.node.Slots;
 import io.oneheap.runtime.atomics.AtomicCatalog;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -13,8 +14,8 @@ import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The handles of shared arrays, atomics, enum sets and plain objects, which have no field to hold
- * one.
+ * The handles of shared arrays, atomics, enum and bit sets and plain objects, which have no field
+ * to hold one.
  *
  * <p>This table holds an instance weakly and its handle strongly. If the handle held the instance
  * too, neither could ever be collected. So it holds an {@link Anchor}, which is strong only while
@@ -94,7 +95,10 @@ final class Identities {
     Class<?> type = object.getClass();
     boolean possible =
         anyPlainObjects
-            && (type == Object.class || AtomicCatalog.covers(type) || object instanceof EnumSet);
+            && (type == Object.class
+                || AtomicCatalog.covers(type)
+                || object instanceof EnumSet
+                || type == BitSet.class);
     return possible ? lookUp(object) : null;
   }
 

@@ -4,7 +4,6 @@ import io.oneheap.node.Slots;
 import io.oneheap.runtime.PrivateFields;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Constructor;
-import java.util.BitSet;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -43,11 +42,7 @@ final class Blanks {
 
   /** Returns an unshared copy in the shell's class, or in the JDK's. Generated code calls this. */
   static Object copy(Shell shell, Class<?> type) {
-    if (shell instanceof BitSet bits) {
-      BitSet copy = (BitSet) Calls.construct(Calls.constructor(type));
-      copy.or(BitSet.valueOf(bits.toLongArray()));
-      return copy;
-    } else if (shell instanceof EnumMap || keepsAccessOrder(shell)) {
+    if (shell instanceof EnumMap || keepsAccessOrder(shell)) {
       Map<Object, Object> copy =
           shell instanceof EnumMap ? enumMap(type, keyTypeOf(shell)) : accessOrdered(type);
       ((Map<?, ?>) shell).forEach(copy::put);

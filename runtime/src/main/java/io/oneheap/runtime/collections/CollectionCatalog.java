@@ -20,6 +20,8 @@ public final class CollectionCatalog implements Catalog {
   public @Nullable Kind kindOf(Class<?> type) {
     if (EnumSet.class.isAssignableFrom(type)) {
       return EnumSetKind.INSTANCE;
+    } else if (type == BitSet.class) {
+      return BitSetKind.INSTANCE;
     }
     return Shell.class.isAssignableFrom(type)
         ? kindNamed(type.getSuperclass().getName())
@@ -28,7 +30,8 @@ public final class CollectionCatalog implements Catalog {
 
   @Override
   public @Nullable Kind kindNamed(String name) {
-    return Stream.<Kind>concat(Synchronized.ALL.stream(), Stream.of(EnumSetKind.INSTANCE))
+    return Stream.<Kind>concat(
+            Synchronized.ALL.stream(), Stream.of(EnumSetKind.INSTANCE, BitSetKind.INSTANCE))
         .filter(kind -> kind.name().equals(name))
         .findAny()
         .orElse(Substitute.named(name));
@@ -57,11 +60,8 @@ public final class CollectionCatalog implements Catalog {
         String name = base.getSimpleName();
         return base == type
             ? ("It was created outside the woven packages, where changes to it cannot be tracked."
-                    + " Store a copy, %s, or add its creator to the agent's packages.")
-                .formatted(
-                    type == BitSet.class
-                        ? "BitSet.valueOf(it.toLongArray())"
-                        : "new " + name + "<>(it)")
+                    + " Store a copy, new %s<>(it), or add its creator to the agent's packages.")
+                .formatted(name)
             : "Keep the elements in a field that holds a plain %s, and do not extend it."
                 .formatted(name);
       }

@@ -1,8 +1,5 @@
 package io.oneheap.runtime.collections;
 
-import java.nio.ByteBuffer;
-import java.nio.LongBuffer;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -52,28 +49,6 @@ public final class CollectionHooks {
 
   public static <E> LinkedHashSet<E> newLinkedHashSet(int expected) {
     return Substitute.LINKED_SET.createFor(expected);
-  }
-
-  public static BitSet valueOf(long[] bits) {
-    return shareable(BitSet.valueOf(bits));
-  }
-
-  public static BitSet valueOf(byte[] bits) {
-    return shareable(BitSet.valueOf(bits));
-  }
-
-  public static BitSet valueOf(LongBuffer bits) {
-    return shareable(BitSet.valueOf(bits));
-  }
-
-  public static BitSet valueOf(ByteBuffer bits) {
-    return shareable(BitSet.valueOf(bits));
-  }
-
-  private static BitSet shareable(BitSet plain) {
-    BitSet bits = Substitute.BIT_SET.create();
-    bits.or(plain);
-    return bits;
   }
 
   public static <E> Collection<E> synchronizedCollection(Collection<E> wrapped) {

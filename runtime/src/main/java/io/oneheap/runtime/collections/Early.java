@@ -6,7 +6,6 @@ import io.oneheap.runtime.Shared;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collection;
 import java.util.ConcurrentModificationException;
 import java.util.Enumeration;
@@ -156,10 +155,6 @@ final class Early {
     return Shared.isSlotValue(value)
         ? Objects.equals(value, slotValue)
         : value == Shared.decode(slotValue);
-  }
-
-  static Iterator<Long> words(long[] bits) {
-    return Arrays.stream(bits).iterator();
   }
 
   static RuntimeException outdated() {

@@ -34,17 +34,24 @@ public final class Peers {
       return shell.oneheapBacking();
     }
     Handle handle = handleOfSet(collection);
-    return handle == null ? null : EnumSetKind.back(handle);
+    if (handle == null) {
+      return null;
+    }
+    return collection instanceof BitSet ? BitSetKind.back(handle) : EnumSetKind.back(handle);
   }
 
   /** Returns an object whose private state is right: this one, or a copy if it is shared. */
   public static @Nullable Object readable(@Nullable Object peer) {
     if (peer instanceof Shell shell) {
-      boolean read = shell instanceof BitSet || shell instanceof EnumMap;
-      return read && shell.oneheapBacking() != null ? shell.writeReplace() : peer;
+      return shell instanceof EnumMap && shell.oneheapBacking() != null
+          ? shell.writeReplace()
+          : peer;
     }
     Handle handle = handleOfSet(peer);
-    return handle == null ? peer : EnumSetKind.copyOf(handle);
+    if (handle == null) {
+      return peer;
+    }
+    return peer instanceof BitSet ? BitSetKind.back(handle).copy() : EnumSetKind.copyOf(handle);
   }
 
   /** Follows a use of a collection's private state, and throws if that was no longer its state. */
@@ -58,6 +65,6 @@ public final class Peers {
   }
 
   private static @Nullable Handle handleOfSet(@Nullable Object object) {
-    return object instanceof EnumSet ? Shared.handleOf(object) : null;
+    return object instanceof EnumSet || object instanceof BitSet ? Shared.handleOf(object) : null;
   }
 }

@@ -20,7 +20,6 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.BitSet;
 import java.util.Comparator;
 import java.util.Deque;
 import java.util.HashSet;
@@ -92,10 +91,7 @@ final class ShellGenerator {
   }
 
   /** The JDK class's type parameters, which libraries expect of a collection's {@code getClass}. */
-  private @Nullable String signature() {
-    if (plainType.getTypeParameters().length == 0) {
-      return null;
-    }
+  private String signature() {
     StringBuilder declared = new StringBuilder();
     StringBuilder passed = new StringBuilder();
     for (var parameter : plainType.getTypeParameters()) {
@@ -172,10 +168,6 @@ final class ShellGenerator {
             Method entries = ownEntrySet();
             callSuper(code, entries.getName(), Type.getMethodDescriptor(entries));
             code.visitMethodInsn(INVOKEINTERFACE, "java/util/Set", "iterator", iterator, true);
-          } else if (plainType == BitSet.class) {
-            callSuper(code, "toLongArray", "()[J");
-            call(
-                code, INVOKESTATIC, Type.getType(Early.class), "words", "([J)Ljava/util/Iterator;");
           } else {
             callSuper(code, "iterator", iterator);
           }

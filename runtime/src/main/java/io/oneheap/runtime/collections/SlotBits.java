@@ -10,10 +10,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * A {@link BitSet} with 64 bits to a slot. The last slot is never zero. A change writes only the
- * words that differ, and what has to read every word is left to a copy in the JDK's class.
+ * words that differ, and what has to read every word is left to a copy in the JDK's class. It
+ * extends that class only so that the JDK can call it.
  */
-@SuppressWarnings("UnnecessaryLambda")
-final class SlotBits implements Backing {
+@SuppressWarnings({"UnnecessaryLambda", "serial"})
+final class SlotBits extends BitSet {
   private static final LongBinaryOperator SET = (word, mask) -> word | mask;
   private static final LongBinaryOperator CLEAR = (word, mask) -> word & ~mask;
   private static final LongBinaryOperator FLIP = (word, mask) -> word ^ mask;
@@ -21,12 +22,8 @@ final class SlotBits implements Backing {
   private final Contents contents;
 
   SlotBits(Contents contents) {
+    super(0);
     this.contents = contents;
-  }
-
-  @Override
-  public Contents contents() {
-    return contents;
   }
 
   private static long word(Slots version, int index) {
@@ -89,22 +86,27 @@ final class SlotBits implements Backing {
     change(0, end, word -> word < masks.length ? masks[word] : 0, how);
   }
 
+  @Override
   public void set(int index) {
     change(index, SET);
   }
 
+  @Override
   public void set(int index, boolean value) {
     change(index, value ? SET : CLEAR);
   }
 
+  @Override
   public void set(int from, int to) {
     change(from, to, SET);
   }
 
+  @Override
   public void set(int from, int to, boolean value) {
     change(from, to, value ? SET : CLEAR);
   }
 
+  @Override
   public void clear() {
     int words = contents.read().length();
     if (words > 0) {
@@ -112,50 +114,62 @@ final class SlotBits implements Backing {
     }
   }
 
+  @Override
   public void clear(int index) {
     change(index, CLEAR);
   }
 
+  @Override
   public void clear(int from, int to) {
     change(from, to, CLEAR);
   }
 
+  @Override
   public void flip(int index) {
     change(index, FLIP);
   }
 
+  @Override
   public void flip(int from, int to) {
     change(from, to, FLIP);
   }
 
+  @Override
   public void and(BitSet other) {
     change(other, (word, mask) -> word & mask);
   }
 
+  @Override
   public void andNot(BitSet other) {
     change(other, CLEAR);
   }
 
+  @Override
   public void or(BitSet other) {
     change(other, SET);
   }
 
+  @Override
   public void xor(BitSet other) {
     change(other, FLIP);
   }
 
+  @Override
   public boolean get(int index) {
     return (word(contents.read(), requireIndex(index) / Long.SIZE) & 1L << index) != 0;
   }
 
+  @Override
   public BitSet get(int from, int to) {
     return copy().get(from, to);
   }
 
+  @Override
   public int nextSetBit(int from) {
     return next(from, 0);
   }
 
+  @Override
   public int nextClearBit(int from) {
     return next(from, -1L);
   }
@@ -174,11 +188,13 @@ final class SlotBits implements Backing {
     return -1;
   }
 
+  @Override
   public int previousSetBit(int from) {
     Slots version = contents.read();
     return previous(version, (int) Math.min(from, (long) version.length() * Long.SIZE), 0);
   }
 
+  @Override
   public int previousClearBit(int from) {
     return previous(contents.read(), from, -1L);
   }
@@ -197,18 +213,22 @@ final class SlotBits implements Backing {
     return -1;
   }
 
+  @Override
   public int length() {
     return previousSetBit(Integer.MAX_VALUE) + 1;
   }
 
+  @Override
   public int size() {
     return Math.max(1, contents.read().length()) * Long.SIZE;
   }
 
+  @Override
   public boolean isEmpty() {
     return contents.read().length() == 0;
   }
 
+  @Override
   public long[] toLongArray() {
     Slots version = contents.read();
     long[] words = new long[version.length()];
@@ -216,29 +236,33 @@ final class SlotBits implements Backing {
     return words;
   }
 
-  private BitSet copy() {
+  BitSet copy() {
     return BitSet.valueOf(toLongArray());
   }
 
+  @Override
   public byte[] toByteArray() {
     return copy().toByteArray();
   }
 
+  @Override
   public int cardinality() {
     return copy().cardinality();
   }
 
+  @Override
   public boolean intersects(BitSet other) {
     return copy().intersects(other);
   }
 
+  @Override
   public IntStream stream() {
     return copy().stream();
   }
 
   @Override
   public boolean equals(@Nullable Object other) {
-    return isBackingOf(other) || copy().equals(other);
+    return copy().equals(other);
   }
 
   @Override

@@ -73,8 +73,6 @@ record Storage(
       new Storage(
           SlotHeap.class, SlotHeap::new, queue -> headed(comparator(queue), elements(queue)));
 
-  static final Storage BITS = new Storage(SlotBits.class, SlotBits::new, Storage::elements);
-
   static final Storage BUCKETS =
       new Storage(
           BucketMap.class,

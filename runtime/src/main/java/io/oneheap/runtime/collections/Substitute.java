@@ -7,7 +7,6 @@ import io.oneheap.runtime.Kind;
 import java.lang.reflect.Constructor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.BitSet;
 import java.util.Collection;
 import java.util.EnumMap;
 import java.util.HashMap;
@@ -40,8 +39,6 @@ public final class Substitute implements Kind {
   static final Substitute CONCURRENT_SET =
       new Substitute(ConcurrentKeySet.class, Storage.BUCKET_SET);
 
-  static final Substitute BIT_SET = new Substitute(BitSet.class, Storage.BITS);
-
   static final List<Substitute> ALL =
       List.of(
           ARRAY_LIST,
@@ -51,7 +48,6 @@ public final class Substitute implements Kind {
           LINKED_SET,
           CONCURRENT_MAP,
           CONCURRENT_SET,
-          BIT_SET,
           new Substitute(EnumMap.class, Storage.BY_CONSTANT),
           new Substitute(PriorityQueue.class, Storage.HEAP),
           new Substitute(LinkedList.class, Storage.LINKED_LIST),
@@ -142,9 +138,7 @@ public final class Substitute implements Kind {
   }
 
   private void watchPeers() {
-    if (plainType == BitSet.class
-        || plainType == EnumMap.class
-        || plainType == PriorityQueue.class) {
+    if (plainType == EnumMap.class || plainType == PriorityQueue.class) {
       Peers.watch(plainType);
     }
   }

@@ -56,7 +56,7 @@ class EveryMethodIT {
     node.run(
         heap -> {
           Shelf shelf = Shelf.of(heap, species.name());
-          Class<?> jdkClass = species.create().getClass().getSuperclass();
+          Class<?> jdkClass = species.jdkClass();
           Set<String> refused = new TreeSet<>();
           for (Method method : instanceMethods(jdkClass)) {
             String expected = outcome(species, fill(species, plain(species, jdkClass)), method);
@@ -87,7 +87,7 @@ class EveryMethodIT {
     node.run(
         heap -> {
           Shelf shelf = Shelf.of(heap, species.name());
-          Class<?> jdkClass = species.create().getClass().getSuperclass();
+          Class<?> jdkClass = species.jdkClass();
           List<List<Method>> paths = pathsToViews(jdkClass, 3);
           assertThat(paths).hasSizeGreaterThan(2);
           synchronized (shelf) {
@@ -96,11 +96,11 @@ class EveryMethodIT {
                 if (method.equals(Collection.class.getMethod("hashCode"))) {
                   continue; // A map's values hash by identity.
                 }
-                Object plain = fill(species, plain(species, jdkClass));
-                String expected = outcome(species, follow(plain, path), method) + plain;
-                if (expected.contains("ClassCastException")) {
+                if (path.toString().contains("EntrySet") && method.getName().startsWith("add")) {
                   continue; // The sample argument is not an entry.
                 }
+                Object plain = fill(species, plain(species, jdkClass));
+                String expected = outcome(species, follow(plain, path), method) + plain;
                 Object shared = fill(species, species.create());
                 Object early = follow(shared, path);
                 shelf.share(shared);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import com.google.common.collect.testing.AnEnum;
 import com.google.common.testing.SerializableTester;
+import com.google.gson.Gson;
 import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
@@ -81,7 +82,7 @@ class OneNodeIT {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.MATCH_NONE,
-      names = {"SYNCHRONIZED_.*", ".*ENUM_SET"})
+      names = {"SYNCHRONIZED_.*", ".*ENUM_SET", "BIT_SET"})
   void noPublicMethodFallsThroughToTheEmptySuperclass(Species species) {
     node.run(
         heap -> {
@@ -309,6 +310,8 @@ class OneNodeIT {
             share(heap, List.of(months, fixed, bits));
             bits.set(70);
           }
+          assertThat(new Gson().toJson(share(heap, BitSet.valueOf(new long[] {5}))))
+              .isEqualTo("[1,0,1]");
           months.add(Month.APRIL);
           assertThat(SerializableTester.reserialize(List.of(months, fixed, bits)))
               .hasToString("[[APRIL, MAY], [JUNE], {70}]");
@@ -325,7 +328,7 @@ class OneNodeIT {
           Object shared = share(heap, species.create());
           assertThatThrownBy(() -> species.add(shared, 1))
               .isInstanceOf(UnlockedWriteException.class)
-              .hasMessageContaining(shared.getClass().getSuperclass().getName());
+              .hasMessageContaining(species.jdkClass().getName());
           assertThat(shared.toString()).hasSize(2);
         });
   }
@@ -404,7 +407,6 @@ class OneNodeIT {
           assertRefused(() -> share(heap, (Runnable) () -> {}), "A lambda can be shared only");
           assertRefused(() -> share(heap, new EnumMap<>(AnEnum.class)), "agent's packages");
           assertRefused(() -> share(heap, EnumSet.noneOf(AnEnum.class)), "agent's packages");
-          assertRefused(() -> share(heap, new BitSet().get(0, 1)), "BitSet.valueOf");
           assertRefused(
               () -> share(heap, Collections.synchronizedMap(new HashMap<>()).keySet()),
               "Store a copy");

@@ -56,6 +56,11 @@ enum Species {
     return (T) maker.get();
   }
 
+  /** On a node, returns the public class that the instances stand for. */
+  Class<?> jdkClass() {
+    return this == BIT_SET ? BitSet.class : create().getClass().getSuperclass();
+  }
+
   boolean isOfConstants() {
     return name().contains("ENUM");
   }
