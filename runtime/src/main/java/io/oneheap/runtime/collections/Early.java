@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections;
 
+import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.JdkInternals;
 import io.oneheap.runtime.Shared;
@@ -168,6 +169,13 @@ final class Early {
         "The collection became shared during a call of "
             + call
             + ", which may or may not have taken effect. Share it before other threads use it.");
+  }
+
+  /** The heap's own errors come from a nested call that already went to the backing. */
+  static RuntimeException failedDuring(RuntimeException cause, String call) {
+    return cause instanceof HeapException
+        ? cause
+        : (RuntimeException) sharedDuring(call).initCause(cause);
   }
 
   static RuntimeException notOnceShared(String call) {

@@ -187,7 +187,6 @@ final class ShellGenerator {
     loadBacking(code);
     code.ifNonNull(shared);
     whilePlain(code, method, shared);
-    code.returnValue();
     code.mark(shared);
     onceShared(code, method);
   }
@@ -201,9 +200,36 @@ final class ShellGenerator {
     // A bridge method of the superclass would call back into this class, so go past it.
     Method narrowest =
         Objects.requireNonNull(target(plainType, method, method.getParameterTypes()));
+    Label start = new Label();
+    Label end = new Label();
+    Label threw = new Label();
+    code.visitTryCatchBlock(start, end, threw, Type.getInternalName(RuntimeException.class));
+    code.mark(start);
     callSuper(code, method.getName(), Type.getMethodDescriptor(narrowest));
+    code.mark(end);
     checkStillPlain(code, method, shared);
     guardResult(code, method);
+    code.returnValue();
+    code.mark(threw);
+    rethrowIfStillPlain(code, method, shared);
+  }
+
+  /** Sharing empties the superclass, so a call under way may fail as if it were empty. */
+  private void rethrowIfStillPlain(GeneratorAdapter code, Method method, Label redo) {
+    Label stillPlain = new Label();
+    loadBacking(code);
+    code.ifNull(stillPlain);
+    if (isSafeToRedo(method)) {
+      code.pop();
+      code.goTo(redo);
+    } else {
+      code.push(plainType.getSimpleName() + "." + method.getName());
+      String descriptor =
+          "(Ljava/lang/RuntimeException;Ljava/lang/String;)Ljava/lang/RuntimeException;";
+      call(code, INVOKESTATIC, Type.getType(Early.class), "failedDuring", descriptor);
+    }
+    code.mark(stillPlain);
+    code.throwException();
   }
 
   /** Another thread may have shared the collection in mid-call, and missed or hidden an entry. */
