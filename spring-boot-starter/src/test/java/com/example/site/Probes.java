@@ -16,6 +16,7 @@ import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.health.contributor.HealthIndicator;
+import org.springframework.util.MultiValueMap;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
 
@@ -150,6 +151,22 @@ class Probes {
         return seen + " " + sessions.withLock(session.getId(), locked -> cart.increment());
       }
     };
+  }
+
+  @GetMapping("/tagLater")
+  Callable<String> tagLater(HttpSession session) {
+    MultiValueMap<String, Object> tags = sessionAttribute(session, "tags");
+    return () -> {
+      Site.note("waiting " + session.getId());
+      gate.acquire();
+      tags.add("all", "late");
+      return "done";
+    };
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T> T sessionAttribute(HttpSession session, String name) {
+    return (T) session.getAttribute(name);
   }
 
   @GetMapping("/release")

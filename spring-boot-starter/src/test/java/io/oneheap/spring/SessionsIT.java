@@ -250,6 +250,22 @@ class SessionsIT {
   }
 
   @Test
+  void anAsynchronousChangeToACopyIsSaved_orFailsIfItWouldUndoAnother() {
+    user.get(a, "/tag?tag=one");
+    a.get("/release");
+    user.get(a, "/tagLater");
+    assertThat(user.get(b, "/tag?tag=two")).isEqualTo("[one, late, two]");
+
+    String waiting = "waiting " + user.get(a, "/id");
+    var later = user.send(user.request(a, "/tagLater"), BodyHandlers.ofString());
+    await(() -> a.events(waiting) == 2);
+    user.get(b, "/tag?tag=three");
+    a.get("/release");
+    assertThat(later.join().statusCode()).isEqualTo(500);
+    assertThat(user.get(a, "/tag?tag=four")).isEqualTo("[one, late, two, three, four]");
+  }
+
+  @Test
   void aRequestThatCannotGetTheLockIsToldToRetry() throws IOException {
     user.get(a, "/open?lines=0");
     try (InputStream held =
@@ -333,13 +349,13 @@ class SessionsIT {
         .doesNotContain("\tat ");
   }
 
-  /** Finds the node that expires sessions, by letting one expire. */
+  /** Finds the node that expires sessions, letting one expire if none has. */
   private static SiteNode sweeper() {
-    Client client = new Client();
-    String event = "destroyed " + client.get(a, "/open?lines=0");
-    client.get(a, "/timeout?seconds=1");
-    await(() -> onBoth(event) > 0);
-    return a.events(event) > 0 ? a : b;
+    if (onBoth(EXPIRED) == 0) {
+      new Client().get(a, "/timeout?seconds=1");
+      await(() -> onBoth(EXPIRED) > 0);
+    }
+    return a.events(EXPIRED) > 0 ? a : b;
   }
 
   private static long objects() {

@@ -1,5 +1,6 @@
 package io.oneheap.spring.copy;
 
+import java.util.ConcurrentModificationException;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
@@ -45,13 +46,18 @@ public final class Watch {
     return root;
   }
 
+  /** Any thread may ask. Without the owner's lock, a yes can be about another thread's work. */
   public boolean hasChanged() {
-    for (Seen seen : objects) {
-      if (seen.hasChanged()) {
-        return true;
+    try {
+      for (Seen seen : objects) {
+        if (seen.hasChanged()) {
+          return true;
+        }
       }
+      return false;
+    } catch (ConcurrentModificationException changingNow) {
+      return true;
     }
-    return false;
   }
 
   static boolean isPlain(Object value) {

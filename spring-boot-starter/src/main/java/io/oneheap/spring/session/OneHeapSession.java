@@ -160,7 +160,7 @@ public final class OneHeapSession implements Session {
       lent.forEach(
           (name, instance) -> {
             if (instance.hasChanged()) {
-              locked(() -> writeCopy(name, instance));
+              locked(() -> instance.hasChanged() && writeCopy(name, instance));
             }
           });
     } finally {

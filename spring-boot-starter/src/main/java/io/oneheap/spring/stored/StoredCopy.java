@@ -17,7 +17,7 @@ public final class StoredCopy {
   public static final class Instance {
     private final StoredCopy copy;
     private @Nullable Object[] version;
-    private Watch watch;
+    private volatile Watch watch;
 
     private Instance(StoredCopy copy, @Nullable Object[] version, Watch watch) {
       this.copy = copy;

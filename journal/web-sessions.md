@@ -1,0 +1,65 @@
+# Web sessions
+
+A session store usually loads a copy of the session and writes back what `setAttribute` touched. A
+cart that is changed in place is then lost, and two requests overwrite each other. Here the session
+is a shared object and a request holds its lock, which removes both faults and leaves four problems.
+
+## Spring's own attributes
+
+The security context, CSRF tokens, saved requests and flash maps are not woven, and Spring changes
+some of them in place.
+
+| Option | Verdict |
+|---|---|
+| Weave `org.springframework` | Not tried in full. Its objects hold exceptions and extend `HashMap`, which cannot be shared |
+| Register them as values | A change in place is lost with no error |
+| Java serialization, compared at each save | No deserialization of anything from the wire is a rule of the project |
+| Jackson with Spring Security's modules | Covers only Security, and each user's principal needs a mix-in. Not built |
+| Kryo | Would need its own allow list, serializers for the JDK's closed classes, and a way to keep shared objects by reference. That is most of the copier. Not built |
+| **A copy by fields, as tokens in a shared array** | Chosen |
+
+Tokens are heap values, so there is no byte format, and a shared object inside a copy is just a
+token. A node keeps the object that it unpacked, with the parts of everything in it. Looking for a
+change compares those parts by identity, with no packing. Packing always unpacks once, so a copy that
+another node could not read fails in the request that made it.
+
+Spring Security's exception for a failed login refers to the attempt, with the password, and goes
+into the session. The copier leaves that field out, and a test searches the server's files for it.
+
+**What failed.** Form binding stores lists that Spring made into a form that is already shared, and
+was refused. The agent now weaves the two Spring classes that make them. The first attempt wove one,
+and broke the binding of every list property in Spring Boot: the shareable lists had no generic
+signature. They have one now.
+
+## Saving without giving up the lock
+
+Leaving a lock is what saves, but the response can be committed long before the request ends.
+Unlocking and locking again would let another request in halfway. Since leaving *any* shared lock
+publishes, the store takes and leaves a named lock that only this node knows. Each thread takes one
+from a pool: with a single one, a request that only read would depend on others' unsaved batches.
+
+Spring Session's commit hook fires once, counts characters as bytes, and misses `printf` and the
+newer `sendRedirect` methods, so the store has its own.
+
+The request reaches the store through a repository of its own, not a thread-local. With a
+thread-local, a request that sends an event to another user's stream would keep that user's lock.
+Sessions that are found through the bean are read with no lock, or two logins that list each other's
+sessions would deadlock.
+
+## Reads that write nothing
+
+Recording each access would turn every request into a save. An access is recorded only when the last
+record is a 32nd of the timeout old, and the deadline includes that slack.
+
+## Expiry
+
+| Option | Cost |
+|---|---|
+| Each node scans the sessions | Nodes times sessions |
+| One node scans them | Every session on every pass |
+| One shared queue, or one set for each minute | A hot lock at each creation, or a write at each access |
+| **Pages for each time, each filled by one node, drained by one node** | One append for each session and timeout. Chosen |
+
+Pages refer to sessions, not ids, so a change of id needs nothing and a session is never filed
+before it can be reached. The price showed in the first memory test, which shortened a long timeout:
+an ended session's two small objects stay until its page is drained. Its attributes go at once.
