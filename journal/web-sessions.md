@@ -63,3 +63,24 @@ record is a 32nd of the timeout old, and the deadline includes that slack.
 Pages refer to sessions, not ids, so a change of id needs nothing and a session is never filed
 before it can be reached. The price showed in the first memory test, which shortened a long timeout:
 an ended session's two small objects stay until its page is drained. Its attributes go at once.
+
+## Against Tomcat's sessions
+
+The size of the cart makes no difference. The worst gap was a new session, which took three saves
+(the page, the id, the attributes) and two grants. Now the request takes the new lock before the
+first save, which needs no grant, and the id goes with the attributes.
+
+| | A change, µs | A new session, µs | In changes |
+|---|---|---|---|
+| Three saves | 910-1,380 | 3,330-3,650 | 3.1 |
+| Two saves | 1,270-2,070 | 3,800-4,430 | 2.5 |
+
+The second run was on a busier machine and is slower throughout, so only the last column compares,
+and roughly: it divides the means.
+
+One save would need `atomically` around the id and the page. That releases its locks in order and
+waits for the save at the first, so the page would stay locked for a whole save. Not built.
+
+A long page costs about 0.3 ms more. Tomcat commits a writer's output anywhere up to twice the buffer
+size, so the store checks for changes at each write in that range. Flushing early would remove the
+checks, but would break pages that ask for a CSRF token late.
