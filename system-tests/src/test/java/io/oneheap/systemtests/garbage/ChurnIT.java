@@ -28,19 +28,22 @@ class ChurnIT {
   private static final int ROUNDS = Integer.getInteger("churn.rounds", 12);
   private static final int SESSIONS_PER_ROUND = 1000;
   private static final long CAPACITY_BYTES = 24 << 20;
-  private static final long NODE_HEAP_BYTES = 96 << 20;
+  private static final long JAVA_HEAP_BYTES = 96 << 20;
 
   /** Two snapshots and the log between them. */
   private static final long DISK_BYTES = 256 << 20;
 
   @RegisterExtension
   final TestCluster cluster =
-      new TestCluster(spec -> spec.withArguments(i -> List.of("--capacity=" + CAPACITY_BYTES)));
+      new TestCluster(
+          spec ->
+              spec.withJvm(spec.jvm().plusOptions(Footprints.EXACT))
+                  .withArguments(i -> List.of("--capacity=" + CAPACITY_BYTES)));
 
   @Test
   void aSmallStoreKeepsTakingSessionsInBoundedMemoryAndDisk() throws IOException {
-    TestNode opener = cluster.node();
-    TestNode closer = cluster.node();
+    TestNode opener = cluster.node(Footprints.EXACT);
+    TestNode closer = cluster.node(Footprints.EXACT);
     long startNanos = System.nanoTime();
     for (int round = 0; round < ROUNDS; round++) {
       int first = round * SESSIONS_PER_ROUND;
@@ -51,21 +54,19 @@ class ChurnIT {
         LocalServer active = cluster.servers().active();
         ServerStatus status = active.status().orElseThrow();
         long diskBytes = bytesIn(active.directory());
-        long openerBytes = opener.call(heap -> liveBytes());
-        long closerBytes = closer.call(heap -> liveBytes());
-        long nodeBytes = Math.max(openerBytes, closerBytes);
+        List<Long> liveBytes = Footprints.liveBytes(cluster, opener, closer);
         System.out.printf(
             Locale.ROOT,
-            "%d s, %d sessions: store %d MiB, disk %d MiB, node %d MiB, %d grants, %d cycles%n",
+            "%d s, %d sessions: store %d MiB, disk %d MiB, live MiB of servers and nodes %s, %d grants, %d cycles%n",
             Duration.ofNanos(System.nanoTime() - startNanos).toSeconds(),
             first + SESSIONS_PER_ROUND,
             status.contents().storeBytes() >> 20,
             diskBytes >> 20,
-            nodeBytes >> 20,
+            liveBytes.stream().map(bytes -> bytes >> 20).toList(),
             status.contents().grants(),
             status.counters().garbageCycles());
         assertThat(diskBytes).isLessThan(DISK_BYTES);
-        assertThat(nodeBytes).isLessThan(NODE_HEAP_BYTES);
+        assertThat(liveBytes).allMatch(bytes -> bytes < JAVA_HEAP_BYTES);
       }
     }
     assertThat(cluster.servers().active().status().orElseThrow().counters().freedObjects())
@@ -93,11 +94,6 @@ class ChurnIT {
 
   private static Map<Integer, Session> sessions(Heap heap) {
     return heap.root("sessions", ConcurrentHashMap::new);
-  }
-
-  private static long liveBytes() {
-    System.gc();
-    return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
   }
 
   private static long bytesIn(Path directory) throws IOException {
