@@ -87,7 +87,7 @@ final class CoreRunner {
     try {
       T result;
       while ((result = call(attempt)) == null) {
-        LockSupport.park(this);
+        Carriers.park(this);
         interrupted |= Thread.interrupted();
       }
       return result;
@@ -112,7 +112,7 @@ final class CoreRunner {
         run(cancel);
         return false;
       }
-      LockSupport.parkNanos(this, leftNanos);
+      Carriers.parkNanos(this, leftNanos);
       if (Thread.interrupted()) {
         run(cancel);
         throw new InterruptedException();
@@ -144,7 +144,7 @@ final class CoreRunner {
     if (schedule) {
       sockets.loop().execute(() -> onLoop(() -> flushScheduled = false));
     }
-    threads.forEach(LockSupport::unpark);
+    threads.forEach(Carriers::unpark);
   }
 
   /** A core that threw half-way cannot be trusted, so the node stops and every call fails. */
@@ -167,7 +167,7 @@ final class CoreRunner {
       mutex.unlock();
     }
     due.forEach(Runnable::run);
-    threads.forEach(LockSupport::unpark);
+    threads.forEach(Carriers::unpark);
   }
 
   /** The mutex is held for a microsecond or two, and sleeping for it costs tens. */
@@ -178,7 +178,7 @@ final class CoreRunner {
       }
       Thread.onSpinWait();
     }
-    mutex.lock();
+    Carriers.lock(mutex);
   }
 
   private List<Thread> takeWoken() {

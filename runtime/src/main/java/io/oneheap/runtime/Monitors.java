@@ -1,5 +1,6 @@
 package io.oneheap.runtime;
 
+import io.oneheap.node.Carriers;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Slots;
@@ -86,10 +87,15 @@ public final class Monitors {
     }
     long wholeNanos = Math.min(TimeUnit.MILLISECONDS.toNanos(millis), Waiters.FOREVER - nanos);
     long limitNanos = wholeNanos + nanos == 0 ? Waiters.FOREVER : wholeNanos + nanos;
-    if (HeldMonitors.current().contains(object)) {
-      EarlyWaits.awaitShared(object, handle, limitNanos);
-    } else {
-      HeapLock.monitorOf(handle).await(limitNanos);
+    Carriers.inMonitorWait(true);
+    try {
+      if (HeldMonitors.current().contains(object)) {
+        EarlyWaits.awaitShared(object, handle, limitNanos);
+      } else {
+        HeapLock.monitorOf(handle).await(limitNanos);
+      }
+    } finally {
+      Carriers.inMonitorWait(false);
     }
   }
 

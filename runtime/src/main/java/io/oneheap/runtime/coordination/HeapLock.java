@@ -25,10 +25,23 @@ public final class HeapLock {
     boolean take(Node node, Strand strand, Handle handle, Mode mode) throws E;
   }
 
+  /** Waits in the way that can be interrupted, since only that lets a virtual thread unmount. */
   static final Attempt<RuntimeException> PATIENTLY =
       (node, strand, handle, mode) -> {
-        node.acquire(strand, handle, mode);
-        return true;
+        boolean interrupted = false;
+        try {
+          while (true) {
+            try {
+              return node.acquire(strand, handle, mode, Waiters.FOREVER);
+            } catch (InterruptedException e) {
+              interrupted = true;
+            }
+          }
+        } finally {
+          if (interrupted) {
+            Thread.currentThread().interrupt();
+          }
+        }
       };
 
   private final Node node = Shared.node();

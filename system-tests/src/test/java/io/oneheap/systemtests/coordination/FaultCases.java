@@ -121,7 +121,8 @@ abstract class FaultCases {
 
   @Test
   void tenThousandVirtualThreadsShareOneCarrier() {
-    Assumptions.assumeTrue(alice.call(heap -> Runtime.version().feature()) >= 21);
+    // On an older JDK no program, shared or not, can have two threads in wait() on one carrier.
+    Assumptions.assumeTrue(alice.call(heap -> Runtime.version().feature()) >= 24);
     Scene<Room[]> scene =
         Scene.on(alice, () -> Stream.generate(Room::new).limit(500).toArray(Room[]::new));
     TestNode node =

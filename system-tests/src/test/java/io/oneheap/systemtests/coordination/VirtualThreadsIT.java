@@ -1,0 +1,119 @@
+package io.oneheap.systemtests.coordination;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.Heap;
+import io.oneheap.systemtests.harness.Pending;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.harness.TestNode;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** Before JDK 24, a virtual thread keeps its carrier while it waits inside {@code synchronized}. */
+class VirtualThreadsIT {
+  private static final int THREADS = 10_000;
+  private static final int PARTY = 20;
+
+  /** More than the 256 carriers that the JDK allows. */
+  private static final int QUEUE = 400;
+
+  private static final int DESKS = 500;
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+
+  static final class Desk {
+    final int[] visits = {0};
+    final Object drawer = new Object();
+    final Lock lock = new ReentrantLock();
+    int arrived;
+  }
+
+  @Test
+  void tenThousandLockAndLoadOnOneCore() {
+    TestNode maker = cluster.node();
+    Assumptions.assumeTrue(maker.call(heap -> Runtime.version().feature()) >= 21);
+    maker.run(VirtualThreadsIT::desks);
+
+    List<Pending<Void>> runs =
+        cluster.nodes(2, "-XX:ActiveProcessorCount=1").stream()
+            .map(node -> node.start(VirtualThreadsIT::visitAll))
+            .toList();
+    runs.forEach(Pending::get);
+
+    maker.run(
+        heap ->
+            assertThat(heap.snapshot(() -> Stream.of(desks(heap)).map(d -> d.visits[0]).toList()))
+                .containsOnly(2 * THREADS / DESKS));
+  }
+
+  private static Desk[] desks(Heap heap) {
+    return heap.root("desks", () -> Stream.generate(Desk::new).limit(DESKS).toArray(Desk[]::new));
+  }
+
+  private static void visitAll(Heap heap) throws Exception {
+    Desk[] desks = desks(heap);
+    runAll(THREADS, thread -> () -> visit(desks, thread));
+    runAll(PARTY, thread -> () -> meet(desks[0]));
+    runAll(QUEUE, thread -> () -> dawdle(desks[0].lock));
+  }
+
+  private static void runAll(int count, IntFunction<Callable<Integer>> task) throws Exception {
+    ExecutorService threads =
+        (ExecutorService) Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
+    List<Callable<Integer>> tasks = IntStream.range(0, count).mapToObj(task).toList();
+    for (Future<Integer> each : threads.invokeAll(tasks, 40, TimeUnit.SECONDS)) {
+      each.get();
+    }
+  }
+
+  /** Half of the threads take the drawer inside the lock of some desk. */
+  private static int visit(Desk[] desks, int thread) {
+    Desk desk = desks[thread % DESKS];
+    if (thread / DESKS % 2 == 0) {
+      return open(desk);
+    }
+    synchronized (desks[thread * 7 % DESKS]) {
+      return open(desk);
+    }
+  }
+
+  private static int meet(Desk desk) throws InterruptedException {
+    synchronized (desk) {
+      desk.arrived++;
+      desk.notifyAll();
+      while (desk.arrived < 2 * PARTY) {
+        desk.wait();
+      }
+      return desk.arrived;
+    }
+  }
+
+  /** The holder gives up its carrier, and needs one again while all the others wait. */
+  private static int dawdle(Lock lock) throws InterruptedException {
+    lock.lock();
+    try {
+      Thread.sleep(1);
+      return 0;
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private static int open(Desk desk) {
+    synchronized (desk.drawer) {
+      return ++desk.visits[0];
+    }
+  }
+}
