@@ -67,3 +67,30 @@ second, that one throws, and the caller repeats work that was saved. Chaos found
 `atomically` (seeds 72 and 73). A separate checker then found it in a read-write lock's writer, which
 holds a gate as well. Reading the code showed it again for a monitor that was shared while held. All
 three now release the spent lock through one call that cannot throw.
+
+## Other locks, waits, queues and garbage
+
+Explicit, named and read-write locks, a volatile field and an atomic reference each guard one more
+ledger, so the old checks judge them. The rest needed new evidence.
+
+- **Waits.** Any later signal would hide a lost one. So each waiter has its own bell, which is rung
+  once for each request, and a wait that lasts its whole minute is a violation.
+- **Queues and garbage.** A taken parcel is held by its node alone. It is opened seconds later, and
+  its contents lie behind a map, so that they were not fetched with it.
+
+Each cut below was run in a scratch copy with seed 1, and only connection resets as faults.
+
+| Cut | Broken |
+|---|---|
+| A read lock takes nothing | `fresh`, `exclusive` |
+| A named lock differs by node | `saved`, `whole`, `fresh`, `clean`, `exclusive`, `fenced` |
+| Volatile and atomic reads take no guard | `fresh` |
+| 2% of signals are dropped | `woken` |
+| 1% of takes leave the element in the queue | `queued` |
+| A snapshot reads the present | `whole`, `fresh` |
+| `atomically` keeps the writes of a body that throws | `truthful` |
+| Reports mark nothing | `intact`, `quiet` |
+| No cycle starts | `freed` |
+
+With nothing cut, three minutes of the whole deck with seed 11 broke nothing in 31 faults.
+`LongAdder`, latches and semaphores are not in the load.

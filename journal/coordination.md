@@ -80,8 +80,28 @@ The last row was a surprise: the guess was that one lock would lose under conten
 
 ## Names used once
 
-One node with a 16 MiB cache locked 13,353,727 names from 64 threads in 690 s. That is short of the 50
-million that were the aim. After a collection, the node's heap stayed between 33 and 60 MB from the first
-million on. The active held about 80,700 grants and 19 objects, and its live heap was 15.4 MB at
-7 million names and 15.5 MB at 9 million. Its resident size rose to 1.4 GB under the JVM's default
-heap limit, and fell to 0.27 GB after the collections that those counts forced.
+`LockNamesIT` locked 50 million names from 256 threads of one node with a 16 MiB cache, in 1,298 s on
+a busy machine with only the first-tier compiler.
+
+| Names | Active's live heap (MiB) | Each mirror's | The node's | Grants |
+|---|---|---|---|---|
+| 2 million | 12.2 | 6.2 | 29.4 | 80,659 |
+| 26 million | 11.6 | 5.8 | 29.1 | 80,659 |
+| 50 million | 11.8 | 5.8 | 29.1 | 80,659 |
+
+A first run seemed to grow by 5 MB a round. That was dead space which the serial collector leaves in
+three of four full collections, and which a histogram counts as live.
+
+## Virtual threads before JDK 24
+
+Only JDK 17 and 25 had been tried. On 21, 10,000 virtual threads on one core hung. A thread inside
+`synchronized` keeps its carrier while it parks, and it waited for a lock that had been handed to a
+thread with no carrier. One JVM cannot hang so, because there a monitor's waiters keep their carriers too.
+
+| Option | Why not, or why |
+|---|---|
+| Take no real monitor for a shared object | The woven code would need two copies of each block, since the compiler wants balanced monitors. Not built |
+| Add a spare carrier for each pinned thread | The JDK stops at 256, and the hang returns. Not built |
+| Keep the carrier in every wait for the heap, by sleeping in `Object.wait` | Chosen. The JDK then adds spare carriers itself. Waits for explicit locks, queues and conditions still give theirs up |
+
+The cost, on JDK 21 to 23 only, is that at most 256 virtual threads wait for the heap at once.

@@ -51,18 +51,23 @@ CPU times for the store's calls alone, on a 32-core machine with a load of about
 | Doubt, 1,366 a tick | 26.1 s | 0.79 | 1.63 | 24.91 |
 | Free, 1,366 a tick | 62.7 s | 2.22 | 3.36 | 14.18 |
 
-Freeing took longer than a tick, so the smaller size was chosen. The longest ticks are unexplained.
+Freeing took longer than a tick, so the smaller size was chosen. Ticks have since given way to
+[slices](#what-a-cycle-costs-requests).
 
-`ChurnIT` with 108 rounds and a capacity of 24 MiB:
+`ChurnIT` with 240 rounds and a capacity of 24 MiB. Sizes are in MiB, and heaps are live Java heaps.
 
-| Seconds | Sessions made | Store (MiB) | Active's disk (MiB) | Larger node heap (MiB) |
-|---|---|---|---|---|
-| 15 | 9,000 | 8 | 27 | 39 |
-| 37 | 27,000 | 10 | 57 | 36 |
-| 68 | 54,000 | 14 | 89 | 37 |
-| 94 | 72,000 | 6 | 114 | 43 |
-| 117 | 90,000 | 16 | 114 | 40 |
-| 141 | 108,000 | 12 | 114 | 34 |
+| Seconds | Sessions made | Store | Active's disk | Active's heap | Larger node heap |
+|---|---|---|---|---|---|
+| 19 | 20,000 | 19 | 40 | 12 | 11 |
+| 49 | 60,000 | 20 | 99 | 14 | 23 |
+| 93 | 120,000 | 13 | 117 | 15 | 10 |
+| 141 | 180,000 | 22 | 117 | 15 | 21 |
+| 191 | 240,000 | 15 | 115 | 15 | 12 |
+
+The `day` benchmark with default settings, two G1 nodes and 4,000 lasting sessions made and removed
+119,000 more of 10 KB in ten minutes. The store stayed between 70 and 112 MiB, and the disk between 190
+and 252. From the second minute on, each server's resident size stayed at 1.5 GB, nearly all of it the
+JVM's young generation, and each node's at 0.66 GB. No JVM had a full pause.
 
 After the last fix, 18,000 simulator seeds passed, about half of them with a garden. Five cut
 safeguards were each caught. Two took 16 s and 32 s to catch, so the build leaves them out: the
@@ -106,3 +111,43 @@ failovers both keep coming less than 30 s apart: no cycle is safe then.
 A test that keeps one thing of each kind past the grace, and uses each in every way, found one fault.
 The answer "collected" wiped the handle's type, so a second read of a volatile field threw a
 `NullPointerException` that named no cause.
+
+The simulator now draws a grace of 0, 1 or 4 s, and requires that a node which is back within it has
+lost nothing. With the grace cut out, it took 20 s to find a loss, so the build leaves that test out.
+
+## What a cycle costs requests
+
+Collection was suspected of 12% of `booking`. Timing the collector on the core thread, with cycles
+forced to run back to back on 1.1 GB, showed two costs. Marking took 15% of the thread, in bursts of
+1 ms. Reports had no pace at all: eight nodes took 0.6 to 0.9 s of it in one stretch.
+
+| Change | Why |
+|---|---|
+| Slices of 512 steps, one between passes | No request waits a millisecond for the collector |
+| One slice a tick while busy, and more as the store grows | A cycle that nothing presses may as well take minutes |
+| A report's pieces wait for slices | The node sends the next only after the answer, so that paces both sides |
+| A node walks its table piece by piece | It had copied every id under its mutex |
+| Cells are loaded in groups before they are used | The cache misses overlap |
+| Cycles are rarer when no reference was dropped | Most batches change only values |
+
+Sending nodes the unmarked ids, instead of asking for all that they hold, would cost less with hundreds
+of nodes. It changes the races around the verdict, and was not built.
+
+`booking` with 8 nodes, one run each, on a machine that other work shared. Its noise is larger than
+the difference between the last two columns.
+
+| | Old, always on | Off | New, always on |
+|---|---|---|---|
+| Closed loop, requests a second | 89,000 | 102,000 | 107,000 |
+| Closed loop, p99 (ms) | 20.2 | 11.8 | 10.5 |
+| 30,000 a second, p99 (ms) | 705 | 12.5 | 8.7 |
+| 50,000 a second on a tmpfs, p99 (ms) | 614 | 62.7 | 11.2 |
+
+The store of 40 million objects again, in thread CPU time. The id table was replaced meanwhile, which
+accounts for some of the gain. The old one rehashed as it shrank, which may have been the long ticks.
+
+| Phase | Total | Median slice (ms) | p99 | Longest |
+|---|---|---|---|---|
+| Mark | 15.5 s | 0.045 | 0.097 | 2.71 |
+| Doubt | 6.1 s | 0.021 | 0.063 | 1.68 |
+| Free | 11.6 s | 0.036 | 0.187 | 1.35 |
