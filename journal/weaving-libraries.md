@@ -68,6 +68,11 @@ sixth of the cost, but most of that was opening jars, which the application woul
 Patching bytes is still the next step. From the profile it would reach about 22%, since methods that
 lock would stay on ASM, and it would be a second weaver.
 
+The Gson program was timed again too, side by side for 12 s, with nothing shared. The medians (and
+best) of six runs were 21.5 (19.2) ms with no agent, 22.9 (19.9) with the weaver above, and 24.0 (20.3)
+with the new guards. Every variant had a fast mode and a slow one, so it still needs a quiet machine.
+A profile put 6% of its time in hooks, and 22% once arrays and collections of its kinds were shared.
+
 ## A write that races the sharing
 
 The sharer sets the handle and then compares the real fields with its image. A setter now writes the
