@@ -70,7 +70,7 @@ record Cell(Region region, long start) implements Source {
     region.putLong(start + ID, id);
   }
 
-  /** Every change to the body must call this. */
+  /** Any change to the body that may add a reference must call this. */
   void setSize(int bodyBytes) {
     region.putInt(start + SIZE, bodyBytes);
   }

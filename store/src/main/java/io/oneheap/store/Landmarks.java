@@ -1,6 +1,7 @@
 package io.oneheap.store;
 
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 
 /**
@@ -17,15 +18,33 @@ final class Landmarks {
     return byId.computeIfAbsent(id, (long absent) -> new IntArrayList());
   }
 
-  /** Forgets the offsets of the slots after {@code slot}. */
-  void keepUpTo(long id, int slot) {
+  /**
+   * Moves an object's offsets along with its slots, and forgets them from the first that it cannot.
+   *
+   * @param runs as {@link Rewrite#steadyRuns} lists them
+   */
+  void follow(long id, IntList runs) {
     IntArrayList offsets = byId.get(id);
-    if (offsets != null) {
-      offsets.size(Math.min(offsets.size(), slot / STRIDE));
-      if (offsets.isEmpty()) {
-        byId.remove(id);
-      }
+    if (offsets == null) {
+      return;
     }
+    int kept = 0;
+    for (int i = 0; i < runs.size() && runs.getInt(i) <= (kept + 1) * STRIDE; i += 3) {
+      int end = Math.min(offsets.size(), runs.getInt(i + 1) / STRIDE);
+      int shift = runs.getInt(i + 2);
+      for (int at = kept; shift != 0 && at < end; at++) {
+        offsets.elements()[at] += shift;
+      }
+      kept = Math.max(kept, end);
+    }
+    offsets.size(kept);
+    if (kept == 0) {
+      forget(id);
+    }
+  }
+
+  void forget(long id) {
+    byId.remove(id);
   }
 
   void clear() {

@@ -11,6 +11,7 @@ import io.oneheap.protocol.Refusal;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +32,7 @@ public final class ObjectStore {
   private final Cells cells;
   private final Snapshot snapshot;
   private final Planner planner;
+  private final Overwrites overwrites;
   private final Verdict verdict;
   private final Marking marking;
   private final Mentions mentions;
@@ -66,6 +68,7 @@ public final class ObjectStore {
     cells = new Cells(slabs);
     snapshot = new Snapshot(cells, slabs);
     planner = new Planner(cells, landmarks);
+    overwrites = new Overwrites(cells, landmarks);
     verdict = new Verdict(cells, snapshot, this::remove);
     marking = new Marking(cells, maps, slabs);
     mentions = new Mentions(cells, verdict);
@@ -102,6 +105,10 @@ public final class ObjectStore {
    * @param full whether to refuse the batch if it would add to {@link #usedBytes}
    */
   public Outcome apply(Input changes, long stamp, boolean full) {
+    if (overwrites.plan(changes)) {
+      marking.keepMentioned(changes);
+      return overwrite(stamp);
+    }
     if (!mentions.areAllThere(changes)) {
       return Outcome.refused(Refusal.COLLECTED);
     }
@@ -115,6 +122,20 @@ public final class ObjectStore {
     marking.keepMentioned(changes);
     plan.forEach(rewrite -> commit(rewrite, stamp, outcome));
     return outcome;
+  }
+
+  private Outcome overwrite(long stamp) {
+    List<Cell> targets = overwrites.targets();
+    LongList changed = new LongArrayList(targets.size());
+    LongList previousStamps = new LongArrayList(targets.size());
+    for (Cell cell : targets) {
+      changed.add(cell.id());
+      previousStamps.add(cell.stamp());
+      snapshot.preserve(cell);
+      cell.describe(stamp, cell.type(), snapshot.epoch());
+    }
+    overwrites.write();
+    return new Outcome(null, changed, LongList.of(), previousStamps);
   }
 
   private void commit(Rewrite rewrite, long stamp, Outcome outcome) {
@@ -131,7 +152,7 @@ public final class ObjectStore {
       verdict.setDoubt(old, false);
     }
     LongList mapsBefore = mapsOf(id, old);
-    landmarks.keepUpTo(id, rewrite.unmovedSlots());
+    landmarks.follow(id, rewrite.steadyRuns());
     Cell now = null;
     if (old != null && rewrite.vanishes()) {
       cells.remove(old);
@@ -153,7 +174,7 @@ public final class ObjectStore {
     long id = cell.id();
     snapshot.preserve(cell);
     maps.update(id, mapsOf(id, cell), LongList.of());
-    landmarks.keepUpTo(id, 0);
+    landmarks.forget(id);
     cells.remove(cell);
   }
 

@@ -6,6 +6,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
@@ -30,8 +31,10 @@ final class Rewrite {
   /** For each run: the size of {@link #fresh} before it, its old offset and its bytes. */
   private final IntArrayList runs = new IntArrayList();
 
+  /** For each run whose slots keep their numbers: its first, its end, and how far it moves. */
+  private final IntArrayList steadyRuns = new IntArrayList();
+
   private int keptBytes;
-  private int unmovedSlots;
 
   /**
    * Turns a script into bytes.
@@ -57,7 +60,7 @@ final class Rewrite {
         addBlanks(count * Math.max(1, slots.width()));
       } else {
         int position = Script.flipValue(from);
-        addValue(new Input(batch, position, batch.length - position), slots.width());
+        encode(new Input(batch, position, batch.length - position), slots.width(), fresh);
       }
       slot += count;
     }
@@ -66,9 +69,10 @@ final class Rewrite {
   private void keep(SlotFinder slots, int from, int count, int newSlot) {
     int offset = slots.offsetOf(from);
     int bytes = slots.offsetOf(from + count) - offset;
-    // Between two replaced slots, the boundary may have moved though their sum has not.
-    if (from == newSlot && offset == size() && from - unmovedSlots <= 1) {
-      unmovedSlots = from + count;
+    if (from == newSlot && length >= Landmarks.STRIDE) {
+      steadyRuns.add(from);
+      steadyRuns.add(from + count);
+      steadyRuns.add(size() - offset);
     }
     runs.add(fresh.size());
     runs.add(offset);
@@ -81,15 +85,16 @@ final class Rewrite {
     Arrays.fill(fresh.array(), start, start + bytes, (byte) Values.NULL);
   }
 
-  private void addValue(Input value, int width) {
+  /** Consumes a batch's value, and writes it as a slot of a body of this width. */
+  static void encode(Input value, int width, Output to) {
     if (width == Body.VALUES) {
       int start = value.position();
       Values.skip(value);
-      fresh.writeBytes(value.array(), start, value.position() - start);
+      to.writeBytes(value.array(), start, value.position() - start);
     } else {
       long bits = Values.readBits(value);
       for (int i = 0; i < width; i++) {
-        fresh.writeByte((int) (bits >>> (Byte.SIZE * i)));
+        to.writeByte((int) (bits >>> (Byte.SIZE * i)));
       }
     }
   }
@@ -114,9 +119,8 @@ final class Rewrite {
     return length == 0 && Ids.isBucket(id);
   }
 
-  /** Returns a slot that, like all before it, starts where it did in the old body. */
-  int unmovedSlots() {
-    return unmovedSlots;
+  IntList steadyRuns() {
+    return steadyRuns;
   }
 
   int bodyGrowthBytes() {

@@ -119,6 +119,10 @@ class NaiveTwinTest {
 
   private Input randomBatch() {
     Batch batch = new Batch();
+    if (random.nextInt(3) == 0) {
+      LongStream.generate(this::randomId).limit(2).distinct().forEach(id -> addSets(batch, id));
+      return batch.changes();
+    }
     LongStream.generate(this::randomId).limit(3).distinct().forEach(id -> addSteps(batch, id));
     return batch.changes();
   }
@@ -126,6 +130,17 @@ class NaiveTwinTest {
   private long randomId() {
     int serial = 1 + random.nextInt(shape.objects);
     return random.nextInt(3) == 0 ? Ids.bucket(serial * 0x9E3779B97F4A7C15L) : Ids.of(serial, 0);
+  }
+
+  /** Small values in a few neighbouring slots, which often fit where the old ones were. */
+  private void addSets(Batch batch, long id) {
+    batch.on(id);
+    int first = randomSlot() / (1 + random.nextInt(3));
+    for (int slot = first; slot < first + random.nextInt(4); slot++) {
+      batch.set(
+          slot,
+          random.nextBoolean() ? new Ref(1 + random.nextInt(MAPS)) : (long) random.nextInt(50));
+    }
   }
 
   private void addSteps(Batch batch, long id) {
