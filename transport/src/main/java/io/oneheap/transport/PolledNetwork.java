@@ -22,7 +22,7 @@ import java.util.concurrent.TimeUnit;
  */
 public final class PolledNetwork implements Network, Executor, AutoCloseable {
   private static final int OWN_WRITES = 2;
-  private static final int WRITERS = 1;
+  private static final int WRITERS = 2;
   private static final long CLOSE_SECONDS = 2;
 
   /** A selector rounds a shorter wait down to none. */
