@@ -173,7 +173,7 @@ public final class Node implements AutoCloseable {
 
   /**
    * Sleeps until {@code seen} may no longer be the object's saved version, or returns false when
-   * the time has passed. It sends nothing, and may return early: read again to find out.
+   * the time has passed. It writes nothing, and may return early: read again to find out.
    */
   public boolean awaitChange(Strand strand, Handle handle, Slots seen, long limitNanos)
       throws InterruptedException {

@@ -1,0 +1,42 @@
+# The slowest collection and coordination calls
+
+`CollectionTimings` and `CoordinationTimings` time every feature through a program's own calls. Five rows
+stood out from their neighbours. Each pair below is one run before and one after, on a busy machine, where
+rows that did not change moved by up to a half. Current figures are in
+[collections.md](../docs/collections.md#times) and [coordination.md](../docs/coordination.md#times).
+
+| Call | Before | After | Cause |
+|---|---|---|---|
+| `updateAndGet`, 24 threads | 432 a second | 4,668 | All read the same value, and one won each round of recalls |
+| `wait` and `notifyAll`, there and back | 11 ms | 1.3 ms | The invalidation that wakes a thread waited for the 5 ms tick |
+| Write lock, 24 threads | 1,323 a second | 3,739 | The gate was held until the save |
+| `poll` of an empty queue, 24 threads | 97,773 a second | 4.8 million | Once the cache had closed the gauge's copy, nothing read it again, so each attempt took the write lock |
+| A change in a `TreeMap` of 100,000, before the save | 140 µs | 11 µs | A splice copied every later slot |
+
+Two rows got worse. Contended `put` and `take` went from 1,803 to 1,449 a second, perhaps because waiters that
+wake sooner compete more. A read in that `TreeMap` went from 200 to 260 ns, although it was timed before any splice.
+
+## Updates
+
+Only the chosen options here were built.
+
+| Option | Why not, or why |
+|---|---|
+| Run the function under the guard | Two functions that read each other's atomics would deadlock, which they cannot in one JVM |
+| One lock on each node | Nodes would still undo each other's attempts |
+| A second shared lock that only updaters take, and give up on after 2 s | Chosen. It is passed on before the save, so saves overlap |
+
+A loop of `get` and `compareAndSet` that a program writes itself is as slow as before: nothing marks its start.
+
+## Splices
+
+| Option | Why not, or why |
+|---|---|
+| Pieces of older versions, flattened now and then | A removed element would stay reachable, and so stay in the heap |
+| A counted tree for every body | Every read of every object would search |
+| Leaves of uneven length under one table, from a long body's first splice in the middle | Chosen. A splice copies a leaf and 400 entries, and a read mostly guesses its leaf |
+
+The guess was that splices would dominate the changes to large collections. They were a small part of the time
+with the save. The slowest change is to a `LinkedHashMap` of 100,000, at about 16 ms against a `HashMap`'s 2. From
+the code, not from a profile: the store forgets where slots start after two adjacent ones are replaced, and reads
+all 500,000 again.
