@@ -77,7 +77,8 @@ libraries, so all four were refused at first. The options, weighed but not timed
 | Subclasses, and rewrite only the JDK's methods that get past them | Chosen. An argument that is shared is replaced by a copy. `EnumSet` and `BitSet` are found by identity |
 
 `BitSet` was a subclass at first (73f6d18). But it is no collection, so a library such as Gson knows it only by its
-exact class, and would have met a stranger even in a program that shared none.
+exact class, and would have met a stranger even in a program that shared none. The price: a shared `get` went
+from 7 to 41 ns, and an unshared one from 5 to 56 ns on a node that shares any.
 
 A priority queue could be a sorted list, which ships exactly one element. It is the JDK's heap instead, which
 ships up to 17 of 100,000 but gives ties and iteration the order that one JVM would, and moves no other slots.
