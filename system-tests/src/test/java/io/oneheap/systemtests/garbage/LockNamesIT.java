@@ -16,11 +16,13 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Each name is locked once, and never destroyed. The full size is {@code -Dnames=50000000}. */
 class LockNamesIT {
-  private static final long NAMES = Long.getLong("names", 120_000);
+  private static final long NAMES = Long.getLong("names", 300_000);
   private static final int ROUNDS = (int) Math.max(3, NAMES / 2_000_000);
   private static final int THREADS = 256;
 
-  /** A leak of 32 bytes a name passes this even at the small size. */
+  /**
+   * A leak of 32 bytes a name passes this. A cache that was empty and is full, at 3 MB, does not.
+   */
   private static final long SLACK_BYTES = Math.min(16 << 20, NAMES * 20);
 
   @RegisterExtension
