@@ -75,7 +75,7 @@ class Speed {
     int size = Integer.getInteger("sessions", 100_000);
     try (LocalCluster servers = LocalCluster.start(directory, ClusterSpec.defaults())) {
       long start = System.nanoTime();
-      int timeout = 5 + size / 10_000;
+      int timeout = 5 + size / 5_000; // Longer than making them takes.
       SiteNode maker = SiteNode.launch(servers, JVM, "--spring.session.timeout=" + timeout);
       maker.awaitServing().get("/crowd?size=" + size);
       maker.process().stop();
