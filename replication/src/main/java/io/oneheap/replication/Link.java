@@ -91,10 +91,14 @@ final class Link implements Connection.Listener {
   void tell(State own) {
     Timing timing = context.timing();
     if (greeted && (!own.stance().equals(told) || timing.since(toldNanos) >= timing.beatNanos())) {
-      told = own.stance();
-      toldNanos = timing.nowNanos();
-      send(own);
+      tellNow(own);
     }
+  }
+
+  void tellNow(State own) {
+    told = own.stance();
+    toldNanos = context.timing().nowNanos();
+    send(own);
   }
 
   void tick() {

@@ -28,6 +28,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Member implements Link.Handler {
   private static final Logger LOG = LoggerFactory.getLogger(Member.class);
+  private static final long HUGE_BYTES = 1 << 20;
 
   final Storage storage;
 
@@ -144,6 +145,12 @@ final class Member implements Link.Handler {
     if (leader.isServing() && leader.seal()) {
       leader.send(links);
       storage.flush();
+    }
+    // Mirrors that learnt of a huge record only after this server had applied it would then stall
+    // the log for as long again.
+    if (leader.isServing() && storage.saved() - storage.applier.applied().position() > HUGE_BYTES) {
+      State state = state(links);
+      links.forEach(link -> link.tellNow(state));
     }
   }
 

@@ -6,7 +6,8 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Values;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.LongConsumer;
 
 /** Finds the ids that a batch changes or stores, and checks that none of them is gone. */
@@ -55,11 +56,10 @@ final class Mentions {
     LongArrayList lacking = new LongArrayList();
     LongArrayList created = new LongArrayList();
     read(changes, id -> noteIfLacking(id, lacking), created::add);
-    Arrays.sort(created.elements(), 0, created.size());
+    LongSet made = lacking.isEmpty() ? LongSet.of() : new LongOpenHashSet(created);
     for (int i = 0; i < lacking.size(); i++) {
       long id = lacking.getLong(i);
-      if (Arrays.binarySearch(created.elements(), 0, created.size(), id) < 0
-          || verdict.condemns(id)) {
+      if (!made.contains(id) || verdict.condemns(id)) {
         return false;
       }
     }
