@@ -63,6 +63,4 @@ samples at the id lookup and the first copy of the body: cache misses. Tried on 
 | Both, with slabs cut from 64 MB buffers | 3.9 µs |
 | Touching the cells of the next 1, 8 or 64 batches first | 3.9, 4.2, 3.4 µs |
 
-Neither gain is built in. One needs an environment variable and a caller's allocator; the other
-parses every batch once more, and does best with records that the log has not yet handed over. They
-are the first things to try if a stripe's thread is the limit.
+Both gains were built in later, with an id table of our own; see [server-speed.md](server-speed.md).

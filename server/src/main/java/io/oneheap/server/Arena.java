@@ -12,10 +12,12 @@ import org.jspecify.annotations.Nullable;
  * since first touching its pages takes milliseconds.
  */
 final class Arena implements IntFunction<ByteBuffer> {
-  private static final int BUFFER_BYTES = 32 << 20;
+  private static final int HUGE_PAGE_BYTES = 2 << 20;
+  private static final int MAX_BUFFER_PAGES = 16;
+  private static final long LARGE_BYTES = 128 << 20;
 
-  /** Until then, the two buffers that may lie unused would be a large share of the memory. */
-  private static final long LARGE_BYTES = 4L * BUFFER_BYTES;
+  /** Two buffers may lie unused, so each is at most this share of what the store has. */
+  private static final int BUFFER_SHARE = 16;
 
   private long givenBytes;
   private ByteBuffer current = ByteBuffer.allocate(0);
@@ -36,7 +38,8 @@ final class Arena implements IntFunction<ByteBuffer> {
     return slab;
   }
 
-  private static CompletableFuture<ByteBuffer> prepare() {
-    return CompletableFuture.supplyAsync(() -> ByteBuffer.allocateDirect(BUFFER_BYTES));
+  private CompletableFuture<ByteBuffer> prepare() {
+    int pages = (int) Math.min(givenBytes / BUFFER_SHARE / HUGE_PAGE_BYTES, MAX_BUFFER_PAGES);
+    return CompletableFuture.supplyAsync(() -> ByteBuffer.allocateDirect(pages * HUGE_PAGE_BYTES));
   }
 }
