@@ -143,6 +143,9 @@ the difference between the last two columns.
 | 30,000 a second, p99 (ms) | 705 | 12.5 | 8.7 |
 | 50,000 a second on a tmpfs, p99 (ms) | 614 | 62.7 | 11.2 |
 
+One run of `day` at 50,000 a second, with cycles back to back and the machine's load near 50, had a p99
+of 176 ms. It has no run without collection beside it, so it says nothing yet about the cause.
+
 The store of 40 million objects again, in thread CPU time. The id table was replaced meanwhile, which
 accounts for some of the gain. The old one rehashed as it shrank, which may have been the long ticks.
 

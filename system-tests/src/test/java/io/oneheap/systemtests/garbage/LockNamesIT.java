@@ -21,7 +21,7 @@ class LockNamesIT {
   private static final int THREADS = 256;
 
   /**
-   * A leak of 32 bytes a name passes this. A cache that was empty and is full, at 3 MB, does not.
+   * A leak of 32 bytes a name passes this. A cache that was empty and is full, at 4 MB, does not.
    */
   private static final long SLACK_BYTES = Math.min(16 << 20, NAMES * 20);
 
