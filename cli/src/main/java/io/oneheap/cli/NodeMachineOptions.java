@@ -15,7 +15,7 @@ final class NodeMachineOptions {
   @Option(
       names = "--node-cpus",
       paramLabel = "LIST",
-      description = "Pins the nodes to these CPUs, such as 8-19.")
+      description = "Divides these CPUs, such as 8-19, among the nodes.")
   @Nullable String cpus;
 
   @Option(

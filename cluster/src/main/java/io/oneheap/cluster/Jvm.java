@@ -1,8 +1,12 @@
 package io.oneheap.cluster;
 
+import static java.lang.Integer.parseInt;
+import static java.util.stream.IntStream.rangeClosed;
+
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -41,6 +45,24 @@ public record Jvm(Path javaHome, List<String> options, @Nullable String cpus) {
 
   public Jvm withCpus(@Nullable String list) {
     return new Jvm(javaHome, options, list);
+  }
+
+  /**
+   * Keeps one of {@code count} equal shares of the CPUs. A CPU that two shares divide is in both.
+   * With fewer CPUs than shares, it keeps them all.
+   */
+  public Jvm withShareOfCpus(int index, int count) {
+    List<String> all =
+        Stream.of(Objects.requireNonNullElse(cpus, "0").split(","))
+            .map(range -> range.split("-"))
+            .flatMapToInt(ends -> rangeClosed(parseInt(ends[0]), parseInt(ends[ends.length - 1])))
+            .mapToObj(Integer::toString)
+            .toList();
+    if (cpus == null || all.size() < count) {
+      return this;
+    }
+    int end = ((index + 1) * all.size() + count - 1) / count;
+    return withCpus(String.join(",", all.subList(index * all.size() / count, end)));
   }
 
   /** The {@code java} program. */

@@ -45,10 +45,12 @@ final class LocalNodes implements Node.Source {
   }
 
   private NodeProcess launch(Assignment assignment, Path log, Path ledger) {
+    // As on machines of their own, nodes do not flush one another out of a processor's caches.
+    Jvm own = jvm.withShareOfCpus(assignment.index(), assignment.count());
     if (assignment.peer() != null) {
-      return NodeProcess.startWithoutAgent(jvm, log, BenchNode.class, ledger.toString());
+      return NodeProcess.startWithoutAgent(own, log, BenchNode.class, ledger.toString());
     }
-    Jvm sized = jvm.plusOptions(assignment.workload().nodeOptions(assignment.scale()));
+    Jvm sized = own.plusOptions(assignment.workload().nodeOptions(assignment.scale()));
     NodeSpec spec = new NodeSpec(sized, WOVEN_PACKAGES, assignment.servers());
     return NodeProcess.start(spec, log, BenchNode.class, ledger.toString());
   }
