@@ -13,6 +13,7 @@ final class Batch {
 
   final long number;
   private @Nullable List<Strand> waiters;
+  private @Nullable Lock lock;
   private boolean settled;
   private @Nullable Supplier<HeapException> failure;
 
@@ -39,6 +40,11 @@ final class Batch {
     }
   }
 
+  /** Notes a lock whose next holder would depend on this and on nothing newer. */
+  void leftBehind(Lock left) {
+    lock = left;
+  }
+
   /** Notes that the stripe is sure to refuse this batch, before it has said so. */
   void doom(Supplier<HeapException> cause) {
     failure = cause;
@@ -47,6 +53,10 @@ final class Batch {
   void settle(@Nullable Supplier<HeapException> cause) {
     settled = true;
     failure = cause;
+    if (lock != null && lock.dependencies.newestUnsettled() == null) {
+      lock.dependencies = Dependencies.NONE; // An idle lock then keeps no young objects alive.
+    }
+    lock = null;
     if (waiters != null) {
       waiters.forEach(Strand::wake);
       waiters = null;

@@ -61,6 +61,7 @@ final class Batches {
   Edit draft(Strand strand, Handle handle, Slots base) {
     Edit draft = open(strand, handle, base);
     draft.over(base);
+    strand.drafted(handle, draft);
     return draft;
   }
 
@@ -81,6 +82,7 @@ final class Batches {
     if (!strand.drafts.isEmpty()) {
       strand.drafts.keySet().forEach(this::undraft);
       strand.drafts.clear();
+      strand.drafted(null, null);
     }
   }
 
@@ -97,6 +99,7 @@ final class Batches {
     if (keep || strand.dependencies.failure() != null) {
       return; // A doomed strand publishes nothing, and its drafts hide what it must not read.
     }
+    strand.drafted(null, null);
     for (Handle handle : List.copyOf(strand.drafts.keySet())) {
       if (strand.drafts.compute(handle, (same, edit) -> mark.get(handle)) == null) {
         undraft(handle);

@@ -65,6 +65,14 @@ public final class Carriers {
     LockSupport.unpark(thread);
   }
 
+  /** Offers the processor to other threads, unless that would give up the carrier. */
+  @SuppressWarnings("ThreadPriorityCheck") // Yielding decides only the cost, never the outcome.
+  static void giveWay() {
+    if (!mayPin(Thread.currentThread())) {
+      Thread.yield();
+    }
+  }
+
   /** Takes a lock that is only ever held briefly, without giving up the carrier. */
   @SuppressWarnings("LockNotBeforeTry") // The caller unlocks.
   static void lock(Lock mutex) {

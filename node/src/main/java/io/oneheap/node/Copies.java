@@ -137,6 +137,9 @@ final class Copies {
     Handle handle = cache.handle(id);
     handle.type = slots == Slots.COLLECTED ? handle.type : type; // Its instance still needs that.
     handle.creation = Handle.Creation.SAVED;
+    if (handle.copy == null) {
+      cache.use(handle); // Somebody is about to read it, and need not take the slow path to say so.
+    }
     replace(handle, slots, stamp);
     follow(handle, slots);
   }

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * the writing: whatever callers add while it is busy leaves in one frame.
  */
 final class CoreRunner {
-  private static final int SPINS = 400;
+  private static final int SPINS = 200;
+  private static final int YIELDS = 20;
   private static final long POLL_NANOS = 1_000_000;
   private static final System.Logger LOG = System.getLogger(CoreRunner.class.getName());
 
@@ -170,13 +171,19 @@ final class CoreRunner {
     threads.forEach(Carriers::unpark);
   }
 
-  /** The mutex is held for a microsecond or two, and sleeping for it costs tens. */
+  /**
+   * The mutex is held for a microsecond or two, and sleeping for it costs tens. A longer wait
+   * mostly means that its holder has no processor.
+   */
   private void lock() {
-    for (int spins = 0; spins < SPINS; spins++) {
+    for (int spins = 0; spins < SPINS + YIELDS; spins++) {
       if (!mutex.isLocked() && mutex.tryLock()) {
         return;
+      } else if (spins < SPINS) {
+        Thread.onSpinWait();
+      } else {
+        Carriers.giveWay();
       }
-      Thread.onSpinWait();
     }
     Carriers.lock(mutex);
   }

@@ -30,6 +30,11 @@ final class Edit {
     this.result = base;
   }
 
+  /** Returns the length of the last result. */
+  int length() {
+    return result.length();
+  }
+
   Edit copy() {
     Edit copy = new Edit(base);
     for (Step step : steps) {

@@ -37,6 +37,9 @@ public final class Handle extends Ref {
 
   private volatile int[] fieldSlots = NO_FIELDS;
 
+  /** True only while any thread could take this lock for reading, and would depend on nothing. */
+  volatile boolean quiet;
+
   /** Its place in {@link Handles}, or -1 while it has none. */
   int place = -1;
 
@@ -106,16 +109,32 @@ public final class Handle extends Ref {
   /** Lets every thread read this version with no lock. */
   void open(Slots version) {
     if (clean != version) {
-      cleanValues = version.leadingValues();
+      cleanValues = version.decodedValues();
       clean = version;
     }
   }
 
   /** Sends every read to the slow path. */
   void close() {
+    disturb();
     if (clean != null) {
       cleanValues = Slots.NO_VALUES;
       clean = null;
+    }
+  }
+
+  /** Loads what a read of this object begins with, and returns a number that depends on it. */
+  int touch() {
+    Object known = instance;
+    @Nullable Object[] values = cleanValues;
+    int found = known instanceof Ref ? 1 : 0; // Testing an object's class is what loads it.
+    return values.length > 0 && values[0] instanceof Ref ? found + 1 : found;
+  }
+
+  /** Sends every locked read to the slow path. */
+  void disturb() {
+    if (quiet) {
+      quiet = false;
     }
   }
 

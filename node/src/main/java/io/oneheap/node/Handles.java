@@ -1,5 +1,6 @@
 package io.oneheap.node;
 
+import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.lang.ref.ReferenceQueue;
 import java.util.ArrayList;
@@ -24,6 +25,9 @@ final class Handles {
   private @Nullable Object[] entries = new Object[16];
 
   private int nextPlace;
+
+  /** Locks that have been quiet, each overwriting whichever had its place. Any thread may read. */
+  private volatile @Nullable Handle[] quietLocks = new Handle[16];
 
   /** Made for references, and held strongly for a moment: their copies often follow at once. */
   private final List<Handle> referred = new ArrayList<>();
@@ -77,6 +81,29 @@ final class Handles {
     return entry == null ? 0 : ((Handle) entry).id();
   }
 
+  /**
+   * Returns the id's handle if it is known to be {@link Handle#quiet}. Any thread may call this.
+   */
+  @Nullable Handle quiet(long id) {
+    @Nullable Handle[] locks = quietLocks;
+    Handle lock = locks[quietPlace(id, locks)];
+    return lock != null && lock.id() == id && lock.quiet ? lock : null;
+  }
+
+  @SuppressWarnings("ReferenceEquality") // Comparing ids would load the other handle.
+  void noteQuiet(Handle lock) {
+    @Nullable Handle[] locks = quietLocks;
+    int place = quietPlace(lock.id(), locks);
+    if (locks[place] != lock) {
+      locks[place] = lock;
+    }
+    lock.quiet = true;
+  }
+
+  private static int quietPlace(long id, @Nullable Handle[] locks) {
+    return (int) HashCommon.mix(id) & (locks.length - 1);
+  }
+
   void hold(Handle handle) {
     // A finalizer can bring back a handle whose place has gone to another.
     Object entry = handle.place < 0 ? null : entries[handle.place];
@@ -90,7 +117,12 @@ final class Handles {
     entries[handle.place] = handle;
   }
 
+  @SuppressWarnings("ReferenceEquality") // Comparing ids would load the other handle.
   void holdWeakly(Handle handle) {
+    int place = quietPlace(handle.id(), quietLocks);
+    if (quietLocks[place] == handle) {
+      quietLocks[place] = null;
+    }
     entries[handle.place] = collector.watch(handle, collected);
     forgetCollected(2); // So forgetting keeps up with any rate of eviction.
   }
@@ -125,6 +157,7 @@ final class Handles {
     if (places.size() >= entries.length / 4 * 3) {
       nextPlace = entries.length;
       entries = Arrays.copyOf(entries, 2 * entries.length);
+      quietLocks = new Handle[entries.length / 2];
     }
     while (entries[nextPlace] != null) {
       nextPlace = (nextPlace + 1) & (entries.length - 1);

@@ -12,7 +12,7 @@ final class Lease {
 
   private final LongSupplier clock;
   private long lengthNanos;
-  private long endNanos;
+  private volatile long endNanos;
   private boolean suspended = true;
 
   Lease(LongSupplier clock) {
@@ -20,6 +20,7 @@ final class Lease {
     this.endNanos = clock.getAsLong();
   }
 
+  /** Any thread may call this. */
   boolean isValid() {
     return clock.getAsLong() - endNanos < 0;
   }

@@ -218,6 +218,7 @@ final class Locks {
 
   /** Does whatever the lock's state now calls for. Every change ends here. */
   private void advance(Lock lock) {
+    lock.handle.disturb();
     Mode keep = lock.isRecalled() ? lock.dueBack(clock.getAsLong()) : null;
     if (keep != null) {
       answerRecall(lock, keep);

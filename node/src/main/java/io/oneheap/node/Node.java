@@ -23,6 +23,7 @@ import org.jspecify.annotations.Nullable;
 public final class Node implements AutoCloseable {
   private static final Duration LEAVE_LIMIT = Duration.ofSeconds(2);
   private static final int SNAPSHOT_ATTEMPTS = 5;
+  private static final int MAX_WARMED = 16;
 
   private final CoreRunner runner;
   private final NodeCore core;
@@ -111,12 +112,14 @@ public final class Node implements AutoCloseable {
 
   /** Returns an object's latest version, as read under its own read lock. */
   public Slots readLocked(Strand strand, long id) {
-    return readLocked(strand, () -> core.handle(id), lock -> lock);
+    Slots quiet = core.readIfQuiet(strand, id, null);
+    return quiet != null ? quiet : readLocked(strand, () -> core.handle(id), lock -> lock);
   }
 
   /** Returns an object's latest version, as read under its guard. */
   public Slots readGuarded(Strand strand, Handle object) {
-    return readLocked(strand, () -> core.guardOf(object), lock -> object);
+    Slots quiet = core.readIfQuiet(strand, Ids.guard(object.id()), object);
+    return quiet != null ? quiet : readLocked(strand, () -> core.guardOf(object), lock -> object);
   }
 
   private Slots readLocked(Strand strand, Supplier<Handle> locks, UnaryOperator<Handle> objects) {
@@ -146,7 +149,9 @@ public final class Node implements AutoCloseable {
 
   /** Drafts a write. The value is a slot's value, with a handle for a reference. */
   public void set(Strand strand, Handle handle, int slot, @Nullable Object value) {
-    runner.blockUntil(() -> core.set(strand, handle, slot, value));
+    if (!strand.setAgain(handle, slot, value)) {
+      runner.blockUntil(() -> core.set(strand, handle, slot, value));
+    }
   }
 
   /** Drafts replacing {@code removed} slots with {@code inserted} nulls or zeros. */
@@ -157,6 +162,22 @@ public final class Node implements AutoCloseable {
   /** Takes a lock, or re-enters it. */
   public void acquire(Strand strand, Handle handle, Mode mode) {
     runner.blockUntil(() -> core.acquire(strand, handle, mode));
+  }
+
+  /**
+   * Starts loading what an object refers to into the processor's cache. A thread that goes on to
+   * read those objects would wait for memory several times for each, and this overlaps the waits.
+   */
+  public void warm(Strand strand, Handle handle) {
+    Slots clean = handle.clean();
+    if (clean != null) {
+      int sum = 0;
+      List<Handle> references = clean.references();
+      for (int i = 0; i < Math.min(references.size(), MAX_WARMED); i++) {
+        sum += references.get(i).touch();
+      }
+      strand.touched = sum;
+    }
   }
 
   /** Takes a lock unless the time passes or the thread is interrupted; then it holds nothing. */

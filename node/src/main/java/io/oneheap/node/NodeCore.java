@@ -104,20 +104,34 @@ public final class NodeCore {
    * would wait or leave a trace. Otherwise it returns null, and need not be repeated.
    */
   public @Nullable Slots tryReadLocked(Strand strand, Handle lock, Handle object) {
-    boolean free =
-        !strand.isInSnapshot()
-            && strand.body == null
+    boolean quiet =
+        strand.isUntroubled()
             && sections.mayGoOn(strand)
             && node.locks.isFreeFor(strand, lock, Mode.READ)
             && lock.lock != null
+            && !lock.lock.isInUse()
             && lock.lock.dependencies.newestUnsettled() == null;
-    if (!free) {
+    if (!quiet) {
       return null;
     }
     node.cache.use(lock);
     node.cache.use(object);
     node.copies.refresh(object);
+    node.cache.handles.noteQuiet(lock);
     return object.clean();
+  }
+
+  /**
+   * Repeats a successful {@link #tryReadLocked}, if nothing has happened to the lock since. The
+   * strand's thread may call this at any time, even during another thread's call.
+   *
+   * @param object what to read, or null for the lock's own object
+   */
+  public @Nullable Slots readIfQuiet(Strand strand, long lockId, @Nullable Handle object) {
+    Handle lock = node.cache.handles.quiet(lockId);
+    // In this order: the copy was the latest while the lock was quiet, and can only get newer.
+    boolean good = lock != null && strand.isUntroubled() && node.lease.isValid();
+    return lock == null || !good ? null : (object == null ? lock : object).clean();
   }
 
   /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */

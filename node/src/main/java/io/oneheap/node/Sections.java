@@ -51,6 +51,10 @@ final class Sections {
         throw e;
       }
       node.locks.exit(strand, hold);
+      Batch newest = hold.lock.dependencies.newestUnsettled();
+      if (newest != null) {
+        newest.leftBehind(hold.lock);
+      }
       if (!vouches) {
         return true;
       }

@@ -160,9 +160,9 @@ public final class Slots {
         : ((Object[]) node(0, slot))[slot & MASK];
   }
 
-  /** Returns the first slots of a body of values, in an array that nobody may change. */
-  @Nullable Object[] leadingValues() {
-    return root instanceof WireLeaf leaf ? leaf.values() : first;
+  /** Returns the first values if they need no decoding, in an array that nobody may change. */
+  @Nullable Object[] decodedValues() {
+    return root instanceof WireLeaf leaf ? leaf.valuesIfDecoded() : first;
   }
 
   /** Returns what the first 64 slots refer to, directly or inside values. It decodes nothing. */

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -34,6 +35,15 @@ public final class Strand {
   private int writeHolds;
 
   final Map<Handle, Edit> drafts = new LinkedHashMap<>();
+
+  /** The latest of the drafts. Only the strand's own calls change these. */
+  private @Nullable Handle lastDrafted;
+
+  private @Nullable Edit lastDraft;
+
+  /** Never read: storing it keeps the loads in {@link Node#warm}. */
+  int touched;
+
   Dependencies dependencies = Dependencies.NONE;
 
   /** The incarnation in which the section began; its locks are lost if that has ended. */
@@ -114,6 +124,35 @@ public final class Strand {
   /** Returns the name of the delegated method that the strand is in, or null. */
   public @Nullable String body() {
     return body;
+  }
+
+  /**
+   * Drafts a write to the object that the strand wrote last, which involves nobody else. Returns
+   * false if the write has to go through {@link NodeCore#set}.
+   */
+  public boolean setAgain(Handle handle, int slot, @Nullable Object value) {
+    Edit draft = lastDraft;
+    if (!Objects.equals(handle, lastDrafted)
+        || draft == null
+        || failure != null
+        || !holdsWriteLock()) {
+      return false;
+    }
+    boolean within = slot < draft.length();
+    if (within) {
+      draft.set(slot, value);
+    }
+    return within;
+  }
+
+  void drafted(@Nullable Handle handle, @Nullable Edit draft) {
+    lastDrafted = handle;
+    lastDraft = draft;
+  }
+
+  /** Returns whether nothing about the strand itself stands in the way of taking a lock. */
+  boolean isUntroubled() {
+    return failure == null && owed == null && moment == null && body == null;
   }
 
   Hold requireHoldOn(Handle handle) {

@@ -53,6 +53,11 @@ final class WireLeaf {
     return decoded != null ? decoded : decode();
   }
 
+  @Nullable Object[] valuesIfDecoded() {
+    @Nullable Object[] decoded = values;
+    return decoded != null ? decoded : Slots.NO_VALUES;
+  }
+
   /** Lets go of the decoded values, unless they are all that is left. */
   synchronized void shrink() {
     if (bytes != null) {

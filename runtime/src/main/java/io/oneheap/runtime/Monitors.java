@@ -44,6 +44,7 @@ public final class Monitors {
     if (node.hotLocks().isSought(handle) && standIn.strand().body() == null) {
       HotLockAdvice.give(node, object);
     }
+    node.warm(standIn.strand(), handle);
     node.acquire(standIn.strand(), handle, Mode.WRITE);
     return standIn;
   }

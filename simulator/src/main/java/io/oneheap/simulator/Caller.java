@@ -242,6 +242,9 @@ final class Caller {
 
   private boolean tryRead(Cell cell, boolean lockFree) {
     Handle handle = node.handle(cell.object);
+    if (lockFree && !repeatingRead && QuietReads.check(node.core, lockHandle(cell.lock), handle)) {
+      simulation.trace.note(name, "thread could read under a quiet lock", cell);
+    }
     Slots clean = lockFree && !repeatingRead ? handle.clean() : null;
     repeatingRead = false;
     Slots slots = clean != null ? clean : node.core.read(strand, handle);

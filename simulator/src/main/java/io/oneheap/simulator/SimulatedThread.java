@@ -3,6 +3,7 @@ package io.oneheap.simulator;
 import io.oneheap.HeapException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Slots;
+import io.oneheap.node.Strand;
 import io.oneheap.protocol.Mode;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -246,7 +247,10 @@ final class SimulatedThread {
     void set(int index, @Nullable Object value) {
       content.addAll(Collections.nCopies(Math.max(0, index + 1 - content.size()), null));
       content.set(index, value);
-      step(() -> node.core.set(caller.strand, handle, cell.slot + index, value));
+      int slot = cell.slot + index;
+      Strand strand = caller.strand;
+      step(
+          () -> strand.setAgain(handle, slot, value) || node.core.set(strand, handle, slot, value));
     }
 
     void splice(int index, int removed, int inserted) {

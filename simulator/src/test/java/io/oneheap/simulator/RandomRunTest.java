@@ -32,6 +32,7 @@ class RandomRunTest {
             "thread gets LeaseExpiredException",
             "thread gets OutcomeUnknownException",
             "thread reads lock-free",
+            "thread could read under a quiet lock",
             "thread scans",
             "thread leaves a lock unchanged",
             "thread ends a snapshot",
