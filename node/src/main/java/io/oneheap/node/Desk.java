@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
  * and no other thread ever depends on one: the stripe may refuse a run for another node's sake.
  */
 final class Desk {
-  /** Bounds a run's batch, and how long a waiting thread sits behind it. */
+  /** Bounds the answers in one batch. */
   private static final int RUN_CALLS = 512;
 
   /** By now the stripe may have declined a call, and would then refuse its whole run. */
@@ -86,7 +86,7 @@ final class Desk {
     }
     worker = thread;
     servedSinceEntry = true;
-    return new Run(this, strand, lock, calls);
+    return new Run(this, strand, lock, calls, desks.clock);
   }
 
   void takeBack(Run run) {
@@ -186,10 +186,9 @@ final class Desk {
     ended = null;
     node.batches.dropDrafts(strand);
     (failed ? run.calls : run.declined).forEach(this::decline);
-    for (int i = run.calls.size() - 1; run.undone && i >= 0; i--) {
-      if (!run.declined.contains(run.calls.get(i))) {
-        queue.addFirst(run.calls.get(i));
-      }
+    List<Run.Call> leftOver = failed ? List.of() : run.leftOver();
+    for (int i = leftOver.size() - 1; i >= 0; i--) {
+      queue.addFirst(leftOver.get(i));
     }
     return true;
   }

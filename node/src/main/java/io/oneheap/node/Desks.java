@@ -35,7 +35,7 @@ final class Desks {
 
   private final Incarnation node;
   private final Sections sections;
-  private final LongSupplier clock;
+  final LongSupplier clock;
 
   /** By lock, least recently called first. */
   private final Long2ObjectLinkedOpenHashMap<Flow> flows = new Long2ObjectLinkedOpenHashMap<>();

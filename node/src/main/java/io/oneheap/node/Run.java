@@ -4,6 +4,7 @@ import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Output;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,6 +13,11 @@ import org.jspecify.annotations.Nullable;
  * strand, which holds the lock.
  */
 public final class Run {
+  /**
+   * No further body starts after this long, so that slow ones hold up neither answers nor waiters.
+   */
+  private static final long RUN_NANOS = 5_000_000;
+
   /** A call that this node was asked to serve. */
   @SuppressWarnings("ArrayRecordComponent") // Never compared.
   record Call(long caller, long number, @Nullable Object[] arguments, long arrivedNanos) {}
@@ -29,9 +35,13 @@ public final class Run {
 
   private final Strand strand;
   private final Handle lock;
+  private final LongSupplier clock;
+  private final long startNanos;
   private final Output parcel = new Output();
 
-  Run(Desk desk, Strand strand, Handle lock, List<Call> calls) {
+  Run(Desk desk, Strand strand, Handle lock, List<Call> calls, LongSupplier clock) {
+    this.clock = clock;
+    this.startNanos = clock.getAsLong();
     this.desk = desk;
     this.strand = strand;
     this.lock = lock;
@@ -48,7 +58,8 @@ public final class Run {
 
   /** Returns the next call's arguments, or null at the end. Each call is answered or declined. */
   public @Nullable Object @Nullable [] next() {
-    return undone || position() == calls.size() ? null : calls.get(position()).arguments();
+    boolean late = position() > 0 && clock.getAsLong() - startNanos > RUN_NANOS;
+    return undone || late || position() == calls.size() ? null : calls.get(position()).arguments();
   }
 
   /** Answers with one or more slot values. If they are too large to send, it undoes the run. */
@@ -70,10 +81,17 @@ public final class Run {
 
   /** Declines a call whose body has started. All writes are dropped, so the others run again. */
   public void undo() {
-    if (next() != null) {
+    if (!undone && position() < calls.size()) {
       decline();
     }
     undone = true;
+  }
+
+  /** Returns the calls that a later run must serve. */
+  List<Call> leftOver() {
+    return undone
+        ? calls.stream().filter(call -> !declined.contains(call)).toList()
+        : calls.subList(position(), calls.size());
   }
 
   private int position() {
