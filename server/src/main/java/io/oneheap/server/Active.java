@@ -29,6 +29,7 @@ final class Active implements SavedState.Observer {
 
   private final SavedState saved;
   private final ServerSettings settings;
+  private final Meters meters;
   private final Notices notices;
   private final Tokens tokens;
   private final Long2ObjectLinkedOpenHashMap<Member> members = new Long2ObjectLinkedOpenHashMap<>();
@@ -42,15 +43,17 @@ final class Active implements SavedState.Observer {
       Appender log,
       ServerSettings settings,
       Counters counters,
+      Meters meters,
       Notices notices) {
     this.view = view;
     this.saved = saved;
     this.log = log;
     this.settings = settings;
+    this.meters = meters;
     this.notices = notices;
     this.tokens =
         new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), view, saved.tokenEra());
-    this.locks = new Locks(tokens::next, counters);
+    this.locks = new Locks(tokens::next, counters, meters);
     this.copies = new Copies(saved.store());
     this.moments = new Moments(saved, copies);
     this.collector = new Collector(saved, log, moments, members.values(), settings, counters);
@@ -69,6 +72,10 @@ final class Active implements SavedState.Observer {
   /** Returns how many nodes of earlier views have neither checked in nor expired. */
   int awaited() {
     return awaited;
+  }
+
+  long lastLoggedStamp() {
+    return lastLoggedStamp;
   }
 
   /** Begins a check-in. Returns null, and sees to the session's end, if it cannot go on. */
@@ -245,6 +252,7 @@ final class Active implements SavedState.Observer {
       if (member.silence.extend(renewableNanos) >= ServerSettings.LEASE_NANOS
           && member.life == Member.Life.LIVE) {
         collector.reports.lapsing(member);
+        meters.leaseExpiries++;
         expire(member, "was silent for a whole lease, and has expired");
       }
     }

@@ -44,6 +44,7 @@ final class Locks {
     private List<Want> wants;
     private boolean recallsSent;
     private boolean isLender;
+    private long queuedNanos;
 
     /** The number of the node's unanswered probe, or 0. */
     private int probe;
@@ -63,6 +64,7 @@ final class Locks {
 
   private final LongSupplier tokens;
   private final Counters counters;
+  private final Meters meters;
   private final IdIndex holders = new IdIndex();
   private final Int2ObjectOpenHashMap<Member> members = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<ArrayDeque<Request>> queues = new Long2ObjectOpenHashMap<>();
@@ -75,9 +77,10 @@ final class Locks {
    */
   private @Nullable LongSet vouchedFor = new LongOpenHashSet();
 
-  Locks(LongSupplier tokens, Counters counters) {
+  Locks(LongSupplier tokens, Counters counters, Meters meters) {
     this.tokens = tokens;
     this.counters = counters;
+    this.meters = meters;
   }
 
   long grants() {
@@ -138,6 +141,7 @@ final class Locks {
   }
 
   private void enqueue(long lock, Request request) {
+    request.queuedNanos = meters.nowNanos();
     request.member.requests.put(lock, request);
     queues.computeIfAbsent(lock, unused -> new ArrayDeque<>(2)).add(request);
   }
@@ -369,6 +373,9 @@ final class Locks {
       queue.removeFirst();
       head.member.requests.remove(lock);
       grant(head.member, lock, head.mode, head.wants);
+      if (!head.isLender) {
+        meters.grantedAfterWait(lock, head.queuedNanos);
+      }
       if (!queue.isEmpty() && queue.getFirst().isLender) {
         feed(head.member).lent(lock);
       }

@@ -5,11 +5,15 @@ import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.disk.Disk;
 import io.oneheap.replication.disk.FileDisk;
+import io.oneheap.server.watch.HttpEndpoint;
+import io.oneheap.server.watch.Stripe;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,7 +21,13 @@ import org.slf4j.LoggerFactory;
 final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
+  private final @Nullable Address http;
   private volatile boolean stopping;
+
+  /** {@code http} is where to serve metrics, probes and the console, if anywhere. */
+  Server(@Nullable Address http) {
+    this.http = http;
+  }
 
   /**
    * Serves until {@link #stop}.
@@ -34,7 +44,12 @@ final class Server {
       ServerCore core = new ServerCore(settings, host(disk, peers));
       loop.listen(listen, core);
       announce(settings, directory, listen);
-      loop.run(core, () -> stopping);
+      List<Address> reached = new ArrayList<>(dial);
+      reached.set(settings.self(), listen);
+      Stripe stripe = new Stripe(reached, settings.self());
+      try (HttpEndpoint unused = http == null ? null : new HttpEndpoint(http, stripe)) {
+        loop.run(core, () -> stopping);
+      }
       core.close();
     }
   }

@@ -55,7 +55,9 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private final Counters counters = new Counters();
   private final Notices notices = new Notices();
   private final Outboxes outboxes = new Outboxes(counters);
+  private final Meters meters;
   private final SavedState saved;
+  private final Operators operators;
   private final Map<Connection, Caller> callers = new LinkedHashMap<>();
   private final Replica replica;
   private @Nullable Active active;
@@ -71,6 +73,8 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     this.settings = settings;
     this.host = host;
     this.saved = new SavedState(new ObjectStore(host.memory()), counters);
+    this.meters = new Meters(host.clockNanos());
+    this.operators = new Operators(saved, this::vitals);
     this.replica =
         new Replica(
             settings.servers(),
@@ -128,12 +132,14 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
       active.tick(elapsedNanos);
     }
     outboxes.tick();
+    meters.tick(nowNanos);
     notices.tick(elapsedNanos);
   }
 
   /** Applies what is saved, and sends all that the events since the last flush have caused. */
   public void flush() {
     if (active != null) {
+      meters.loggedThrough(active.lastLoggedStamp());
       active.collector.proceed();
     }
     do {
@@ -141,6 +147,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     } while (active != null && active.log.settle());
     announceRole();
     if (active != null) {
+      meters.savedThrough(saved.lastStamp());
       active.copies.catchUp();
     }
     outboxes.flush();
@@ -174,6 +181,10 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             active == null ? 0 : active.locks.grants()),
         counters.toStatus(),
         warnings(log));
+  }
+
+  private Vitals vitals() {
+    return meters.vitals(status(), replica.status(), active == null ? 0 : replica.unsavedBytes());
   }
 
   private List<String> warnings(ReplicaStatus log) {
@@ -219,12 +230,16 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   }
 
   private void answerOperator(Connection connection, Caller caller, byte[] frame) {
-    if (frame.length != 1 || frame[0] != ServerStatus.REQUEST) {
-      dismiss(connection, caller, "an operator's request is unknown");
-    } else if (connection.queuedBytes() > MAX_OPERATOR_QUEUED_BYTES) {
+    if (connection.queuedBytes() > MAX_OPERATOR_QUEUED_BYTES) {
       dismiss(connection, caller, "an operator does not read the answers");
-    } else {
+    } else if (frame.length == 1 && frame[0] == ServerStatus.REQUEST) {
       connection.send(status().toFrame());
+    } else {
+      try {
+        operators.answer(connection, new Input(frame));
+      } catch (MalformedException e) {
+        dismiss(connection, caller, e.getMessage());
+      }
     }
   }
 
@@ -287,7 +302,8 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
     @Override
     public void activated(long view) {
-      active = new Active(view, saved, new Appender(replica), settings, counters, notices);
+      active = new Active(view, saved, new Appender(replica), settings, counters, meters, notices);
+      meters.activated(saved.lastStamp());
       LOG.info("Serving view {}, with {} nodes to check in", view, active.awaited());
       announceRole();
     }

@@ -71,6 +71,12 @@ public final class ServerMain implements Callable<Integer> {
       })
   @Nullable String capacity;
 
+  @Option(
+      names = "--http",
+      paramLabel = "HOST:PORT",
+      description = "Where to serve metrics, probes and the console. By default, nowhere.")
+  @Nullable Address http;
+
   /** Exits with 1 if the server cannot run, and with 2 if the command is wrong. */
   public static void main(String[] args) {
     System.exit(commandLine().execute(args));
@@ -107,7 +113,7 @@ public final class ServerMain implements Callable<Integer> {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
     }
     takeOverProcess();
-    Server server = new Server();
+    Server server = new Server(http);
     CountDownLatch stopped = new CountDownLatch(1);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, stopped), "oneheap-stop"));
     try {

@@ -41,6 +41,8 @@ final class Census {
           "Account.open",
           "Account.unconfirmed",
           "Calls.departures",
+          "Contention.tallies",
+          "Contention.hottest",
           "Roster.expired",
           "Incarnation.unconfirmed");
 

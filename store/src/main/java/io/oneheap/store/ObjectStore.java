@@ -208,6 +208,12 @@ public final class ObjectStore {
     return cell == null ? 0 : cell.stamp();
   }
 
+  /** Returns an object's type without copying its body. */
+  public int type(long id) {
+    Cell cell = shown(id);
+    return cell == null ? 0 : cell.type();
+  }
+
   /** Returns the size of an object's body without copying it, or 0 if the object does not exist. */
   public int bodyBytes(long id) {
     Cell cell = shown(id);

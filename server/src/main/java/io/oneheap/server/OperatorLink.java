@@ -1,0 +1,101 @@
+package io.oneheap.server;
+
+import io.oneheap.protocol.Greeting;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.net.Address;
+import java.io.BufferedOutputStream;
+import java.io.Closeable;
+import java.io.DataOutputStream;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
+import java.nio.ByteBuffer;
+import java.time.Duration;
+import java.util.function.Function;
+
+/** An operator's connection to one server. Calls block, and must all end within one time limit. */
+public final class OperatorLink implements Closeable {
+  private final Address server;
+  private final Socket socket;
+  private final long deadlineNanos;
+
+  private OperatorLink(Address server, Socket socket, long deadlineNanos) {
+    this.server = server;
+    this.socket = socket;
+    this.deadlineNanos = deadlineNanos;
+  }
+
+  public static OperatorLink open(Address server, Duration timeout) throws IOException {
+    OperatorLink link =
+        new OperatorLink(server, new Socket(), System.nanoTime() + timeout.toNanos());
+    try {
+      link.socket.setTcpNoDelay(true);
+      link.socket.connect(new InetSocketAddress(server.host(), server.port()), link.millisLeft());
+      link.send(Greeting.OPERATOR.frame());
+      return link;
+    } catch (IOException e) {
+      link.close();
+      throw e;
+    }
+  }
+
+  /** Sends a request, and returns what {@code reader} makes of the answer. */
+  public <T> T ask(byte[] request, Function<Input, T> reader) throws IOException {
+    send(request);
+    return receive(reader);
+  }
+
+  /**
+   * Reads the next frame.
+   *
+   * @throws SocketTimeoutException if the time is up
+   */
+  public <T> T receive(Function<Input, T> reader) throws IOException {
+    try {
+      int length = ByteBuffer.wrap(read(Integer.BYTES)).getInt();
+      if (length < 0 || length > Limits.FRAME_BYTES) {
+        throw new MalformedException("its reply is " + length + " bytes long");
+      }
+      return reader.apply(new Input(read(length)));
+    } catch (MalformedException e) {
+      throw new IOException(server + " is not a OneHeap server of this version", e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    socket.close();
+  }
+
+  private void send(byte[] frame) throws IOException {
+    var out = new DataOutputStream(new BufferedOutputStream(socket.getOutputStream()));
+    out.writeInt(frame.length);
+    out.write(frame);
+    out.flush();
+  }
+
+  private byte[] read(int count) throws IOException {
+    byte[] bytes = new byte[count];
+    for (int filled = 0; filled < count; ) {
+      socket.setSoTimeout(millisLeft());
+      int read = socket.getInputStream().read(bytes, filled, count - filled);
+      if (read < 0) {
+        throw new EOFException("The server closed the connection without answering");
+      }
+      filled += read;
+    }
+    return bytes;
+  }
+
+  private int millisLeft() throws SocketTimeoutException {
+    long millis = Duration.ofNanos(deadlineNanos - System.nanoTime()).toMillis();
+    if (millis <= 0) {
+      throw new SocketTimeoutException("The server did not answer in time");
+    }
+    return (int) Math.min(millis, Integer.MAX_VALUE);
+  }
+}

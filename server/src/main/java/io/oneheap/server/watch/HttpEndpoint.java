@@ -1,0 +1,112 @@
+package io.oneheap.server.watch;
+
+import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import io.oneheap.protocol.net.Address;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A server's read-only HTTP port: its metrics, its probes and the console. */
+public final class HttpEndpoint implements AutoCloseable {
+  /** The console loads nothing from elsewhere, and runs no script but its own. */
+  private static final String POLICY = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+
+  @SuppressWarnings("ArrayRecordComponent") // It is only written out.
+  private record Reply(int code, String type, byte[] body) {
+    static Reply text(int code, String line) {
+      return new Reply(code, "text/plain; charset=utf-8", (line + "\n").getBytes(UTF_8));
+    }
+  }
+
+  private interface Page {
+    Reply get() throws IOException;
+  }
+
+  private final Map<String, Page> pages = new LinkedHashMap<>();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final HttpServer http;
+
+  /**
+   * Starts to serve.
+   *
+   * @throws IOException if the address cannot be used; the message says why
+   */
+  public HttpEndpoint(Address listen, Stripe stripe) throws IOException {
+    pages.put("/metrics", () -> new Reply(HTTP_OK, Metrics.CONTENT_TYPE, Metrics.of(stripe.own())));
+    for (Probe probe : Probe.values()) {
+      pages.put("/" + probe, () -> reply(probe.check(stripe)));
+    }
+    http = bind(listen);
+    http.createContext("/", this::handle);
+    http.setExecutor(threads);
+    http.start();
+  }
+
+  private static HttpServer bind(Address listen) throws IOException {
+    // Each request has a thread, so these bound the threads, and free those of silent callers.
+    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "256");
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
+    InetSocketAddress address = new InetSocketAddress(listen.host(), listen.port());
+    if (address.isUnresolved() || !address.getAddress().isLoopbackAddress()) {
+      throw new IOException("--http needs a loopback address, such as 127.0.0.1, not " + listen);
+    }
+    try {
+      return HttpServer.create(address, 0);
+    } catch (IOException e) {
+      throw new IOException("Cannot serve HTTP on " + listen + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Reply reply(Probe.Verdict verdict) {
+    return Reply.text(verdict.ok() ? HTTP_OK : HTTP_UNAVAILABLE, verdict.reason());
+  }
+
+  private void handle(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Reply reply = answer(exchange.getRequestMethod(), exchange.getRequestURI().getPath());
+      Headers headers = exchange.getResponseHeaders();
+      headers.set("Allow", "GET, HEAD");
+      headers.set("Cache-Control", "no-store");
+      headers.set("Content-Security-Policy", POLICY);
+      headers.set("Content-Type", reply.type());
+      headers.set("X-Content-Type-Options", "nosniff");
+      if (exchange.getRequestMethod().equals("HEAD")) {
+        exchange.sendResponseHeaders(reply.code(), -1);
+      } else {
+        exchange.sendResponseHeaders(reply.code(), reply.body().length);
+        exchange.getResponseBody().write(reply.body());
+      }
+    }
+  }
+
+  private Reply answer(String method, String path) {
+    Page page = pages.get(path);
+    if (page == null) {
+      return Reply.text(HTTP_NOT_FOUND, "No such page. There are " + pages.keySet() + ".");
+    } else if (!method.equals("GET") && !method.equals("HEAD")) {
+      return Reply.text(HTTP_BAD_METHOD, "This port is read-only.");
+    }
+    try {
+      return page.get();
+    } catch (IOException e) {
+      return Reply.text(HTTP_UNAVAILABLE, "The server does not answer: " + e.getMessage());
+    }
+  }
+
+  @Override
+  public void close() {
+    http.stop(0);
+    threads.shutdownNow();
+  }
+}
