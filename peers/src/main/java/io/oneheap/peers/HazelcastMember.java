@@ -42,7 +42,9 @@ public final class HazelcastMember {
           "--add-opens=java.management/sun.management=ALL-UNNAMED",
           "--add-opens=jdk.management/com.sun.management.internal=ALL-UNNAMED");
 
-  /** With locks, pools that fit the cores give twice the rate of the default ones. */
+  /**
+   * Pools that fit the cores give locks twice the default ones' rate, and processors a tenth more.
+   */
   private static final List<String> FEW_THREADS =
       List.of(
           "-Dhazelcast.operation.thread.count=2",
@@ -57,7 +59,7 @@ public final class HazelcastMember {
         IntStream.range(port, port + MEMBERS).mapToObj(p -> new Address(Ports.HOST, p)).toList();
     Jvm jvm =
         new Jvm(given.javaHome(), JVM_OPTIONS, given.cpus())
-            .plusOptions(forLocks ? FEW_THREADS : List.of())
+            .plusOptions(FEW_THREADS)
             .plusOptions(given.options());
     List<NodeProcess> members = new ArrayList<>();
     for (int index = 0; index < MEMBERS; index++) {

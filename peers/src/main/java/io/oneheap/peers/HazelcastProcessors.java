@@ -23,7 +23,7 @@ final class HazelcastProcessors extends ServerSideStore {
   private final HazelcastMaps maps;
 
   HazelcastProcessors(List<Address> members) {
-    this.maps = HazelcastMaps.connect(members, /* fewThreads= */ false);
+    this.maps = HazelcastMaps.connect(members);
   }
 
   static IdentifiedDataSerializable create(int classId) {
