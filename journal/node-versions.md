@@ -50,7 +50,7 @@ slow path once.
 
 Wrong guess: two queues would be enough. The first test with a new working set of 70% of the cache
 failed, because each object left probation before its second use, and the old set stayed for ever.
-A table of recently evicted ids fixed it.
+A table of recently evicted ids fixed it. [node-speed.md](node-speed.md) has what followed.
 
 ## A failure ends the whole section
 

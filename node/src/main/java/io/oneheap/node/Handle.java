@@ -9,8 +9,8 @@ import org.jspecify.annotations.Nullable;
  * has one handle for as long as anything refers to that handle. The public methods need no lock.
  */
 public final class Handle extends Ref {
-  /** Estimates a handle, its table entry and its Java instance. */
-  static final int WEIGHT_BYTES = 160;
+  /** Estimates a handle, its entries in the cache's tables, and its Java instance. */
+  static final int WEIGHT_BYTES = 256;
 
   private static final int[] NO_FIELDS = {};
   private static final AtomicReferenceFieldUpdater<Handle, Object> INSTANCE =
