@@ -12,7 +12,7 @@ final class HazelcastLocks extends LockingStore {
   private final boolean split;
 
   HazelcastLocks(List<Address> members, boolean split) {
-    this.maps = HazelcastMaps.connect(members);
+    this.maps = HazelcastMaps.connect(members, /* fewThreads= */ true);
     this.split = split;
   }
 

@@ -11,13 +11,14 @@ import java.util.List;
 record HazelcastMaps(
     IMap<Integer, byte[]> sessions, IMap<Integer, byte[]> details, IMap<Integer, byte[]> seatMaps) {
 
-  static HazelcastMaps connect(List<Address> members) {
-    ClientConfig config =
-        new ClientConfig()
-            .setProperty("hazelcast.phone.home.enabled", "false")
-            .setProperty("hazelcast.client.io.input.thread.count", "1")
-            .setProperty("hazelcast.client.io.output.thread.count", "1")
-            .setProperty("hazelcast.client.response.thread.count", "0");
+  static HazelcastMaps connect(List<Address> members, boolean fewThreads) {
+    ClientConfig config = new ClientConfig().setProperty("hazelcast.phone.home.enabled", "false");
+    if (fewThreads) {
+      config
+          .setProperty("hazelcast.client.io.input.thread.count", "1")
+          .setProperty("hazelcast.client.io.output.thread.count", "1")
+          .setProperty("hazelcast.client.response.thread.count", "0");
+    }
     config
         .getNetworkConfig()
         .setAddresses(members.stream().map(Address::toString).toList())

@@ -43,7 +43,8 @@ public final class HazelcastMember {
           "--add-opens=jdk.management/com.sun.management.internal=ALL-UNNAMED");
 
   /**
-   * Pools that fit the cores give locks twice the default ones' rate, and processors a tenth more.
+   * Pools that fit the cores double the rate of locks, and add a tenth to that of processors behind
+   * a near cache. But they halve that of processors on one hot key.
    */
   private static final List<String> FEW_THREADS =
       List.of(
@@ -53,13 +54,13 @@ public final class HazelcastMember {
 
   private HazelcastMember() {}
 
-  static Servers startThree(Workspace workspace, Jvm given, boolean forLocks) {
+  static Servers startThree(Workspace workspace, Jvm given, boolean forLocks, boolean fewThreads) {
     int port = Ports.free(MEMBERS);
     List<Address> addresses =
         IntStream.range(port, port + MEMBERS).mapToObj(p -> new Address(Ports.HOST, p)).toList();
     Jvm jvm =
         new Jvm(given.javaHome(), JVM_OPTIONS, given.cpus())
-            .plusOptions(FEW_THREADS)
+            .plusOptions(fewThreads ? FEW_THREADS : List.of())
             .plusOptions(given.options());
     List<NodeProcess> members = new ArrayList<>();
     for (int index = 0; index < MEMBERS; index++) {

@@ -22,8 +22,8 @@ final class HazelcastProcessors extends ServerSideStore {
 
   private final HazelcastMaps maps;
 
-  HazelcastProcessors(List<Address> members) {
-    this.maps = HazelcastMaps.connect(members);
+  HazelcastProcessors(List<Address> members, boolean fewThreads) {
+    this.maps = HazelcastMaps.connect(members, fewThreads);
   }
 
   static IdentifiedDataSerializable create(int classId) {

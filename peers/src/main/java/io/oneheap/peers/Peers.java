@@ -41,9 +41,12 @@ public final class Peers implements Peer.Catalog {
     @Override
     public Servers start(WorkloadKind workload, Workspace workspace, Jvm jvm) {
       return switch (style) {
-        case HAZELCAST_LOCKS -> HazelcastMember.startThree(workspace, jvm, /* forLocks= */ true);
+        case HAZELCAST_LOCKS ->
+            HazelcastMember.startThree(
+                workspace, jvm, /* forLocks= */ true, /* fewThreads= */ true);
         case HAZELCAST_PROCESSORS ->
-            HazelcastMember.startThree(workspace, jvm, /* forLocks= */ false);
+            HazelcastMember.startThree(
+                workspace, jvm, /* forLocks= */ false, /* fewThreads= */ nearCache);
         case VALKEY_LOCKS, VALKEY_SCRIPTS -> ValkeyServers.start(workload, workspace, jvm);
       };
     }
@@ -53,7 +56,8 @@ public final class Peers implements Peer.Catalog {
       Store store =
           switch (style) {
             case HAZELCAST_LOCKS -> new HazelcastLocks(servers, nearCache);
-            case HAZELCAST_PROCESSORS -> new HazelcastProcessors(servers);
+            case HAZELCAST_PROCESSORS ->
+                new HazelcastProcessors(servers, /* fewThreads= */ nearCache);
             case VALKEY_LOCKS -> new ValkeyLocks(servers);
             case VALKEY_SCRIPTS -> new ValkeyScripts(servers);
           };
