@@ -70,3 +70,8 @@ the yielding threads delay the network thread. Larger runs lost too.
 | The worker writes its own runs, and is woken first | 149,600 | 22,900 |
 | The worker is woken first, and each woken caller wakes two more | 154,500 | |
 | All of these, and a caller writes if none has for 0.2 ms | 157,900 | 25,900 |
+
+Those nodes shared their cores. Once each had its own, waking in a chain gained nothing (139,400
+against 139,200), so it was dropped. What remains is that a caller which is about to sleep writes for
+itself if the node has sent nothing for 1 ms. A busy node seldom meets that case. On `booking`, five
+such variants were within 7% of their mean and in no order, so that run could not tell them apart.

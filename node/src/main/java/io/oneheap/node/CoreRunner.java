@@ -7,7 +7,10 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -17,22 +20,28 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Runs a node's core for many threads. Callers run it themselves, under one mutex, so work on
- * cached data never changes thread. One network thread runs it for frames and timers, and does all
- * the writing: whatever callers add while it is busy leaves in one frame.
+ * cached data never changes thread. One network thread runs it for frames and timers, and does the
+ * writing: whatever callers add while it is busy leaves in one frame. On a quiet node, a caller
+ * that is about to sleep writes for itself, which saves waking that thread.
  */
 final class CoreRunner {
   private static final int SPINS = 200;
   private static final int YIELDS = 20;
   private static final long POLL_NANOS = 1_000_000;
+  private static final long QUIET_NANOS = 1_000_000;
   private static final System.Logger LOG = System.getLogger(CoreRunner.class.getName());
 
   private final ReentrantLock mutex = new ReentrantLock();
   private final SocketNetwork sockets = new SocketNetwork("oneheap-node", 1);
   private final NodeCore core;
 
+  // Filled in order under the mutex, and emptied outside it.
+  private final Queue<Runnable> sends = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean sending = new AtomicBoolean();
+
   // Guarded by the mutex.
   private List<Thread> woken = new ArrayList<>();
-  private List<Runnable> sends = new ArrayList<>();
+  private long sentAtNanos = System.nanoTime();
   private boolean flushScheduled;
 
   CoreRunner(NodeSettings settings) {
@@ -69,7 +78,7 @@ final class CoreRunner {
     try {
       return action.get();
     } finally {
-      unlock();
+      unlock(false);
     }
   }
 
@@ -78,7 +87,7 @@ final class CoreRunner {
     try {
       action.run();
     } finally {
-      unlock();
+      unlock(false);
     }
   }
 
@@ -87,7 +96,7 @@ final class CoreRunner {
     boolean interrupted = false;
     try {
       T result;
-      while ((result = call(attempt)) == null) {
+      while ((result = callBeforeSleep(attempt)) == null) {
         Carriers.park(this);
         interrupted |= Thread.interrupted();
       }
@@ -96,6 +105,18 @@ final class CoreRunner {
       if (interrupted) {
         Thread.currentThread().interrupt();
       }
+    }
+  }
+
+  private <T> @Nullable T callBeforeSleep(Supplier<@Nullable T> attempt) {
+    boolean sleeps = false;
+    lock();
+    try {
+      T result = attempt.get();
+      sleeps = result == null;
+      return result;
+    } finally {
+      unlock(sleeps);
     }
   }
 
@@ -137,29 +158,31 @@ final class CoreRunner {
   /**
    * Wakes threads only after letting go, since the first thing that each does is take the mutex.
    */
-  private void unlock() {
+  private void unlock(boolean sleeps) {
     boolean schedule = !flushScheduled && core.isUnflushed() && !core.isStopped();
     flushScheduled |= schedule;
+    boolean here = schedule && sleeps && System.nanoTime() - sentAtNanos > QUIET_NANOS;
     List<Thread> threads = takeWoken();
     mutex.unlock();
-    if (schedule) {
-      sockets.loop().execute(() -> onLoop(() -> flushScheduled = false));
+    if (here) {
+      flush();
+    } else if (schedule) {
+      sockets.loop().execute(this::flush);
     }
     threads.forEach(Carriers::unpark);
   }
 
+  private void flush() {
+    onLoop(() -> flushScheduled = false);
+  }
+
   /** A core that threw half-way cannot be trusted, so the node stops and every call fails. */
   private void onLoop(Runnable event) {
-    List<Runnable> due = List.of();
     List<Thread> threads;
     lock();
     try {
       event.run();
       core.flush();
-      if (!sends.isEmpty()) {
-        due = sends;
-        sends = new ArrayList<>();
-      }
     } catch (RuntimeException | Error e) {
       LOG.log(System.Logger.Level.ERROR, "The OneHeap node has stopped; restart this process.", e);
       core.stop();
@@ -167,8 +190,21 @@ final class CoreRunner {
       threads = takeWoken();
       mutex.unlock();
     }
-    due.forEach(Runnable::run);
+    send();
     threads.forEach(Carriers::unpark);
+  }
+
+  /** One thread sends at a time, which keeps the frames in order. */
+  private void send() {
+    while (!sends.isEmpty() && sending.compareAndSet(false, true)) {
+      try {
+        for (Runnable frame; (frame = sends.poll()) != null; ) {
+          frame.run();
+        }
+      } finally {
+        sending.set(false);
+      }
+    }
   }
 
   /**
@@ -197,7 +233,7 @@ final class CoreRunner {
     return threads;
   }
 
-  /** A socket as the core sees it. Its writes wait until the network thread has left the mutex. */
+  /** A socket as the core sees it. Its writes wait until the mutex is free. */
   private final class Socket implements Connection {
     private final Connection real;
 
@@ -225,6 +261,7 @@ final class CoreRunner {
 
     @Override
     public void send(byte[] frame) {
+      sentAtNanos = System.nanoTime();
       sends.add(() -> real.send(frame));
     }
 
