@@ -112,6 +112,7 @@
                     <Premain-Class>io.oneheap.agent.Agent</Premain-Class>
                     <Can-Redefine-Classes>true</Can-Redefine-Classes>
                     <Can-Retransform-Classes>true</Can-Retransform-Classes>
+                    <Can-Set-Native-Method-Prefix>true</Can-Set-Native-Method-Prefix>
                   </manifestEntries>
                 </transformer>
               </transformers>

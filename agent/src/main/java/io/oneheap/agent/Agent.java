@@ -27,7 +27,7 @@ public final class Agent {
       Lookup insider = insider(instrumentation);
       Retransformer retransformer = new Retransformer(instrumentation);
       Installation installation = Installation.install(packages, insider, retransformer);
-      Bridge.define(insider);
+      Bridge.define();
       installation.leaveAtExit();
       retransformer.start(new Transformer(installation, instrumentation));
     } catch (HeapSetupException e) {
@@ -42,7 +42,8 @@ public final class Agent {
     URL[] jar = {Agent.class.getProtectionDomain().getCodeSource().getLocation()};
     try (URLClassLoader loader = new URLClassLoader(jar, null)) {
       Set<Module> to = Set.of(loader.getUnnamedModule());
-      Map<String, Set<Module>> exports = Map.of("jdk.internal.access", to, "jdk.internal.misc", to);
+      Map<String, Set<Module>> exports =
+          Map.of("jdk.internal.access", to, "jdk.internal.misc", to, "jdk.internal.vm", to);
       instrumentation.redefineModule(
           Object.class.getModule(),
           Set.of(),

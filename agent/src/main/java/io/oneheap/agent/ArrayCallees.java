@@ -10,6 +10,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * read and write the copy.
  */
 final class ArrayCallees {
+  private static final String VAR_HANDLE = "java/lang/invoke/VarHandle";
   private static final String UNSAFE = "sun/misc/Unsafe";
   private static final Set<String> CLASSES =
       Set.of(
@@ -74,10 +75,10 @@ final class ArrayCallees {
   }
 
   /** Tells whether a JDK method is made for arrays, though its parameter is an {@code Object}. */
-  static boolean takesArrayAsObject(String owner, String method) {
+  static boolean takesArrayAsObject(String owner, String method, String descriptor) {
     return switch (method) {
       case "arraycopy", "deepEquals", "writeObject", "writeUnshared" -> owner.startsWith("java/");
-      default -> owner.equals(UNSAFE);
+      default -> owner.equals(UNSAFE) || indexesObject(owner, descriptor);
     };
   }
 
@@ -101,6 +102,11 @@ final class ArrayCallees {
 
   static boolean takesArray(String descriptor) {
     return descriptor.lastIndexOf('[', descriptor.lastIndexOf(')')) >= 0;
+  }
+
+  /** Tells whether a call's first argument, if it is an array, is where a VarHandle will work. */
+  static boolean indexesObject(String owner, String descriptor) {
+    return owner.equals(VAR_HANDLE) && descriptor.startsWith("(Ljava/lang/Object;I");
   }
 
   /** Tells whether a method may write to an array that it takes as an object. */

@@ -117,7 +117,7 @@ final class ArrayWeaver {
       return;
     } else if (hierarchy.isForLibrary()
         && !ArrayCallees.takesArray(call.desc)
-        && !ArrayCallees.takesArrayAsObject(call.owner, call.name)) {
+        && !ArrayCallees.takesArrayAsObject(call.owner, call.name, call.desc)) {
       return;
     } else if (REPLACED.contains(call.owner + "." + call.name)) {
       replace(call);
@@ -128,7 +128,9 @@ final class ArrayWeaver {
     boolean any = false;
     int words = 0;
     for (int i = parameters.length - 1; i >= 0; i--) {
-      mayBeArray[i] = mayBeArray(call, parameters[i], words);
+      mayBeArray[i] =
+          mayBeArray(call, parameters[i], words)
+              || (i == 0 && ArrayCallees.indexesObject(call.owner, call.desc));
       any |= mayBeArray[i];
       words += parameters[i].getSize();
     }
@@ -209,9 +211,11 @@ final class ArrayWeaver {
       }
       before.add(new InsnNode(DUP));
       if (parameters[i].getSort() != Type.ARRAY
-          && !ArrayCallees.mayWriteInside(declarer, call.name)) {
+          && !ArrayCallees.mayWriteInside(declarer, call.name)
+          && !(i == 0 && ArrayCallees.indexesObject(call.owner, call.desc))) {
         before.add(Code.hook(Showing.class, "show", VOID_TYPE, OBJECT));
-      } else if (ArrayCallees.letsGo(declarer, call.name)) {
+      } else if (parameters[i].getSort() == Type.ARRAY
+          && ArrayCallees.letsGo(declarer, call.name)) {
         lend(call, argument, before, after);
       } else {
         before.add(new LdcInsnNode(callee));

@@ -1,14 +1,12 @@
 package io.oneheap.agent;
 
-import static java.lang.invoke.MethodType.methodType;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.V17;
 
-import java.lang.invoke.MethodHandles.Lookup;
-import java.security.ProtectionDomain;
+import io.oneheap.runtime.JdkInternals;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
@@ -30,7 +28,9 @@ enum Bridge {
   BACKING(Function.class),
   READABLE(Function.class),
   REQUIRE_PLAIN(BiConsumer.class),
-  FIND_CLASS(BiFunction.class);
+  FIND_CLASS(BiFunction.class),
+  WEAVE_HIDDEN(Function.class),
+  HOOKS(Function.class);
 
   private static final String CLASS = "java/lang/OneHeapBridge";
 
@@ -40,35 +40,14 @@ enum Bridge {
     this.type = type;
   }
 
-  static void define(Lookup insider) throws Throwable {
+  static void define() {
     ClassWriter writer = new ClassWriter(0);
     writer.visit(V17, ACC_PUBLIC | ACC_FINAL, CLASS, null, "java/lang/Object", null);
     for (Bridge field : values()) {
       String descriptor = Type.getDescriptor(field.type);
       writer.visitField(ACC_PUBLIC | ACC_STATIC, field.name(), descriptor, null, null);
     }
-    byte[] code = writer.toByteArray();
-    Class<?> unsafe = Class.forName("jdk.internal.misc.Unsafe");
-    insider
-        .findVirtual(
-            unsafe,
-            "defineClass",
-            methodType(
-                Class.class,
-                String.class,
-                byte[].class,
-                int.class,
-                int.class,
-                ClassLoader.class,
-                ProtectionDomain.class))
-        .invoke(
-            insider.findStatic(unsafe, "getUnsafe", methodType(unsafe)).invoke(),
-            (String) null,
-            code,
-            0,
-            code.length,
-            (ClassLoader) null,
-            (ProtectionDomain) null);
+    JdkInternals.defineInBootLoader(writer.toByteArray());
   }
 
   void set(Object function) throws ReflectiveOperationException {

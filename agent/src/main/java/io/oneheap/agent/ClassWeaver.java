@@ -47,7 +47,9 @@ final class ClassWeaver {
   private ClassNode rewrite(ClassReader reader) {
     ClassNode node = new ClassNode();
     SerializationWeaver serialization = new SerializationWeaver(hierarchy, outline);
-    reader.accept(serialization.keepingVersionUid(node), ClassReader.EXPAND_FRAMES);
+    reader.accept(
+        hierarchy.keepsMembers() ? node : serialization.keepingVersionUid(node),
+        ClassReader.EXPAND_FRAMES);
     if (outline.reach() == Reach.INSTANCES) {
       OrderWeaver.weave(node);
     }
@@ -71,7 +73,7 @@ final class ClassWeaver {
       return;
     }
     try {
-      boolean delegated = DelegationWeaver.check(method);
+      boolean delegated = !hierarchy.keepsMembers() && DelegationWeaver.check(method);
       weaveCode(node, method);
       ReflectionWeaver.weave(method);
       if (delegated) {
@@ -90,7 +92,11 @@ final class ClassWeaver {
     ArrayWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weaveClones(method, hierarchy);
-    MonitorWeaver.weave(method);
+    if (hierarchy.keepsMembers()) {
+      MonitorWeaver.weaveBlocks(method);
+    } else {
+      MonitorWeaver.weave(method);
+    }
     CollectionWeaver.weave(method);
   }
 

@@ -29,6 +29,13 @@ final class Code {
     return new MethodInsnNode(INVOKESTATIC, Type.getInternalName(owner), name, descriptor, false);
   }
 
+  /** Has a call go to the hook of the same name, whose first parameter is the receiver. */
+  static void replaceWithHook(MethodInsnNode call, Class<?> hooks) {
+    call.setOpcode(INVOKESTATIC);
+    call.desc = "(L" + call.owner + ";" + call.desc.substring(1);
+    call.owner = Type.getInternalName(hooks);
+  }
+
   static InsnList listOf(AbstractInsnNode... instructions) {
     InsnList list = new InsnList();
     for (AbstractInsnNode instruction : instructions) {

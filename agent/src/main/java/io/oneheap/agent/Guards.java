@@ -27,7 +27,9 @@ final class Guards {
   private Guards() {}
 
   static void guardElements(MethodNode method, String where) {
-    String why = where + ", whose class file is older than Java 7's. Pass array.clone()";
+    String why =
+        where
+            + ", whose class file is older than Java 7's or has lost its stack maps. Pass array.clone()";
     for (AbstractInsnNode access : method.instructions.toArray()) {
       int opcode = access.getOpcode();
       boolean stores = opcode >= IASTORE && opcode <= SASTORE;

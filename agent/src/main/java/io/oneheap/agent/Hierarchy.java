@@ -16,16 +16,29 @@ import org.objectweb.asm.tree.MethodInsnNode;
 /** Answers questions about the classes that one loader sees, without loading any. */
 final class Hierarchy {
   private final Packages packages;
+  private final Set<String> early;
   private final ClassLoader loader;
   private final Map<String, Optional<Outline>> cache;
   private final boolean forLibrary;
+  private final boolean keepsMembers;
+
+  /** A hidden class may have the name of another, so its outline stays out of the cache. */
+  private @Nullable Outline own;
+
   private String libraryName = "";
   private byte[] libraryFile = {};
   private Set<String> ownNatives = Set.of();
 
   /** For a library it reads far fewer class files, which would slow an application's start. */
   Hierarchy(
-      Packages packages, ClassLoader loader, Map<String, Optional<Outline>> cache, Reach reach) {
+      Packages packages,
+      Set<String> early,
+      ClassLoader loader,
+      Map<String, Optional<Outline>> cache,
+      Reach reach,
+      boolean keepsMembers) {
+    this.early = early;
+    this.keepsMembers = keepsMembers;
     this.forLibrary = reach == Reach.LIBRARY;
     this.packages = packages;
     this.loader = loader;
@@ -37,6 +50,10 @@ final class Hierarchy {
    * class and all that use it must agree on its fields. A generated class has only the bytes.
    */
   Outline outlineOfLoading(String name, byte[] classFile) {
+    if (keepsMembers) {
+      own = Outline.of(classFile, Reach.CODE);
+      return own;
+    }
     Outline outline = outline(name).orElseGet(() -> parse(name, classFile));
     cache.put(name, Optional.of(outline));
     return outline;
@@ -121,6 +138,11 @@ final class Hierarchy {
             || packages.areMentionedIn(call.desc);
   }
 
+  /** Tells whether the class at hand must keep its fields, methods and their modifiers. */
+  boolean keepsMembers() {
+    return keepsMembers;
+  }
+
   boolean isForLibrary() {
     return forLibrary;
   }
@@ -131,6 +153,9 @@ final class Hierarchy {
   }
 
   private Optional<Outline> outline(String name) {
+    if (own != null && own.name().equals(name)) {
+      return Optional.of(own);
+    }
     // Not computeIfAbsent: a loader's search may take locks that another weaving thread holds.
     if (!cache.containsKey(name)) {
       cache.putIfAbsent(name, read(name));
@@ -151,6 +176,7 @@ final class Hierarchy {
   }
 
   private Outline parse(String name, byte[] classFile) {
-    return Outline.of(classFile, Reach.of(packages, name, classFile));
+    Reach reach = Reach.of(packages, name, classFile);
+    return Outline.of(classFile, early.contains(name) ? reach.atMost(Reach.CODE) : reach);
   }
 }

@@ -32,6 +32,7 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class KeeperWeaver {
   private static final String LIST = "java/util/Arrays$ArrayList";
   private static final Set<String> LIST_WRITERS = Set.of("set", "replaceAll", "sort");
+  private static final String VAR_HANDLE_VIEW = "java/lang/invoke/VarHandleByteArrayAs";
   private static final String PACKET = "java/net/DatagramPacket";
   private static final List<String> BYTE_READERS =
       List.of("java/io/ByteArrayInputStream", "java/util/zip/Deflater", "java/util/zip/Inflater");
@@ -58,6 +59,7 @@ final class KeeperWeaver {
       for (String view : List.of("Char", "Short", "Int", "Long", "Float", "Double")) {
         keepers.add("java/nio/ByteBufferAs" + view + "BufferB");
         keepers.add("java/nio/ByteBufferAs" + view + "BufferL");
+        keepers.add(VAR_HANDLE_VIEW + view + "s$ByteBufferHandle");
       }
     } else if (element == char.class) {
       keepers.add(CHAR_READER);
@@ -87,6 +89,11 @@ final class KeeperWeaver {
             && field.getOpcode() == GETFIELD
             && field.desc.startsWith("[")) {
           method.instructions.insert(field, mayWrite ? refusal(node.name) : readable(field.desc));
+        } else if (node.name.startsWith(VAR_HANDLE_VIEW)
+            && instruction instanceof MethodInsnNode call
+            && call.name.equals("getReference")) {
+          // A view takes the buffer's array through Unsafe.
+          method.instructions.insert(call, refusal("java/nio/ByteBuffer"));
         }
       }
     }

@@ -1,6 +1,5 @@
 package io.oneheap.agent;
 
-import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.V1_7;
 
@@ -135,11 +134,10 @@ final class LibraryWeaver {
   }
 
   private void weaveArrays(ClassNode node, MethodNode method, String where) {
-    boolean hasFrames = node.version >= V1_7;
-    StackTypes stacks = hasFrames ? new StackTypes(node.name, method) : new StackTypes();
+    StackTypes stacks = node.version >= V1_7 ? new StackTypes(node.name, method) : new StackTypes();
     ArrayWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weaveClones(method, hierarchy);
-    if (!hasFrames) {
+    if (!stacks.knowsTypes()) {
       Guards.guardElements(method, where);
     }
   }
@@ -148,11 +146,7 @@ final class LibraryWeaver {
     if (locksOddly) {
       Guards.guardMonitors(method, where);
     } else {
-      // No instance of this class is shared, nor one of a subclass if a method is synchronized.
-      int access = method.access;
-      method.access &= ~ACC_SYNCHRONIZED;
-      MonitorWeaver.weave(method);
-      method.access = access;
+      MonitorWeaver.weaveBlocks(method);
     }
   }
 }

@@ -26,8 +26,8 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Turns a method reference such as {@code Arrays::sort} into a lambda. The JVM would make the call
- * from a hidden class, where no pass can hook it.
+ * Turns a method reference such as {@code Arrays::sort} into a lambda, so that the call is woven as
+ * part of its class. The JVM's class for any other reference is woven only as a library is.
  */
 final class MethodReferences {
   private static final Map<Integer, Integer> OPCODES_BY_TAG =
@@ -40,6 +40,9 @@ final class MethodReferences {
   private MethodReferences() {}
 
   static void expose(ClassNode node, Hierarchy hierarchy) {
+    if (hierarchy.keepsMembers()) {
+      return;
+    }
     for (MethodNode method : List.copyOf(node.methods)) {
       for (AbstractInsnNode instruction : method.instructions) {
         // Serializable lambdas use altMetafactory, and are found again by their target's name.
@@ -63,7 +66,7 @@ final class MethodReferences {
             opcode, target.getOwner(), target.getName(), target.getDesc(), target.isInterface());
     boolean passesArrays =
         (ArrayCallees.takesArray(call.desc)
-                || ArrayCallees.takesArrayAsObject(call.owner, call.name))
+                || ArrayCallees.takesArrayAsObject(call.owner, call.name, call.desc))
             && hierarchy.unwovenDeclarer(call).isPresent();
     if (passesArrays || MonitorWeaver.hooks(call) || ReflectionWeaver.hooks(call)) {
       MethodNode lambda = lambda("oneheap$lambda$" + node.methods.size(), site, call);

@@ -78,6 +78,11 @@ final class MonitorWeaver {
     if ((method.access & (ACC_SYNCHRONIZED | ACC_STATIC)) == ACC_SYNCHRONIZED) {
       SynchronizedMethods.turnIntoBlock(method);
     }
+    weaveBlocks(method);
+  }
+
+  /** Leaves the method's own lock alone. No instance that inherits such a method is ever shared. */
+  static void weaveBlocks(MethodNode method) {
     MonitorWeaver weaver = new MonitorWeaver(method);
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       if (instruction.getOpcode() == MONITORENTER) {

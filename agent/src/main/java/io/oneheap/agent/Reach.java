@@ -49,6 +49,10 @@ enum Reach {
         || JDK_PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('/'))));
   }
 
+  Reach atMost(Reach limit) {
+    return includes(limit) ? limit : this;
+  }
+
   boolean includes(Reach other) {
     return compareTo(other) >= 0;
   }

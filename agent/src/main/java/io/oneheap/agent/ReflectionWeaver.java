@@ -3,7 +3,6 @@ package io.oneheap.agent;
 import static io.oneheap.agent.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
-import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Type.INT_TYPE;
 import static org.objectweb.asm.Type.VOID_TYPE;
@@ -52,9 +51,9 @@ final class ReflectionWeaver {
       case "java/lang/reflect/Field", ARRAY -> ACCESS.matcher(call.name).matches();
       case METHOD -> call.name.equals("invoke");
       case CONSTRUCTOR -> call.name.equals("newInstance");
-      case LOOKUP -> LOOKUP_METHODS.contains(call.name);
+      case LOOKUP -> LOOKUP_METHODS.contains(call.name) || HandleWeaver.hooks(call);
       case "sun/misc/Unsafe" -> call.name.equals("objectFieldOffset");
-      default -> makesUpdater(call);
+      default -> makesUpdater(call) || HandleWeaver.hooks(call);
     };
   }
 
@@ -84,10 +83,10 @@ final class ReflectionWeaver {
       weaveInvocation(method, call);
     } else if (makesUpdater(call)) {
       weaveUpdater(method, call);
+    } else if (HandleWeaver.hooks(call)) {
+      HandleWeaver.weave(method, call);
     } else if (call.owner.equals(LOOKUP)) {
-      call.setOpcode(INVOKESTATIC);
-      call.desc = "(L" + LOOKUP + ";" + call.desc.substring(1);
-      call.owner = Type.getInternalName(Lookups.class);
+      Code.replaceWithHook(call, Lookups.class);
     } else {
       method.instructions.insertBefore(
           call,

@@ -3,11 +3,14 @@ package io.oneheap.agent;
 import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.SIPUSH;
 
+import io.oneheap.HeapSetupException;
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.JdkInternals;
 import io.oneheap.runtime.Rewriter;
 import io.oneheap.runtime.Showing;
 import io.oneheap.runtime.Unwoven;
 import io.oneheap.runtime.atomics.Diversion;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.ObjectOutputStream;
 import java.lang.instrument.ClassDefinition;
@@ -29,6 +32,7 @@ import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.IntInsnNode;
@@ -40,7 +44,7 @@ import org.objectweb.asm.tree.MethodNode;
  */
 final class Retransformer implements Rewriter, ClassFileTransformer {
   private final Instrumentation instrumentation;
-  private final Map<Class<?>, UnaryOperator<byte[]>> changes = new ConcurrentHashMap<>();
+  private final Map<Class<?>, Change> changes = new ConcurrentHashMap<>();
 
   // Guarded by this.
   private final Set<Class<?>> changed = new HashSet<>();
@@ -49,27 +53,51 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
   /** The JVM ignores a transformer's exception, so it is kept here. */
   private volatile @Nullable Throwable failure;
 
+  private interface Change {
+    byte @Nullable [] apply(Class<?> type, byte[] classFile);
+  }
+
   Retransformer(Instrumentation instrumentation) {
     this.instrumentation = instrumentation;
   }
 
-  /** Registers the transformer, and weaves the class loaders that came before it. */
+  /** Registers the transformer, and weaves the classes that came before it. */
   synchronized void start(Transformer transformer) throws Throwable {
     LoaderWeaver finder = new LoaderWeaver();
     finder.apply(ClassLoader.getSystemClassLoader(), Rewriter.class.getName()); // Links it.
     Bridge.FIND_CLASS.set(finder);
+    Bridge.WEAVE_HIDDEN.set(new HiddenClasses(transformer));
     instrumentation.addTransformer(transformer);
+    instrumentation.setNativeMethodPrefix(transformer, NativeWeaver.PREFIX);
+    List<Class<?>> early = transformer.findEarlyClasses();
     // Redefining goes through that transformer, and spares every class a call of this one.
-    try (InputStream in = ClassLoader.class.getResourceAsStream("ClassLoader.class")) {
-      instrumentation.redefineClasses(new ClassDefinition(ClassLoader.class, in.readAllBytes()));
+    instrumentation.redefineClasses(
+        definitionOf(ClassLoader.class), definitionOf(JdkInternals.DEFINER_OF_HIDDEN_CLASSES));
+    if (!early.isEmpty()) {
+      weaveEarly(early, transformer);
     }
-    List<Class<?>> loaders = new ArrayList<>();
-    for (Class<?> type : instrumentation.getAllLoadedClasses()) {
-      if (ClassLoader.class.isAssignableFrom(type) && !type.getModule().isNamed()) {
-        loaders.add(type);
-      }
+  }
+
+  private static ClassDefinition definitionOf(Class<?> type) throws IOException {
+    try (InputStream in = type.getResourceAsStream("/" + Type.getInternalName(type) + ".class")) {
+      return new ClassDefinition(type, in.readAllBytes());
     }
-    change(loaders, LoaderWeaver::weave);
+  }
+
+  private void weaveEarly(List<Class<?>> early, Transformer transformer) {
+    Set<String> running = new HashSet<>();
+    Thread.getAllStackTraces().values().stream()
+        .flatMap(Arrays::stream)
+        .forEach(frame -> running.add(frame.getClassName()));
+    try {
+      changeEach(early, (type, classFile) -> transformer.transformEarly(type, classFile, running));
+      running.clear();
+    } catch (Throwable e) {
+      throw new HeapSetupException(
+          "The OneHeap agent cannot weave the classes that were loaded before it ("
+              + e
+              + "). List its -javaagent before the others.");
+    }
   }
 
   @Override
@@ -136,26 +164,20 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
    * atomic is shared. Such methods are short and never block, but a function of theirs may.
    */
   private static void awaitOldCalls(Class<?> atomic) throws InterruptedException {
-    Set<Thread> inside = threadsInside(atomic);
-    while (!inside.isEmpty()) {
-      Thread.sleep(1);
-      inside.retainAll(threadsInside(atomic));
+    for (Thread thread : JdkInternals.allThreads()) {
+      while (isInside(thread, atomic)) {
+        Thread.sleep(1);
+      }
     }
   }
 
-  private static Set<Thread> threadsInside(Class<?> atomic) {
-    Set<Thread> inside = new HashSet<>();
-    Thread.getAllStackTraces()
-        .forEach(
-            (thread, frames) -> {
-              if (Arrays.stream(frames)
-                  .takeWhile(frame -> "java.base".equals(frame.getModuleName()))
-                  .takeWhile(frame -> !AtomicWeaver.takesFunction(frame.getMethodName()))
-                  .anyMatch(frame -> frame.getClassName().equals(atomic.getName()))) {
-                inside.add(thread);
-              }
-            });
-    return inside;
+  private static boolean isInside(Thread thread, Class<?> atomic) {
+    return thread.getState() != Thread.State.WAITING
+        && thread.getState() != Thread.State.TIMED_WAITING
+        && Arrays.stream(thread.getStackTrace())
+            .takeWhile(frame -> "java.base".equals(frame.getModuleName()))
+            .takeWhile(frame -> !AtomicWeaver.takesFunction(frame.getMethodName()))
+            .anyMatch(frame -> frame.getClassName().equals(atomic.getName()));
   }
 
   private void connectBridge() throws Throwable {
@@ -206,6 +228,10 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
   }
 
   private void change(List<Class<?>> types, UnaryOperator<byte[]> change) throws Throwable {
+    changeEach(types, (type, classFile) -> change.apply(classFile));
+  }
+
+  private void changeEach(List<Class<?>> types, Change change) throws Throwable {
     if (changed.containsAll(types)) {
       return;
     }
@@ -231,9 +257,9 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
-    UnaryOperator<byte[]> change = redefined == null ? null : changes.get(redefined);
+    Change change = redefined == null ? null : changes.get(redefined);
     try {
-      return change == null ? null : change.apply(classFile);
+      return redefined == null || change == null ? null : change.apply(redefined, classFile);
     } catch (RuntimeException | Error e) {
       failure = e;
       return null;

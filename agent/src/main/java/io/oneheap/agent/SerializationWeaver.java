@@ -34,7 +34,7 @@ final class SerializationWeaver {
   }
 
   /** The default serialVersionUID is a hash of the members, which weaving changes. */
-  ClassVisitor keepingVersionUid(ClassNode node) {
+  ClassVisitor keepingVersionUid(ClassVisitor node) {
     boolean hasDefault = !"java/lang/Record".equals(outline.superName());
     return serializable && hasDefault && !outline.isInterface()
         ? new SerialVersionUIDAdder(node)

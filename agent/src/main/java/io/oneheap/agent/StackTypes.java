@@ -36,7 +36,7 @@ final class StackTypes {
   /** The instructions that meet an array which only the operand stack has ever held. */
   private final Set<AbstractInsnNode> onFreshArray = new HashSet<>();
 
-  private final boolean knowsTypes;
+  private boolean knowsTypes;
 
   /** Knows nothing, as for a class file with no frames. */
   StackTypes() {
@@ -54,9 +54,15 @@ final class StackTypes {
           stacks.put(instruction, new ArrayList<>(analyzer.stack));
         }
         followFreshArrays(instruction, analyzer.stack.size() - 1, fresh);
+      } else if (instruction.getOpcode() >= 0) {
+        knowsTypes = false; // The JVM keeps no frames of a class that it did not verify.
       }
       instruction.accept(analyzer);
     }
+  }
+
+  boolean knowsTypes() {
+    return knowsTypes;
   }
 
   /** Keeping the stack at every instruction would slow an application's start. */

@@ -103,6 +103,19 @@ final class Survey {
     return false;
   }
 
+  /** Tells whether a class has a method for the {@link NativeWeaver}. */
+  static boolean hasNativeToWrap(ClassReader reader) {
+    int at = methodsOf(reader) + 2;
+    for (int left = reader.readUnsignedShort(at - 2); left > 0; left--) {
+      if ((reader.readUnsignedShort(at) & ACC_NATIVE) != 0
+          && NativeWeaver.wraps(reader.readUTF8(at + 4, new char[reader.getMaxStringLength()]))) {
+        return true;
+      }
+      at = endOfMember(reader, at);
+    }
+    return false;
+  }
+
   private static int fieldsOf(ClassReader reader) {
     return reader.header + 8 + 2 * reader.readUnsignedShort(reader.header + 6);
   }
@@ -316,7 +329,7 @@ final class Survey {
     int arrays = ArrayCallees.mayBeUnwoven(owner, name, descriptor) ? USES_ARRAY : 0;
     if ((name.equals("clone") && owner.equals("java/lang/Object"))
         || ArrayCallees.returnsKeptArray(owner, name)
-        || ArrayCallees.takesArrayAsObject(owner, name)) {
+        || ArrayCallees.takesArrayAsObject(owner, name, descriptor)) {
       arrays = ARRAYS;
     }
     // Object's own methods are the only ones that are hooked whatever their owner.

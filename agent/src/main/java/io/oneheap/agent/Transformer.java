@@ -1,11 +1,15 @@
 package io.oneheap.agent;
 
 import io.oneheap.runtime.Installation;
+import io.oneheap.runtime.JdkInternals;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;
+import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Type;
@@ -17,6 +21,10 @@ final class Transformer implements ClassFileTransformer {
   private final Installation installation;
   private final Instrumentation instrumentation;
   private final Weaver weaver;
+  private final Set<Class<?>> early = ConcurrentHashMap.newKeySet();
+
+  /** The classes that came through here, until the early ones have been told from them. */
+  private volatile @Nullable Set<String> seen = ConcurrentHashMap.newKeySet();
 
   Transformer(Installation installation, Instrumentation instrumentation) {
     this.installation = installation;
@@ -38,11 +46,17 @@ final class Transformer implements ClassFileTransformer {
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
     if (given != null && Reach.isNeverWoven(given)) {
-      return redefined == ClassLoader.class ? LoaderWeaver.weave(classFile) : null;
+      return redefined == null ? null : weaveJdk(redefined, classFile);
+    } else if (redefined != null && early.contains(redefined)) {
+      return null; // The retransformer comes next, and weaves it.
     }
     String name = given;
     try {
       name = given != null ? given : new ClassReader(classFile).getClassName();
+      Set<String> names = seen;
+      if (names != null) {
+        names.add(name);
+      }
       if (loader != null && installation.packages().contain(name)) {
         installation.addLoader(loader);
         openToRuntime(module, name);
@@ -56,6 +70,56 @@ final class Transformer implements ClassFileTransformer {
           String.valueOf(name).replace('/', '.'), e);
       return new byte[Long.BYTES];
     }
+  }
+
+  private static byte @Nullable [] weaveJdk(Class<?> redefined, byte[] classFile) {
+    if (redefined == ClassLoader.class) {
+      return LoaderWeaver.weave(classFile);
+    }
+    return redefined == JdkInternals.DEFINER_OF_HIDDEN_CLASSES
+        ? HiddenClasses.weaveDefiner(classFile)
+        : null;
+  }
+
+  /** Returns the classes that were loaded before this transformer was registered. Called once. */
+  List<Class<?>> findEarlyClasses() {
+    Set<String> woven = Objects.requireNonNull(seen);
+    for (Class<?> type : instrumentation.getAllLoadedClasses()) {
+      String name = Type.getInternalName(type);
+      if (!Reach.isNeverWoven(name)
+          && instrumentation.isModifiableClass(type)
+          && !woven.contains(name)) {
+        early.add(type);
+        weaver.noteEarly(name);
+      }
+    }
+    seen = null;
+    return List.copyOf(early);
+  }
+
+  /** Weaves an early class. It throws if a thread would go on using fields in the old code. */
+  byte @Nullable [] transformEarly(Class<?> type, byte[] classFile, Set<String> running) {
+    String name = Type.getInternalName(type);
+    if (running.contains(type.getName())
+        && Reach.of(installation.packages(), name, classFile).includes(Reach.CODE)) {
+      throw new UnweavableException("a thread is already running " + type.getName());
+    }
+    return weaver.weaveEarly(type.getClassLoader(), name, classFile);
+  }
+
+  byte[] transformHidden(Class<?> host, byte[] classFile) {
+    byte[] woven;
+    try {
+      woven = weaver.weaveHidden(host.getClassLoader(), classFile);
+    } catch (RuntimeException e) {
+      throw new ClassFormatError(
+          "OneHeap cannot weave a hidden class of " + host.getName() + ": " + e);
+    }
+    if (woven != null && !host.getModule().canRead(RUNTIME)) {
+      instrumentation.redefineModule(
+          host.getModule(), Set.of(RUNTIME), Map.of(), Map.of(), Set.of(), Map.of());
+    }
+    return woven != null ? woven : classFile;
   }
 
   private void openToRuntime(Module module, String className) {

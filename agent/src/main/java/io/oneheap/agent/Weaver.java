@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
@@ -26,6 +27,7 @@ final class Weaver {
           "java/util/Locale");
 
   private final Packages packages;
+  private final Set<String> early = ConcurrentHashMap.newKeySet();
   private final Map<ClassLoader, Map<String, Optional<Outline>>> outlines =
       Collections.synchronizedMap(new WeakHashMap<>());
 
@@ -33,22 +35,38 @@ final class Weaver {
     this.packages = packages;
   }
 
-  /** Returns null if there is nothing to rewrite. The boot loader's classes see no runtime. */
+  /** Notes a class that was loaded before the agent. None of its instances can be shared. */
+  void noteEarly(String name) {
+    early.add(name);
+  }
+
+  /** Weaves a class as it loads. Like the other two, it returns null if nothing changes. */
   byte @Nullable [] weave(@Nullable ClassLoader loader, String name, byte[] classFile) {
-    if (Reach.isNeverWoven(name)) {
-      return null;
+    Reach reach = Reach.of(packages, name, classFile);
+    if (reach == Reach.INSTANCES && loader == null) {
+      throw new UnweavableException(
+          "it is in the agent's packages, but on the boot class path. Move it to the class path");
     }
-    ClassReader reader = new ClassReader(classFile);
-    byte[] woven = loader == null ? null : weave(loader, name, classFile, reader);
-    return Survey.mayBeLoader(reader)
-        ? LoaderWeaver.weave(woven == null ? classFile : woven)
-        : woven;
+    return weave(loader, classFile, reach, false);
+  }
+
+  /** Weaves only the code of a class that is loaded, and so can get no new members. */
+  byte @Nullable [] weaveEarly(@Nullable ClassLoader loader, String name, byte[] classFile) {
+    return weave(loader, classFile, Reach.of(packages, name, classFile).atMost(Reach.CODE), true);
+  }
+
+  /** Weaves only the code of a hidden class. A lambda's class uses no fields but its own. */
+  byte @Nullable [] weaveHidden(@Nullable ClassLoader loader, byte[] classFile) {
+    String name = new ClassReader(classFile).getClassName();
+    return name.contains("$$Lambda")
+        ? weave(loader, classFile, Reach.LIBRARY, true)
+        : weaveEarly(loader, name, classFile);
   }
 
   /** Loads and links the passes, so that another core can do that while the application starts. */
   void warmUp() {
     ClassLoader loader = ClassLoader.getPlatformClassLoader();
-    Hierarchy hierarchy = new Hierarchy(packages, loader, new ConcurrentHashMap<>(), Reach.CODE);
+    Hierarchy hierarchy = hierarchy(loader, Reach.CODE, false);
     for (String sample : SAMPLES) {
       try (InputStream in = Objects.requireNonNull(loader.getResourceAsStream(sample + ".class"))) {
         byte[] classFile = in.readAllBytes();
@@ -60,17 +78,37 @@ final class Weaver {
   }
 
   private byte @Nullable [] weave(
-      ClassLoader loader, String name, byte[] classFile, ClassReader reader) {
-    Reach reach = Reach.of(packages, name, classFile);
-    Hierarchy hierarchy =
-        new Hierarchy(
-            packages,
-            loader,
-            outlines.computeIfAbsent(loader, any -> new ConcurrentHashMap<>()),
-            reach);
-    if (reach == Reach.LIBRARY) {
-      return LibraryWeaver.weave(classFile, reader, hierarchy);
+      @Nullable ClassLoader loader, byte[] classFile, Reach wanted, boolean keepsMembers) {
+    if (wanted == Reach.NOTHING) {
+      return null;
     }
-    return new ClassWeaver(hierarchy, hierarchy.outlineOfLoading(name, classFile)).weave(classFile);
+    // The boot loader sees no class of the named packages, and so none of their fields.
+    Reach reach = loader == null ? Reach.LIBRARY : wanted;
+    Hierarchy hierarchy = hierarchy(loader, reach, keepsMembers);
+    ClassReader reader = new ClassReader(classFile);
+    byte[] woven =
+        reach == Reach.LIBRARY
+            ? Objects.requireNonNullElse(
+                LibraryWeaver.weave(classFile, reader, hierarchy), classFile)
+            : new ClassWeaver(
+                    hierarchy, hierarchy.outlineOfLoading(reader.getClassName(), classFile))
+                .weave(classFile);
+    if (!keepsMembers && Survey.hasNativeToWrap(reader)) {
+      woven = NativeWeaver.weave(woven, hierarchy);
+    }
+    if (loader == null && woven != classFile) {
+      woven = BootHooks.redirect(woven);
+    }
+    if (Survey.mayBeLoader(reader)) {
+      woven = LoaderWeaver.weave(woven);
+    }
+    return woven == classFile ? null : woven;
+  }
+
+  private Hierarchy hierarchy(@Nullable ClassLoader loader, Reach reach, boolean keepsMembers) {
+    ClassLoader source = loader != null ? loader : ClassLoader.getPlatformClassLoader();
+    Map<String, Optional<Outline>> cache =
+        outlines.computeIfAbsent(source, any -> new ConcurrentHashMap<>());
+    return new Hierarchy(packages, early, source, cache, reach, keepsMembers);
   }
 }

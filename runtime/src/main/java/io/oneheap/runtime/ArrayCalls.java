@@ -108,21 +108,41 @@ public final class ArrayCalls {
     if (callee == null || arguments == null) {
       return;
     }
-    Class<?> declarer = callee.getDeclaringClass();
-    boolean isJdk = declarer.getClassLoader() == null;
+    boolean isJdk = isJdk(callee);
     boolean isNative = Modifier.isNative(callee.getModifiers());
     for (int i = 0; (isJdk || isNative) && i < arguments.length; i++) {
       if (!isJdk) {
         giveToNative(arguments[i], nameOf(callee));
       } else if (handleOf(arguments[i]) != null
           && i < callee.getParameterCount()
-          && (isNative || callee.getParameterTypes()[i].isArray())) {
+          && (looksInside(callee) || callee.getParameterTypes()[i].isArray())) {
         refuseIfShared(arguments[i], nameOf(callee) + " by reflection");
       }
     }
   }
 
-  private static String nameOf(Executable callee) {
+  static boolean isJdk(Executable callee) {
+    Class<?> declarer = callee.getDeclaringClass();
+    ClassLoader loader = declarer.getClassLoader();
+    return declarer.getModule().isNamed()
+        && (loader == null || loader == ClassLoader.getPlatformClassLoader());
+  }
+
+  /** Tells whether a JDK method may use the elements of an array that it takes as an object. */
+  static boolean looksInside(Executable callee) {
+    return Modifier.isNative(callee.getModifiers())
+        || callee.getName().equals("deepEquals")
+        || callee.getDeclaringClass().getName().endsWith(".Unsafe");
+  }
+
+  /** Follows a native call, which may have kept an array that it made. */
+  public static void takenFromNative(@Nullable Object result, String callee) {
+    if (result != null && result.getClass().isArray() && handleOf(result) == null) {
+      KeptArrays.note(result, callee);
+    }
+  }
+
+  static String nameOf(Executable callee) {
     String name = callee instanceof Constructor ? "<init>" : callee.getName();
     return callee.getDeclaringClass().getName() + "." + name;
   }

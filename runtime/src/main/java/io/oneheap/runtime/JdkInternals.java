@@ -7,9 +7,13 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.MethodType;
 import java.lang.reflect.Field;
+import java.security.ProtectionDomain;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The few things that no public API of the JDK can do. Not for programs. */
@@ -17,6 +21,10 @@ public final class JdkInternals {
   /** The JVM runs its ten slots in order. The application's hooks are slot 1, and have ended. */
   private static final int LAST_SHUTDOWN_SLOT = 9;
 
+  private static final int FIRST_WITH_VIRTUAL_THREADS = 21;
+  private static final String SECRETS = "jdk.internal.access.SharedSecrets";
+  private static final String LANG_ACCESS = "jdk.internal.access.JavaLangAccess";
+  private static final String CONTAINER = "jdk.internal.vm.ThreadContainer";
   private static final Lookup INSIDER = Installation.get().insider();
   private static final String UNSAFE = "jdk.internal.misc.Unsafe";
   private static final MethodHandle ALLOCATE =
@@ -27,6 +35,10 @@ public final class JdkInternals {
       unsafe("putReference", methodType(void.class, Object.class, long.class, Object.class));
 
   private static final Map<Class<?>, MethodHandle> PUTS = new ConcurrentHashMap<>();
+
+  /** The class through which the JDK defines every hidden class. */
+  public static final Class<?> DEFINER_OF_HIDDEN_CLASSES =
+      call(() -> singleton(SECRETS, "getJavaLangAccess", LANG_ACCESS).getClass());
 
   private interface Call<T extends @Nullable Object> {
     T run() throws Throwable;
@@ -63,6 +75,56 @@ public final class JdkInternals {
                 .invoke(new Thread[] {new Thread(null, null, "oneheap-unstarted", 0, false)}));
   }
 
+  /** Defines a class that every loader sees. */
+  public static Class<?> defineInBootLoader(byte[] code) {
+    MethodHandle define =
+        unsafe(
+            "defineClass",
+            methodType(
+                Class.class,
+                String.class,
+                byte[].class,
+                int.class,
+                int.class,
+                ClassLoader.class,
+                ProtectionDomain.class));
+    return call(
+        () ->
+            (Class<?>)
+                define.invokeExact(
+                    (String) null,
+                    code,
+                    0,
+                    code.length,
+                    (ClassLoader) null,
+                    (ProtectionDomain) null));
+  }
+
+  /** Returns all threads. Unlike the public methods, it includes virtual ones. */
+  public static List<Thread> allThreads() {
+    List<Thread> threads = new ArrayList<>(Thread.getAllStackTraces().keySet());
+    if (Runtime.version().feature() >= FIRST_WITH_VIRTUAL_THREADS) {
+      if ("false".equalsIgnoreCase(System.getProperty("jdk.trackAllThreads"))) {
+        throw new IllegalStateException(
+            "-Djdk.trackAllThreads=false hides virtual threads, so remove it");
+      }
+      call(() -> addThreads(singleton(CONTAINER + "s", "root", CONTAINER), threads));
+    }
+    return threads;
+  }
+
+  private static List<Thread> addThreads(Object container, List<Thread> threads) throws Throwable {
+    Class<?> type = Class.forName(CONTAINER);
+    MethodType stream = methodType(Stream.class);
+    ((Stream<?>) INSIDER.findVirtual(type, "threads", stream).invoke(container))
+        .forEach(thread -> threads.add((Thread) thread));
+    for (Object child :
+        ((Stream<?>) INSIDER.findVirtual(type, "children", stream).invoke(container)).toList()) {
+      addThreads(child, threads);
+    }
+    return threads;
+  }
+
   /** Sets any instance field, a record's too. The types are checked. */
   static void set(Object instance, Field field, @Nullable Object value) {
     Class<?> type = field.getType();
@@ -87,9 +149,9 @@ public final class JdkInternals {
   static void runAfterShutdownHooks(Runnable hook) {
     MethodHandle register =
         method(
-            "jdk.internal.access.SharedSecrets",
+            SECRETS,
             "getJavaLangAccess",
-            "jdk.internal.access.JavaLangAccess",
+            LANG_ACCESS,
             "registerShutdownHook",
             methodType(void.class, int.class, boolean.class, Runnable.class));
     call(() -> register.invoke(LAST_SHUTDOWN_SLOT, false, hook));
@@ -103,12 +165,16 @@ public final class JdkInternals {
   private static MethodHandle method(
       String holder, String getter, String owner, String name, MethodType type) {
     return call(
-        () -> {
-          Class<?> ownerClass = Class.forName(owner);
-          Object singleton =
-              INSIDER.findStatic(Class.forName(holder), getter, methodType(ownerClass)).invoke();
-          return INSIDER.findVirtual(ownerClass, name, type).bindTo(singleton);
-        });
+        () ->
+            INSIDER
+                .findVirtual(Class.forName(owner), name, type)
+                .bindTo(singleton(holder, getter, owner)));
+  }
+
+  private static Object singleton(String holder, String getter, String type) throws Throwable {
+    return INSIDER
+        .findStatic(Class.forName(holder), getter, methodType(Class.forName(type)))
+        .invoke();
   }
 
   private static <T extends @Nullable Object> T call(Call<T> call) {

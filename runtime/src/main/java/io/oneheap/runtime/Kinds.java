@@ -170,14 +170,13 @@ final class Kinds {
     if (remedy != null) {
       return remedy;
     } else if (type.isHidden()) {
-      return "A lambda can be shared only if it is a Comparator, a Function, or a ToIntFunction or its kin,"
+      return "A lambda or other hidden class can be shared only if it is a Comparator, a Function, or a ToIntFunction or its kin,"
           + " in the agent's packages. Use a named class or an enum, or mark the field transient.";
     } else if (isJdk(type)) {
       return "OneHeap does not track this JDK class. If it is immutable, call Heap.registerValue. If not, keep its data in a class of your own, or mark"
           + " the field transient so that it stays on this node.";
     } else if (isNamed(type)) {
-      return "The agent did not weave it: it was loaded before the agent started, or by a class"
-          + " loader that does not delegate to the system's.";
+      return "It was loaded before the agent started. List OneHeap's -javaagent before the others.";
     } else if (type.getPackageName().isEmpty()) {
       return "It is in the unnamed package. Move it into one of the agent's packages.";
     }

@@ -68,6 +68,17 @@ public final class Library {
     inspect(anything);
   }
 
+  /** Its caller cannot tell from the call that it is native. */
+  public static final class Codec {
+    private Codec() {}
+
+    static native void encode(Object anything);
+  }
+
+  public static void encode(Object anything) {
+    Codec.encode(anything);
+  }
+
   public static ByteBuffer wrap(byte[] bytes) {
     return ByteBuffer.wrap(bytes);
   }

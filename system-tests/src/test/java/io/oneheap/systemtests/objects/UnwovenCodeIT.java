@@ -1,30 +1,41 @@
 package io.oneheap.systemtests.objects;
 
+import static java.lang.invoke.MethodType.methodType;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.unwoven.Library;
 import java.awt.image.DataBufferInt;
+import java.beans.Statement;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.CharArrayReader;
+import java.io.InputStream;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
 import java.util.logging.Level;
 import java.util.logging.LogRecord;
 import java.util.stream.IntStream;
 import java.util.zip.CRC32;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -164,12 +175,114 @@ class UnwovenCodeIT extends TwoNodes {
             });
   }
 
-  private static void copyUnseen(Object from, Object to) {
-    try {
-      MethodHandles.publicLookup().unreflect(arraycopy()).invokeWithArguments(from, 0, to, 0, 1);
-    } catch (Throwable e) {
-      throw new AssertionError(e);
+  @Test
+  void aMethodHandleGivesTheJdkNoSharedArray() {
+    share(() -> new byte[] {1})
+        .locked(
+            bob,
+            numbers -> {
+              Lookup lookup = MethodHandles.lookup();
+              MethodHandle copy = lookup.unreflect(arraycopy());
+              MethodHandle fill =
+                  lookup.findStatic(
+                      Arrays.class, "fill", methodType(void.class, byte[].class, byte.class));
+              MethodHandle randomise =
+                  lookup.bind(new Random(), "nextBytes", methodType(void.class, byte[].class));
+              List<ThrowingCallable> uses =
+                  List.of(
+                      () -> copy.invokeWithArguments(new byte[1], 0, numbers, 0, 1),
+                      () -> fill.invokeWithArguments(List.of(numbers, (byte) 2)),
+                      () -> fill.bindTo(numbers).invoke((byte) 2),
+                      () -> randomise.invoke((Object) numbers),
+                      () ->
+                          MethodHandles.arrayElementGetter(byte[].class)
+                              .invoke((Object) numbers, 0),
+                      () ->
+                          MethodHandles.arrayElementVarHandle(byte[].class)
+                              .set((Object) numbers, 0, (byte) 2));
+              for (ThrowingCallable use : uses) {
+                assertThatThrownBy(use)
+                    .isInstanceOf(UnshareableException.class)
+                    .hasMessageContainingAll("byte[]", "clone()");
+              }
+              assertThat(numbers[0]).isEqualTo((byte) 1);
+              assertThat(lookup.revealDirect(fill).getName()).isEqualTo("fill");
+            });
+  }
+
+  interface Sorter extends Consumer<int[]>, Serializable {}
+
+  @Test
+  void aSerializableMethodReferenceWorksOnASharedArray() {
+    Root<int[]> root = share(() -> new int[] {2, 1});
+    Sorter sorter = Arrays::sort; // It travels from this JVM, which has no agent.
+    root.locked(bob, numbers -> sorter.accept(numbers));
+    root.locked(alice, numbers -> assertThat(numbers.clone()).containsExactly(1, 2));
+  }
+
+  @Test
+  void aVarHandleThrowsOnABufferWhoseArrayIsShared() {
+    share(Box::new)
+        .locked(
+            alice,
+            box -> {
+              VarHandle ints =
+                  MethodHandles.byteBufferViewVarHandle(int[].class, ByteOrder.BIG_ENDIAN);
+              ByteBuffer buffer = ByteBuffer.allocate(4);
+              ints.set(buffer, 0, 7);
+              box.value = buffer.array();
+              assertThatThrownBy(() -> ints.set(buffer, 0, 8))
+                  .hasMessageContaining("wrapped it before");
+              assertThatThrownBy(() -> ints.get(buffer, 0))
+                  .hasMessageContaining("wrapped it before");
+              assertThat(((byte[]) box.value)[3]).isEqualTo((byte) 7);
+            });
+  }
+
+  @Test
+  void aLibrarysNativeMethodGetsNoSharedArrayAsAnObject() {
+    share(() -> new int[1])
+        .on(
+            bob,
+            numbers ->
+                assertThatThrownBy(() -> Library.encode(numbers))
+                    .isInstanceOf(UnshareableException.class)
+                    .hasMessageContainingAll("Codec.encode", "clone()"));
+  }
+
+  /** The code of a hidden class, which has a field of its own too. */
+  static final class Doubler implements Consumer<Box> {
+    private int factor = 2;
+
+    @Override
+    public void accept(Box box) {
+      synchronized (box) {
+        int[] numbers = (int[]) box.value;
+        numbers[0] *= factor++;
+        box.value = numbers[0];
+      }
     }
+  }
+
+  @Test
+  @SuppressWarnings("unchecked")
+  void aHiddenClassIsWoven() {
+    Root<Box> root = share(() -> new Box(new int[] {21}));
+    root.on(
+        bob,
+        box -> {
+          try (InputStream in = Doubler.class.getResourceAsStream("UnwovenCodeIT$Doubler.class")) {
+            Class<?> hidden =
+                MethodHandles.lookup().defineHiddenClass(in.readAllBytes(), true).lookupClass();
+            ((Consumer<Box>) hidden.getDeclaredConstructor().newInstance()).accept(box);
+          }
+        });
+    root.locked(alice, box -> assertThat(box.value).isEqualTo(42));
+  }
+
+  /** Has the JDK do the reflection, where no hook is. */
+  private static void copyUnseen(Object from, Object to) throws Exception {
+    new Statement(System.class, "arraycopy", new Object[] {from, 0, to, 0, 1}).execute();
   }
 
   @Test

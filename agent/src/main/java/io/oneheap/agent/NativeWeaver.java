@@ -1,0 +1,102 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.ACC_NATIVE;
+import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.ASM9;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+
+import io.oneheap.runtime.ArrayCalls;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassVisitor;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.MethodVisitor;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.GeneratorAdapter;
+
+/**
+ * Wraps the native methods whose callers cannot tell that an array crosses: those that take or
+ * return an {@code Object}, or return an array. The JVM links a method that has {@link #PREFIX} as
+ * if it had not. Other native methods keep their names, since JNA binds them by name.
+ */
+final class NativeWeaver extends ClassVisitor {
+  static final String PREFIX = "oneheap$native$";
+
+  private static final Type STRING = Type.getType(String.class);
+
+  private String owner = "";
+
+  private NativeWeaver(ClassVisitor next) {
+    super(ASM9, next);
+  }
+
+  static boolean wraps(String descriptor) {
+    return descriptor.contains("Ljava/lang/Object;") || descriptor.contains(")[");
+  }
+
+  static byte[] weave(byte[] classFile, Hierarchy hierarchy) {
+    ClassReader reader = new ClassReader(classFile);
+    ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
+    Outline outline = hierarchy.outlineOfLoading(reader.getClassName(), classFile);
+    reader.accept(
+        new SerializationWeaver(hierarchy, outline).keepingVersionUid(new NativeWeaver(writer)), 0);
+    return writer.toByteArray();
+  }
+
+  @Override
+  public void visit(
+      int version, int access, String name, String signature, String parent, String[] interfaces) {
+    owner = name;
+    super.visit(version, access, name, signature, parent, interfaces);
+  }
+
+  @Override
+  public MethodVisitor visitMethod(
+      int access, String name, String descriptor, String signature, String[] thrown) {
+    if ((access & ACC_NATIVE) == 0 || !wraps(descriptor)) {
+      return super.visitMethod(access, name, descriptor, signature, thrown);
+    }
+    int hidden = ACC_PRIVATE | ACC_SYNTHETIC | ACC_NATIVE | (access & ACC_STATIC);
+    super.visitMethod(hidden, PREFIX + name, descriptor, null, null).visitEnd();
+    MethodVisitor wrapper =
+        super.visitMethod(access & ~ACC_NATIVE, name, descriptor, signature, thrown);
+    return new MethodVisitor(ASM9, wrapper) {
+      @Override
+      public void visitEnd() {
+        writeBody(new GeneratorAdapter(wrapper, access, name, descriptor), descriptor);
+      }
+    };
+  }
+
+  private void writeBody(GeneratorAdapter code, String descriptor) {
+    code.visitCode();
+    boolean isStatic = (code.getAccess() & ACC_STATIC) != 0;
+    if (!isStatic) {
+      code.loadThis();
+      tell(code, "giveToNative");
+    }
+    Type[] parameters = code.getArgumentTypes();
+    for (int i = 0; i < parameters.length; i++) {
+      code.loadArg(i);
+      if (Code.isReference(parameters[i])) {
+        tell(code, "giveToNative");
+      }
+    }
+    code.visitMethodInsn(
+        isStatic ? INVOKESTATIC : INVOKESPECIAL, owner, PREFIX + code.getName(), descriptor, false);
+    if (Code.isReference(code.getReturnType())) {
+      tell(code, "takenFromNative");
+    }
+    code.returnValue();
+    code.endMethod();
+  }
+
+  /** Tells a hook of the value on the stack. */
+  private void tell(GeneratorAdapter code, String hook) {
+    code.dup();
+    code.push(owner.replace('/', '.') + "." + code.getName());
+    Code.hook(ArrayCalls.class, hook, Type.VOID_TYPE, Code.OBJECT, STRING).accept(code);
+  }
+}

@@ -1,0 +1,93 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.unwoven.BootLibrary;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Classes that the agent does not meet in the usual way, and calls from before a rewriting. */
+class EarlyClassesIT extends TwoNodes {
+  @TempDir static Path directory;
+
+  @Test
+  void classesThatAnEarlierAgentLoadedAreWovenButNotShared() throws IOException {
+    Path jar = directory.resolve("earlier.jar");
+    try (FileSystem zip = FileSystems.newFileSystem(jar, Map.of("create", true))) {
+      Files.write(
+          Files.createDirectory(zip.getPath("META-INF")).resolve("MANIFEST.MF"),
+          List.of("Premain-Class: " + EarlierAgent.class.getName()));
+    }
+    Root<Box> root = share(() -> new Box(new int[] {40}));
+    root.on(
+        CLUSTER.node("-javaagent:" + jar),
+        box -> {
+          EarlierAgent agent = new EarlierAgent();
+          agent.increment(box);
+          assertThat(agent.count).isEqualTo(1);
+          assertThatThrownBy(() -> box.set(agent))
+              .isInstanceOf(UnshareableException.class)
+              .hasMessageContainingAll("EarlierAgent", "before the others");
+        });
+    root.locked(alice, box -> assertThat(box.value).isEqualTo(42));
+  }
+
+  @Test
+  void aClassOnTheBootClassPathIsWoven() throws IOException {
+    String file = BootLibrary.class.getName().replace('.', '/') + ".class";
+    Path copy = directory.resolve("boot").resolve(file);
+    Files.createDirectories(copy.getParent());
+    try (InputStream in = ClassLoader.getSystemResourceAsStream(file)) {
+      Files.copy(in, copy);
+    }
+    Root<int[]> root = share(() -> new int[] {2, 1});
+    root.on(
+        CLUSTER.node("-Xbootclasspath/a:" + directory.resolve("boot")),
+        numbers -> {
+          assertThat(BootLibrary.class.getClassLoader()).isNull();
+          BootLibrary.doubleAndSort(numbers);
+        });
+    root.locked(alice, numbers -> assertThat(numbers.clone()).containsExactly(2, 4));
+  }
+
+  @Test
+  void theFirstSharedAtomicWaitsForAVirtualThreadInTheOldCode() {
+    Assumptions.assumeTrue(bob.call(heap -> Runtime.version().feature()) >= 21);
+    bob.run(
+        heap -> {
+          StringBuffer gate = new StringBuffer();
+          Runnable stall = new AtomicReference<>(gate)::toString;
+          FutureTask<Object> sharing =
+              new FutureTask<>(() -> heap.root("atomic", AtomicReference::new));
+          synchronized (gate) {
+            Thread inside =
+                (Thread)
+                    Thread.class
+                        .getMethod("startVirtualThread", Runnable.class)
+                        .invoke(null, stall);
+            while (inside.getState() != Thread.State.BLOCKED) {
+              Thread.sleep(1);
+            }
+            new Thread(sharing).start();
+            assertThatThrownBy(() -> sharing.get(3, TimeUnit.SECONDS))
+                .isInstanceOf(TimeoutException.class);
+          }
+          assertThat(sharing.get()).isInstanceOf(AtomicReference.class);
+        });
+  }
+}
