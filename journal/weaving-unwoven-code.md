@@ -31,6 +31,26 @@ names or looks at its own jars first. The JVM asks every loader through `loadCla
 agent starts each version of that method with a lookup of its own classes. A WAR with its own copy
 of the API used to be told to drop it, and now works.
 
+## The last routes
+
+The manual still listed six ways past the weaver. Each got a test, and each test failed on the old agent.
+
+| Route | Chosen | Rejected |
+|---|---|---|
+| A method handle | Guard it when it is made. `revealDirect` and the lambda factory get the original back | A check at each call: an adapted handle does not tell its target, so setters called through handles would be refused too |
+| A serializable method reference | Weave the JVM's hidden class for it | Turning it into a lambda changes its serialized form |
+| A hidden class | Hook the one JDK method that defines them | Hooking `defineHiddenClass` at its callers misses method references |
+| A class from before the agent | Retransform it, with no new members | Refusing to start breaks a program that lists a tracing agent first |
+| A class on the boot class path | Twins of the hook classes in `java.lang` | Putting the agent there turns off part of class data sharing |
+| A native method that takes an `Object` or returns an array | Rename it, with the JVM's native prefix, and wrap it | Reading every callee's class file slows the start. Wrapping all natives would break JNA, which binds by name |
+
+The prefix was checked by hand against a small C library on JDK 17 and 25, linked by name and by
+`RegisterNatives`. The build has no C compiler, so its tests stop at the guard.
+
+What remains cannot be seen from Java: native code that follows a reference by itself, `Unsafe` with
+a guessed offset, and frames and hidden classes from before the agent. The JDK's own reflection could
+be seen, by a hook inside `Method.invoke`, but is not.
+
 ## Races
 
 The sharer publishes the handle and then compares. A writer writes and then looks for the handle.
@@ -43,8 +63,8 @@ been shared pays for a fence. Collections have one flag, and each method looks a
 That also mended reads, which could see the collection emptied under them.
 
 An atomic's unordered writes gained the fence. After rewriting an atomic class, the agent waits for
-threads that are still in the old code. It cannot see the stack of a virtual thread there, so one
-that stalls inside such a call for the whole of the first sharing could still lose its write.
+threads that are still in the old code. No public method lists virtual threads, so it walks the
+JDK's thread containers, as a thread dump does.
 
 The fences are most of what unshared objects pay once their class has shared instances. Three ways
 to avoid them were considered and not built:
