@@ -9,6 +9,8 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -31,6 +33,7 @@ final class Active {
   private final long[] needs;
 
   private boolean serving;
+  private @Nullable Switchover switchover;
   private long followedNanos;
   private long reachedNanos;
 
@@ -69,8 +72,26 @@ final class Active {
   }
 
   int mirrorsInStep() {
-    long floor = Math.max(markerEnd, storage.saved() - context.settings().windowBytes());
-    return (int) feeds.stream().filter(feed -> feed.copied() >= floor).count();
+    return (int) feeds.stream().filter(this::isInStep).count();
+  }
+
+  private boolean isInStep(Feed feed) {
+    return feed.copied() >= Math.max(markerEnd, storage.saved() - context.settings().windowBytes());
+  }
+
+  /** Stops serving in favour of the best acceptable mirror that is ready, and returns its index. */
+  OptionalInt handOver(IntPredicate acceptable, boolean hasNodes) {
+    for (Feed feed : feeds) {
+      Link link = feed.link();
+      boolean ready = link.isUp() && isInStep(feed) && link.stance().fit();
+      if (ready && (link.stance().hasNodes() || !hasNodes) && acceptable.test(link.peer())) {
+        seal();
+        serving = false;
+        switchover = new Switchover(context.timing(), feed, view, log.end());
+        return OptionalInt.of(link.peer());
+      }
+    }
+    return OptionalInt.empty();
   }
 
   void received(Link link, Message message) {
@@ -100,7 +121,10 @@ final class Active {
 
   /** Starts to serve if the inherited tail is saved and applied, and returns whether it did. */
   boolean startServing() {
-    if (serving || !storage.applier.hasRead(markerEnd) || !storage.identity.isForced()) {
+    if (serving
+        || switchover != null
+        || !storage.applier.hasRead(markerEnd)
+        || !storage.identity.isForced()) {
       return false;
     }
     serving = true;
@@ -126,6 +150,9 @@ final class Active {
     }
     if (feeds.size() < links.size()) {
       links.forEach(this::offer);
+    }
+    if (switchover != null) {
+      switchover.advance();
     }
     Feed first = first();
     for (Feed feed : feeds) {
@@ -176,6 +203,9 @@ final class Active {
         storage.mend();
         feed.link().close();
       }
+    }
+    if (switchover != null && switchover.hasFailed()) {
+      return "its successor did not take over";
     }
     Timing timing = context.timing();
     if (context.isAlone() || feeds.stream().anyMatch(Feed::isFollowed)) {

@@ -59,6 +59,10 @@ final class Checkpoint {
     return !draft.isDone();
   }
 
+  long writtenBytes() {
+    return draft.forcedBytes();
+  }
+
   void abandon() {
     draft.abandon();
     closeSource();

@@ -142,7 +142,7 @@ final class Feed {
     }
   }
 
-  private long sent() {
+  long sent() {
     return snapshot != null ? snapshot.doneBytes() : reader != null ? reader.position() : 0;
   }
 

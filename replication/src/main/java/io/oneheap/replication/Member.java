@@ -3,12 +3,15 @@ package io.oneheap.replication;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.Message.Canvass;
+import io.oneheap.replication.Message.Invite;
 import io.oneheap.replication.Message.Offer;
 import io.oneheap.replication.Message.State;
 import io.oneheap.replication.Message.Vote;
 import io.oneheap.replication.ReplicaStatus.Phase;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntPredicate;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -23,6 +26,7 @@ import org.slf4j.LoggerFactory;
  * candidacy -> none       the votes cannot come, or take too long
  * active    -> none       it yields
  * none      -> mirror     the view's owner makes an offer
+ * mirror    -> candidacy  the active hands over to it
  * mirror    -> none       that link closes, or the owner stops leading
  * </pre>
  */
@@ -46,6 +50,7 @@ final class Member implements Link.Handler {
   private @Nullable Link owedVote;
 
   private long votedView;
+  private boolean invited;
 
   Member(Context context, Storage storage, BooleanSupplier hasNodes) {
     this.context = context;
@@ -84,6 +89,7 @@ final class Member implements Link.Handler {
       active.received(link, message);
     } else if (mirror != null && mirror.link().equals(link)) {
       mirror.received(message);
+      invited |= message instanceof Invite invite && invite.view() == identity.view();
     }
   }
 
@@ -92,6 +98,18 @@ final class Member implements Link.Handler {
     if (mirror != null && mirror.link().equals(link)) {
       mirror.receivedBlock(frame);
     }
+  }
+
+  OptionalInt handOver(IntPredicate acceptable) {
+    Active leader = serving();
+    OptionalInt successor =
+        leader == null ? OptionalInt.empty() : leader.handOver(acceptable, hasNodes.getAsBoolean());
+    if (successor.isPresent()) {
+      LOG.info(
+          "{} hands over to {}", context.address(), context.servers().get(successor.getAsInt()));
+      context.machine().deactivated();
+    }
+    return successor;
   }
 
   void tick() {
@@ -129,7 +147,7 @@ final class Member implements Link.Handler {
       active.seal();
     }
     State state = state(links);
-    if (storage.isLoaded() && succession.shouldStand(state, links)) {
+    if (storage.isLoaded() && (invited || succession.shouldStand(state, links))) {
       stand(links);
     } else {
       peers.tell(state);
@@ -309,6 +327,7 @@ final class Member implements Link.Handler {
     if (mirror != null) {
       mirror.close();
     }
+    invited = false;
     candidacy = null;
     active = null;
     mirror = null;

@@ -41,6 +41,9 @@ sealed interface Message {
   /** Blocks follow: the log's after {@code point}, or if there are snapshot bytes, a snapshot's. */
   record Start(long view, Point point, long snapshotBytes) implements Message {}
 
+  /** The active of {@code view} has sent its whole log, and asks this mirror to stand now. */
+  record Invite(long view) implements Message {}
+
   /** The sender is in one long pass. It says nothing else, and may come at any time. */
   record Busy() implements Message {}
 

@@ -7,6 +7,7 @@ import io.oneheap.replication.Message.Busy;
 import io.oneheap.replication.Message.Canvass;
 import io.oneheap.replication.Message.Follow;
 import io.oneheap.replication.Message.Hello;
+import io.oneheap.replication.Message.Invite;
 import io.oneheap.replication.Message.Offer;
 import io.oneheap.replication.Message.Progress;
 import io.oneheap.replication.Message.Start;
@@ -26,6 +27,7 @@ final class MessageCodec {
   private static final int START = 22;
   private static final int PROGRESS = 23;
   private static final int BUSY = 24;
+  private static final int INVITE = 60;
 
   private static final int MAX_SERVERS = 3;
 
@@ -56,6 +58,8 @@ final class MessageCodec {
       m.ends().forEach(end -> write(out, end));
     } else if (message instanceof Start m) {
       write(out.writeByte(START).writeVar(m.view()), m.point()).writeVar(m.snapshotBytes());
+    } else if (message instanceof Invite m) {
+      out.writeByte(INVITE).writeVar(m.view());
     } else if (message instanceof Busy) {
       out.writeByte(BUSY);
     }
@@ -74,6 +78,7 @@ final class MessageCodec {
           case FOLLOW -> new Follow(number(in), points(in));
           case START -> new Start(number(in), point(in), number(in));
           case PROGRESS -> new Progress(number(in), number(in), in.readBoolean());
+          case INVITE -> new Invite(number(in));
           case BUSY -> new Busy();
           default -> throw new MalformedException("unknown kind of message");
         };

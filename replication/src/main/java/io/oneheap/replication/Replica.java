@@ -11,7 +11,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Objects;
+import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
@@ -112,6 +114,19 @@ public final class Replica {
       throw new IllegalArgumentException("A record has at most " + RECORD_BYTES + " bytes.");
     }
     return active.append(record);
+  }
+
+  /**
+   * Begins a planned switchover to an acceptable mirror that is in step and that nodes reach, and
+   * returns its index. With no such mirror, or if this server is not active, nothing changes.
+   */
+  public OptionalInt handOver(IntPredicate acceptable) {
+    return member.handOver(acceptable);
+  }
+
+  /** Begins to hand out a snapshot that reaches {@code position}. The caller closes it. */
+  public Export export(long position) {
+    return new Export(member.storage, position);
   }
 
   /** Takes an open connection that greeted as a server. Pass its later events to the result. */

@@ -32,6 +32,7 @@ final class Storage {
   private long nextCheckpointNanos;
   private double checkpointSlack;
   private boolean mending;
+  private long askedPosition;
   private long freeBytes;
   private long nextMeasureNanos;
 
@@ -145,6 +146,18 @@ final class Storage {
     mending = true;
   }
 
+  /** Has one snapshot begun that reaches a position, if that is applied. */
+  void askForSnapshot(long position) {
+    if (position <= applier.applied().position()) {
+      askedPosition = Math.max(askedPosition, position);
+    }
+  }
+
+  /** Returns how much is written of the snapshot that is being taken. */
+  long checkpointedBytes() {
+    return checkpoint == null ? 0 : checkpoint.writtenBytes();
+  }
+
   void tick() {
     disk.tick();
     Timing timing = context.timing();
@@ -203,11 +216,12 @@ final class Storage {
     }
     Point point = applier.applied();
     boolean due = point.position() - snapshots.position() > checkpointSlack * checkpointBytes();
-    if ((due || mending)
+    if ((due || mending || askedPosition > snapshots.position())
         && timing.nowNanos() >= nextCheckpointNanos
         && !applier.needsSnapshot()
         && !snapshots.isCrowded()) {
       nextCheckpointNanos = timing.nowNanos() + UPKEEP_NANOS; // Stands only if this one fails.
+      askedPosition = 0;
       SnapshotDraft draft = snapshots.draft(point, this::checkpointed);
       checkpoint = new Checkpoint(timing, settings, point, context.machine().snapshot(), draft);
     }

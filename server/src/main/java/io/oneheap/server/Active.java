@@ -102,6 +102,10 @@ final class Active implements SavedState.Observer {
     }
     member.highestConnection = checkIn.connection();
     member.session = session;
+    if (member.evicted) {
+      session.ignore();
+      return null;
+    }
     member.silence.heard();
     locks.beginCheckIn(member);
     return member;
@@ -260,6 +264,21 @@ final class Active implements SavedState.Observer {
     copies.tick();
     calls.tick(renewableNanos);
     collector.tick(renewableNanos);
+  }
+
+  /**
+   * Hears no more from a node. Ending it at once would hand on locks under which it may still be
+   * reading, so it expires as any silent node does.
+   */
+  void evict(long incarnation) {
+    Member member = Objects.requireNonNull(members.get(incarnation));
+    if (!member.evicted && member.life == Member.Life.LIVE) {
+      notices.warn("An operator evicts node {}", member);
+      member.evicted = true;
+      if (member.session != null) {
+        member.session.close();
+      }
+    }
   }
 
   /** From here on the member is ignored. It keeps its locks until the record is saved. */

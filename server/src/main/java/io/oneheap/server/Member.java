@@ -38,6 +38,9 @@ final class Member {
   /** Whether it was live when the view began, and has neither checked in nor expired since. */
   boolean awaited;
 
+  /** Whether an operator has had it shut out, so that its lease runs out. */
+  boolean evicted;
+
   long highestConnection = Long.MIN_VALUE;
 
   /** The connection of its latest check-in, while that is open. */

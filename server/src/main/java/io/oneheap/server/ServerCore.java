@@ -58,6 +58,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private final Meters meters;
   private final SavedState saved;
   private final Operators operators;
+  private final Orders orders;
   private final Map<Connection, Caller> callers = new LinkedHashMap<>();
   private final Replica replica;
   private @Nullable Active active;
@@ -85,6 +86,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             host.random(),
             settings.replica(),
             new Machine());
+    this.orders = new Orders(replica, saved::roster, () -> active);
     this.role =
         new Role(replica.heap(), replica.view(), false, settings.self(), settings.servers());
     this.tickedAtNanos = host.clockNanos().getAsLong();
@@ -114,6 +116,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   @Override
   public void closed(Connection connection) {
     Caller caller = callers.remove(connection);
+    orders.closed(connection);
     if (caller != null && caller.node != null) {
       caller.node.close();
     } else if (caller != null && caller.peer != null) {
@@ -236,7 +239,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
       connection.send(status().toFrame());
     } else {
       try {
-        operators.answer(connection, new Input(frame));
+        if (Orders.isOrder(frame)) {
+          orders.obey(connection, new Input(frame));
+        } else {
+          operators.answer(connection, new Input(frame));
+        }
       } catch (MalformedException e) {
         dismiss(connection, caller, e.getMessage());
       }

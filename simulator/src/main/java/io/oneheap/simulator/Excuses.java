@@ -5,6 +5,7 @@ import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.server.ServerSettings;
 import io.oneheap.simulator.world.World;
 import java.util.LinkedHashMap;
 import java.util.Map;
@@ -44,6 +45,11 @@ final class Excuses {
     trouble.faults++;
     trouble.nanos += RECOVERY_NANOS;
     return () -> trouble.faults--;
+  }
+
+  /** Counts a whole lease without service. */
+  void excuseExpiry(SimulatedNode node) {
+    troubleOf(node.host()).nanos += ServerSettings.LEASE_NANOS + RECOVERY_NANOS;
   }
 
   void checkExpiry(SimulatedNode node) {

@@ -75,7 +75,9 @@ final class Nemesis {
             (node, server) -> aim(Cues.INSIDE_A_LOCK, (holder, any) -> outlastLease(holder)),
             (node, server) -> faults.reset(node, server),
             (node, server) -> stall(node),
-            (node, server) -> slowNetwork());
+            (node, server) -> slowNetwork(),
+            (node, server) -> Operator.switchOver(simulation, (int) world.between(-1, 2)),
+            (node, server) -> Operator.evict(simulation, node));
     for (long kinds = world.between(1, 10); kinds > 0; kinds--) {
       blows.add(world.pick(all));
     }

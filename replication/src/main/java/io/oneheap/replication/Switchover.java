@@ -1,0 +1,39 @@
+package io.oneheap.replication;
+
+import io.oneheap.replication.Message.Invite;
+
+/**
+ * An active's planned handing over. It appends no more, but goes on leading, so that nobody else
+ * stands. Once its successor has been sent the whole log, no log outranks that one's, and it is
+ * invited to stand. The election is an ordinary one, so safety does not rest on any of this.
+ */
+final class Switchover {
+  private final Timing timing;
+  private final Feed successor;
+  private final Invite invite;
+  private final long logEnd;
+  private final long startNanos;
+  private boolean invited;
+
+  Switchover(Timing timing, Feed successor, long view, long logEnd) {
+    this.timing = timing;
+    this.successor = successor;
+    this.invite = new Invite(view);
+    this.logEnd = logEnd;
+    this.startNanos = timing.nowNanos();
+  }
+
+  void advance() {
+    if (!invited) {
+      successor.send(true);
+      invited = successor.sent() >= logEnd;
+      if (invited) {
+        successor.link().send(invite);
+      }
+    }
+  }
+
+  boolean hasFailed() {
+    return successor.link().isClosed() || timing.since(startNanos) > timing.patienceNanos();
+  }
+}
