@@ -64,7 +64,12 @@ is decoded outside it. Taking a monitor also starts loading the objects that its
 | Loading ahead off, and on, twice each | 150,000 and 155,000; 156,000 and 159,000 | 74 and 71; 70 and 72 |
 | Spin 200 times, yield 20 times | 174,000 | 66 |
 
-Loading ahead is within the noise. We expected 6 µs from it.
+Loading ahead is within the noise there. We expected 6 µs from it. One thread that only reads cached
+sessions, switching it on and off 30 times, takes 6.0 µs a session with it and 6.6 without, so it stays.
+
+In plain timed loops over 16 objects, the best of 40 rounds, a cached lock now takes 119 ns (it was about
+200), a cached field 3.3 ns, and `ConcurrentHashMap.get` 42 ns (221). Two readings of the clock, for the
+lease, are the largest part of the lock.
 
 ## Yielding instead of parking
 
