@@ -1,6 +1,7 @@
 package io.oneheap.simulator;
 
 import io.oneheap.replication.disk.Disk;
+import io.oneheap.server.ServerSettings;
 import io.oneheap.simulator.world.FakeDirectory;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.World;
@@ -41,6 +42,7 @@ final class Nemesis {
   private @Nullable SimulatedServer damaged;
   private boolean relented;
   private boolean stopped;
+  private boolean evicted;
 
   Nemesis(Simulation simulation, Workload workload, Runnable normalNetwork) {
     this.simulation = simulation;
@@ -77,7 +79,7 @@ final class Nemesis {
             (node, server) -> stall(node),
             (node, server) -> slowNetwork(),
             (node, server) -> Operator.switchOver(simulation, (int) world.between(-1, 2)),
-            (node, server) -> Operator.evict(simulation, node));
+            (node, server) -> evict(node));
     for (long kinds = world.between(1, 10); kinds > 0; kinds--) {
       blows.add(world.pick(all));
     }
@@ -94,6 +96,14 @@ final class Nemesis {
     stopped = true;
     simulation.cues.clear();
     faults.healAll();
+  }
+
+  /** An eviction cannot be healed. It takes a lease, of time in which the stripe can save. */
+  void outlastEvictions() {
+    if (evicted) {
+      simulation.awaitAllInStep();
+      world.runFor(ServerSettings.LEASE_NANOS + World.SECOND);
+    }
   }
 
   private void plan() {
@@ -163,6 +173,11 @@ final class Nemesis {
   /** Keeps a node away for about a lease, so that its return races with its expiry. */
   private void outlastLease(SimulatedNode node) {
     healWithin(5500, world.oneIn(2) ? faults.pause(node) : faults.cutOff(node));
+  }
+
+  private void evict(SimulatedNode node) {
+    evicted = true;
+    Operator.evict(simulation, node);
   }
 
   private void slowNetwork() {

@@ -44,6 +44,7 @@ final class RandomRun {
     workload.rush(10 * World.MILLISECOND);
     world.runFor(20 * World.MILLISECOND);
     workload.stop();
+    nemesis.outlastEvictions();
     new Audit(simulation).run(world.oneIn(4));
     simulation.trace.add("events", world.eventCount());
     simulation.trace.add("simulated seconds", world.nowNanos() / World.SECOND);
