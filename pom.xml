@@ -12,6 +12,7 @@
   <modules>
     <module>api</module>
     <module>protocol</module>
+    <module>settings</module>
     <module>transport</module>
     <module>store</module>
     <module>replication</module>
@@ -84,6 +85,11 @@
         <groupId>info.picocli</groupId>
         <artifactId>picocli</artifactId>
         <version>4.7.7</version>
+      </dependency>
+      <dependency>
+        <groupId>org.bouncycastle</groupId>
+        <artifactId>bcpkix-jdk18on</artifactId>
+        <version>1.87</version>
       </dependency>
       <dependency>
         <groupId>org.hdrhistogram</groupId>

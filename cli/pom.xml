@@ -61,6 +61,15 @@
                     <exclude>META-INF/MANIFEST.MF</exclude>
                     <exclude>META-INF/INDEX.LIST</exclude>
                     <exclude>META-INF/io.netty.versions.properties</exclude>
+                    <exclude>META-INF/*.SF</exclude>
+                    <exclude>META-INF/*.DSA</exclude>
+                    <exclude>META-INF/*.RSA</exclude>
+                    <!-- Bouncy Castle only encodes certificates; the JDK does the cryptography. -->
+                    <exclude>META-INF/services/java.security.Provider</exclude>
+                    <exclude>META-INF/versions/*/org/bouncycastle/**</exclude>
+                    <exclude>META-INF/versions/*/OSGI-INF/**</exclude>
+                    <exclude>org/bouncycastle/pqc/**</exclude>
+                    <exclude>org/bouncycastle/jcajce/provider/**</exclude>
                   </excludes>
                 </filter>
               </filters>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.oneheap</groupId>
-      <artifactId>oneheap-protocol</artifactId>
+      <artifactId>oneheap-settings</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

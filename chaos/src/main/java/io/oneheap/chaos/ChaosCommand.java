@@ -49,6 +49,9 @@ public final class ChaosCommand implements Callable<Integer> {
       description = "Play only these: ${COMPLETION-CANDIDATES}.")
   List<Scenario> scenarios = List.of();
 
+  @Option(names = "--tls", description = "Puts mutual TLS on every link.")
+  boolean tls;
+
   @Override
   public Integer call() throws IOException {
     if (stripes != 1) {
@@ -68,7 +71,8 @@ public final class ChaosCommand implements Callable<Integer> {
       int length = Math.min(left, ROUND_SECONDS);
       // The killed nodes hold up collection for half a minute, so that is awaited once at most.
       boolean awaitsFreeing = left == length && seconds >= ROUND_SECONDS;
-      new Round(seed + left, verdicts, out).run(nemesis, Duration.ofSeconds(length), awaitsFreeing);
+      new Round(seed + left, tls, verdicts, out)
+          .run(nemesis, Duration.ofSeconds(length), awaitsFreeing);
     }
     verdicts.lines().forEach(out::println);
     boolean kept = verdicts.broken().isEmpty();

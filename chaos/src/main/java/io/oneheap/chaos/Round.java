@@ -31,9 +31,9 @@ final class Round {
   private final PrintWriter out;
   private final List<Fault> faults = new ArrayList<>();
 
-  Round(long seed, Verdicts verdicts, PrintWriter out) throws IOException {
+  Round(long seed, boolean tls, Verdicts verdicts, PrintWriter out) throws IOException {
     this.directory = Files.createTempDirectory("oneheap-chaos-");
-    this.stage = new Stage(directory, seed, Jvm.current());
+    this.stage = new Stage(directory, seed, Jvm.current(), tls);
     this.verdicts = verdicts;
     this.out = out;
   }

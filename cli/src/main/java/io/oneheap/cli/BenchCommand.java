@@ -91,6 +91,9 @@ final class BenchCommand extends Subcommand {
       description = "Changes seat maps under plain `synchronized`, not with @Delegated methods.")
   boolean plain;
 
+  @Option(names = "--tls", description = "Puts mutual TLS on every link of the run's own cluster.")
+  boolean tls;
+
   @Option(
       names = "--fault",
       paramLabel = "FAULT",
@@ -155,7 +158,7 @@ final class BenchCommand extends Subcommand {
     Subject subject = subject();
     Jvm jvm =
         NodeMachineOptions.pinned(this, "--server-cpus", serverCpus).plusOptions(serverOptions);
-    Plan plan = plan(scale, counts, subject.equals(Subject.LOCAL));
+    Plan plan = plan(scale, counts, subject.isLocal());
     return new Settings(
         workload, scale, warmUp(), plan, subject, here.machine(this, jvm, nodeCount));
   }
@@ -166,10 +169,14 @@ final class BenchCommand extends Subcommand {
     require(peer == null || workload.needsOnlyADesk(), "--peer runs booking, roaming and hot");
     require(
         listen == null || servers != null, "--listen needs --servers that the workers can reach");
+    require(
+        !tls || (peer == null && servers == null),
+        "--tls is for the cluster that a run starts. For other servers, set ONEHEAP_CONFIG");
     return new Subject(
         peer == null ? null : parse("--peer", peer, Peer::named),
         servers == null ? List.of() : parse("--servers", servers, Address::parseAll),
-        listen == null ? null : parse("--listen", listen, Address::parse));
+        tls,
+        listen == null ? null : NodeMachineOptions.driver(this, "--listen", listen));
   }
 
   private WarmUp warmUp() {

@@ -34,7 +34,7 @@ final class BenchWorkerCommand extends Subcommand {
     require(
         nodes >= 1 && nodes <= BenchCommand.MAX_NODES,
         "--nodes must be from 1 to " + BenchCommand.MAX_NODES);
-    Address address = parse("--driver", driver, Address::parse);
+    Address address = NodeMachineOptions.driver(this, "--driver", driver);
     remark("Offering " + nodes + " nodes to the driver at " + address);
     Worker.serve(address, nodes, here.machine(this, Jvm.current(), nodes));
     remark("The driver has left.");

@@ -4,6 +4,9 @@ import io.oneheap.bench.rig.Machine;
 import io.oneheap.bench.rig.NodeOptions;
 import io.oneheap.cluster.Jvm;
 import io.oneheap.protocol.Units;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.settings.Configuration;
+import io.oneheap.transport.Security;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -47,6 +50,13 @@ final class NodeMachineOptions {
             : command.parse("--node-heap", heap, Units::parseBytes);
     Jvm jvm = pinned(command, "--node-cpus", cpus).plusOptions(NodeOptions.of(nodes, heapBytes));
     return new Machine(servers, jvm.plusOptions(options), parent, keep);
+  }
+
+  /** The link between a benchmark's driver and its workers is always plain text. */
+  static Address driver(Subcommand command, String option, String text) {
+    Address address = command.parse(option, text, Address::parse);
+    Security.plain(Configuration.load()).requireAllowed(address);
+    return address;
   }
 
   static Jvm pinned(Subcommand command, String option, @Nullable String cpus) {

@@ -26,6 +26,7 @@ import picocli.CommandLine.UnmatchedArgumentException;
       StatusCommand.class,
       AgentPathCommand.class,
       InitCommand.class,
+      RotateCommand.class,
       ServerMain.class,
       BenchCommand.class,
       BenchWorkerCommand.class,

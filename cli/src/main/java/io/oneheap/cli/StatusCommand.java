@@ -3,12 +3,14 @@ package io.oneheap.cli;
 import com.google.gson.Gson;
 import com.google.gson.JsonObject;
 import io.oneheap.cli.StripeSurvey.Answer;
-import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Party;
+import io.oneheap.server.ClusterOptions;
 import io.oneheap.server.ServerStatus;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -18,18 +20,14 @@ import picocli.CommandLine.Option;
 final class StatusCommand extends Subcommand {
   private static final String DOWN = "down";
 
-  @Option(
-      names = "--servers",
-      paramLabel = "HOST:PORT",
-      description = "Any of the servers, separated by commas. Default: ${DEFAULT-VALUE}.")
-  String servers = "127.0.0.1:" + UpCommand.DEFAULT_PORT;
+  @Mixin final ClusterOptions cluster = new ClusterOptions();
 
   @Option(names = "--json", description = "Prints one line of JSON.")
   boolean json;
 
   @Override
   boolean run() {
-    List<Answer> answers = StripeSurvey.from(parse("--servers", servers, Address::parseAll));
+    List<Answer> answers = StripeSurvey.from(cluster.servers(), cluster.security(Party.OPERATOR));
     if (json) {
       List<JsonObject> all = answers.stream().map(StatusCommand::toJson).toList();
       printJson(Map.of("stripes", List.of(Map.of("servers", all))));

@@ -3,6 +3,7 @@ package io.oneheap.cli;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.server.ServerStatus;
 import io.oneheap.server.StatusClient;
+import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
@@ -19,12 +20,15 @@ final class StripeSurvey {
   record Answer(Address address, @Nullable ServerStatus status, @Nullable String error) {}
 
   private final Map<Address, Answer> answers = new HashMap<>();
+  private final Security security;
 
-  private StripeSurvey() {}
+  private StripeSurvey(Security security) {
+    this.security = security;
+  }
 
   /** Returns an answer for each server of the stripe, or for each seed if none of them answers. */
-  static List<Answer> from(List<Address> seeds) {
-    StripeSurvey survey = new StripeSurvey();
+  static List<Answer> from(List<Address> seeds, Security security) {
+    StripeSurvey survey = new StripeSurvey(security);
     Optional<ServerStatus> first =
         seeds.stream().map(seed -> survey.ask(seed).status()).filter(s -> s != null).findFirst();
     // The seed may be the only name under which that server can be reached from here.
@@ -37,12 +41,12 @@ final class StripeSurvey {
   }
 
   private Answer ask(Address server) {
-    return answers.computeIfAbsent(server, StripeSurvey::askNow);
+    return answers.computeIfAbsent(server, this::askNow);
   }
 
-  private static Answer askNow(Address server) {
+  private Answer askNow(Address server) {
     try {
-      return new Answer(server, StatusClient.ask(server, LIMIT), null);
+      return new Answer(server, StatusClient.ask(server, security, LIMIT), null);
     } catch (IOException e) {
       return new Answer(server, null, e.getClass().getSimpleName() + ": " + e.getMessage());
     }

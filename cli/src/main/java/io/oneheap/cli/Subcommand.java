@@ -2,6 +2,7 @@ package io.oneheap.cli;
 
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import io.oneheap.settings.SettingsException;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
 import picocli.CommandLine.ExitCode;
@@ -21,7 +22,11 @@ abstract class Subcommand implements Callable<Integer> {
 
   @Override
   public final Integer call() {
-    return run() ? ExitCode.OK : ExitCode.SOFTWARE;
+    try {
+      return run() ? ExitCode.OK : ExitCode.SOFTWARE;
+    } catch (SettingsException e) {
+      throw new ParameterException(spec.commandLine(), e.getMessage(), e);
+    }
   }
 
   final void print(String line) {

@@ -53,6 +53,9 @@ final class UpCommand extends Subcommand {
       description = "The most memory for objects in each server that starts now, such as 30g.")
   @Nullable String capacity;
 
+  @Option(names = "--tls", description = "Makes credentials, and uses mutual TLS from now on.")
+  boolean tls;
+
   @Override
   boolean run() {
     requireOneStripe(stripes);
@@ -60,6 +63,7 @@ final class UpCommand extends Subcommand {
     ClusterSpec spec =
         ClusterSpec.defaults()
             .detach()
+            .withTls(tls)
             .withSize(servers)
             .withPort(isNew && port == null ? Integer.valueOf(DEFAULT_PORT) : port);
     LocalCluster cluster = LocalCluster.start(directory, withCapacity(spec));
@@ -73,7 +77,10 @@ final class UpCommand extends Subcommand {
     if (cluster.servers().size() == 1) {
       print("This stripe is for development: it has no mirror, so it holds the only copy.");
     }
-    print("Start nodes with -Doneheap.servers=" + cluster.addresses());
+    print(
+        cluster.security().isTls()
+            ? "Start nodes with -Doneheap.config=" + cluster.file()
+            : "Start nodes with -Doneheap.servers=" + cluster.addresses());
     return true;
   }
 

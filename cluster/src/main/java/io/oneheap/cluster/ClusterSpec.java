@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
  * @param size the number of servers: 3, or 1 for development
  * @param port the first server's port; the others follow it
  * @param detached whether the servers go on after this JVM ends
+ * @param tls whether a new cluster gets credentials; an old one must have them
  * @param advertised where nodes and peers reach each server, if through proxies
  * @param arguments more of the server's command line, by its index
  */
@@ -20,35 +21,40 @@ public record ClusterSpec(
     @Nullable Integer size,
     @Nullable Integer port,
     boolean detached,
+    boolean tls,
     @Nullable List<Address> advertised,
     IntFunction<List<String>> arguments) {
 
   /** Servers on this JDK that end with this JVM. */
   public static ClusterSpec defaults() {
-    return new ClusterSpec(Jvm.current(), null, null, false, null, index -> List.of());
+    return new ClusterSpec(Jvm.current(), null, null, false, false, null, index -> List.of());
   }
 
   public ClusterSpec withJvm(Jvm newJvm) {
-    return new ClusterSpec(newJvm, size, port, detached, advertised, arguments);
+    return new ClusterSpec(newJvm, size, port, detached, tls, advertised, arguments);
   }
 
   public ClusterSpec withSize(@Nullable Integer newSize) {
-    return new ClusterSpec(jvm, newSize, port, detached, advertised, arguments);
+    return new ClusterSpec(jvm, newSize, port, detached, tls, advertised, arguments);
   }
 
   public ClusterSpec withPort(@Nullable Integer newPort) {
-    return new ClusterSpec(jvm, size, newPort, detached, advertised, arguments);
+    return new ClusterSpec(jvm, size, newPort, detached, tls, advertised, arguments);
   }
 
   public ClusterSpec detach() {
-    return new ClusterSpec(jvm, size, port, true, advertised, arguments);
+    return new ClusterSpec(jvm, size, port, true, tls, advertised, arguments);
+  }
+
+  public ClusterSpec withTls(boolean newTls) {
+    return new ClusterSpec(jvm, size, port, detached, newTls, advertised, arguments);
   }
 
   public ClusterSpec withAdvertised(List<Address> addresses) {
-    return new ClusterSpec(jvm, size, port, detached, List.copyOf(addresses), arguments);
+    return new ClusterSpec(jvm, size, port, detached, tls, List.copyOf(addresses), arguments);
   }
 
   public ClusterSpec withArguments(IntFunction<List<String>> byIndex) {
-    return new ClusterSpec(jvm, size, port, detached, advertised, byIndex);
+    return new ClusterSpec(jvm, size, port, detached, tls, advertised, byIndex);
   }
 }

@@ -6,6 +6,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.replication.Survivor;
 import io.oneheap.server.ServerStatus;
+import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
@@ -28,15 +29,17 @@ public final class LocalCluster implements AutoCloseable {
 
   private final Path directory;
   private final List<Address> advertised;
+  private final LocalSecurity security;
   private final List<LocalServer> servers;
 
   private LocalCluster(Path directory, Layout layout, ClusterSpec spec) {
     List<Address> addresses = layout.addresses();
     this.directory = directory;
     this.advertised = Objects.requireNonNullElse(spec.advertised(), addresses);
+    this.security = new LocalSecurity(directory);
     this.servers =
         IntStream.range(0, layout.size())
-            .mapToObj(index -> new LocalServer(directory, index, addresses, spec))
+            .mapToObj(index -> new LocalServer(directory, index, addresses, spec, security))
             .toList();
   }
 
@@ -68,6 +71,7 @@ public final class LocalCluster implements AutoCloseable {
       try (FileChannel turn = FileChannel.open(real.resolve("cluster.lock"), CREATE, WRITE)) {
         turn.lock(); // Two launches at once would each start every server.
         LocalCluster cluster = existsIn(real) ? open(real, spec) : create(real, spec);
+        cluster.describe(spec);
         cluster.startAll();
         return cluster;
       }
@@ -98,6 +102,36 @@ public final class LocalCluster implements AutoCloseable {
     ServerDisks.createHeap(cluster.servers.stream().map(LocalServer::directory).toList());
     layout.write(directory);
     return cluster;
+  }
+
+  /** Makes the credentials and the cluster's file, if they are wanted and missing. */
+  private void describe(ClusterSpec spec) {
+    boolean securing = spec.tls() && !security.isTls();
+    if (securing) {
+      if (servers.stream().anyMatch(LocalServer::isRunning)) {
+        throw new ClusterException("The servers use plain text. Run `oneheap down` first.");
+      }
+      security.files().create(advertised, CredentialFiles.DEFAULT_LIFE);
+    }
+    if (securing || !Files.exists(file())) {
+      NewClusterFile.write(
+          file(), advertised, security.isTls() ? NewClusterFile.CREDENTIALS : null, null);
+    }
+  }
+
+  /** The cluster's file, for {@code -Doneheap.config} and {@code --config}. */
+  public Path file() {
+    return directory.resolve(NewClusterFile.NAME);
+  }
+
+  /** The JVM option that gives a node this cluster's credentials, or none if it has none. */
+  public String nodeOption() {
+    return "-Doneheap.credentials=" + security.credentials();
+  }
+
+  /** How an operator reaches the servers. */
+  public Security security() {
+    return security.operator();
   }
 
   public Path directory() {

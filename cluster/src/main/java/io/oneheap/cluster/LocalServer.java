@@ -25,11 +25,18 @@ public final class LocalServer {
   private final int index;
   private final List<Address> addresses;
   private final ClusterSpec spec;
+  private final LocalSecurity security;
   private final Path directory;
   private final Path log;
   private final PidFile pidFile;
 
-  LocalServer(Path clusterDirectory, int index, List<Address> addresses, ClusterSpec spec) {
+  LocalServer(
+      Path clusterDirectory,
+      int index,
+      List<Address> addresses,
+      ClusterSpec spec,
+      LocalSecurity security) {
+    this.security = security;
     this.index = index;
     this.addresses = addresses;
     this.spec = spec;
@@ -78,6 +85,8 @@ public final class LocalServer {
             .launcher(Jvm.ownClassPath(), main, arguments())
             .redirectErrorStream(true)
             .redirectOutput(Redirect.appendTo(log.toFile()));
+    // The user's variables may describe another cluster.
+    launcher.environment().keySet().removeIf(name -> name.startsWith("ONEHEAP_"));
     // Lets the store's direct memory lie on huge pages too.
     launcher.environment().putIfAbsent("GLIBC_TUNABLES", "glibc.malloc.hugetlb=1");
     pidFile.write(
@@ -129,7 +138,7 @@ public final class LocalServer {
 
   private Optional<ServerStatus> askProcess(ProcessHandle process) {
     try {
-      return Optional.of(StatusClient.ask(address(), STATUS_LIMIT))
+      return Optional.of(StatusClient.ask(address(), security.operator(), STATUS_LIMIT))
           .filter(status -> status.pid() == process.pid());
     } catch (IOException e) {
       return Optional.empty();
@@ -142,6 +151,7 @@ public final class LocalServer {
     arguments.add("--index=" + index);
     arguments.add("--servers=" + join(Objects.requireNonNullElse(spec.advertised(), addresses)));
     arguments.add("--listen=" + address());
+    arguments.add("--credentials=" + security.credentials());
     arguments.addAll(spec.arguments().apply(index));
     return arguments;
   }

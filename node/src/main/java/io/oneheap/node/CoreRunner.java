@@ -32,7 +32,7 @@ final class CoreRunner {
   private static final System.Logger LOG = System.getLogger(CoreRunner.class.getName());
 
   private final ReentrantLock mutex = new ReentrantLock();
-  private final SocketNetwork sockets = new SocketNetwork("oneheap-node", 1);
+  private final SocketNetwork sockets;
   private final NodeCore core;
 
   // Filled in order under the mutex, and emptied outside it.
@@ -45,6 +45,7 @@ final class CoreRunner {
   private boolean flushScheduled;
 
   CoreRunner(NodeSettings settings) {
+    sockets = new SocketNetwork("oneheap-node", 1, settings.security());
     core =
         new NodeCore(
             settings,
@@ -268,6 +269,11 @@ final class CoreRunner {
     @Override
     public long queuedBytes() {
       return real.queuedBytes();
+    }
+
+    @Override
+    public @Nullable Failure failure() {
+      return real.failure();
     }
 
     @Override

@@ -121,7 +121,12 @@ final class Line implements Connection.Listener {
   @Override
   public void closed(Connection closed) {
     if (closed == connection) {
-      state = out == null ? "accepts no connection" : "closed the connection";
+      Connection.Failure failure = closed.failure();
+      if (failure != null) {
+        state = "cannot be used: " + failure.cause();
+      } else {
+        state = out == null ? "accepts no connection" : "closed the connection";
+      }
       hangUp();
     }
   }

@@ -1,11 +1,14 @@
 package io.oneheap.node;
 
 import io.oneheap.HeapSetupException;
-import io.oneheap.protocol.Units;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Party;
+import io.oneheap.settings.Configuration;
+import io.oneheap.settings.Setting;
+import io.oneheap.settings.SettingsException;
+import io.oneheap.transport.Security;
 import java.time.Duration;
 import java.util.List;
-import java.util.function.Function;
 
 /**
  * A node's settings.
@@ -21,24 +24,24 @@ public record NodeSettings(
     long cacheBytes,
     Duration timeLimit,
     Duration connectLimit,
-    String name) {
+    String name,
+    Security security) {
 
-  /** Reads the {@code oneheap.*} system properties, with their defaults. */
-  public static NodeSettings fromSystemProperties() {
-    String quarterOfHeap = Long.toString(Runtime.getRuntime().maxMemory() / 4);
-    return new NodeSettings(
-        property("oneheap.servers", "127.0.0.1:7800", Address::parseAll),
-        property("oneheap.cache.size", quarterOfHeap, Units::parseBytes),
-        property("oneheap.timeout", "30s", Units::parseDuration),
-        property("oneheap.connect.timeout", "10s", Units::parseDuration),
-        "pid " + ProcessHandle.current().pid());
-  }
-
-  private static <T> T property(String name, String fallback, Function<String, T> parser) {
+  /** Reads this process's settings, with their defaults. */
+  public static NodeSettings load() {
     try {
-      return parser.apply(System.getProperty(name, fallback));
-    } catch (IllegalArgumentException e) {
-      throw new HeapSetupException("-D" + name + ": " + e.getMessage());
+      Configuration given = Configuration.load();
+      Security security = Security.of(given, Party.APPLICATION);
+      given.servers().forEach(security::requireAllowed);
+      return new NodeSettings(
+          given.servers(),
+          given.find(Setting.CACHE_SIZE).orElse(Runtime.getRuntime().maxMemory() / 4),
+          given.find(Setting.TIMEOUT).orElse(Duration.ofSeconds(30)),
+          given.find(Setting.CONNECT_TIMEOUT).orElse(Duration.ofSeconds(10)),
+          "pid " + ProcessHandle.current().pid(),
+          security);
+    } catch (SettingsException e) {
+      throw new HeapSetupException(String.valueOf(e.getMessage()));
     }
   }
 }

@@ -15,7 +15,7 @@ public final class Units {
   private static final Map<String, Long> BYTES =
       Map.of("", 1L, "k", 1L << 10, "m", 1L << 20, "g", 1L << 30, "t", 1L << 40);
   private static final Map<String, Long> MILLIS =
-      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "min", 60_000L, "h", 3_600_000L);
+      Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
   private Units() {}
 
@@ -26,7 +26,14 @@ public final class Units {
   }
 
   public static Duration parseDuration(String text) {
-    return Duration.ofMillis(parse(text, MILLIS::get, "a duration, such as 500ms or 30s"));
+    return Duration.ofMillis(
+        parse(text, unit -> MILLIS.get(abbreviate(unit)), "a duration, such as 500ms or 30s"));
+  }
+
+  private static String abbreviate(String unit) {
+    return unit.replaceFirst("^milli(second)?s?$", "ms")
+        .replaceFirst(
+            "^(sec|second|min|minute|hr|hour|day)s?$", unit.isEmpty() ? "" : unit.substring(0, 1));
   }
 
   private static long parse(String text, Function<String, @Nullable Long> units, String expected) {

@@ -80,7 +80,7 @@ public final class Installation {
   synchronized ConnectedHeap connect() {
     ConnectedHeap joined = heap;
     if (joined == null) {
-      Node node = Node.connect(NodeSettings.fromSystemProperties());
+      Node node = Node.connect(NodeSettings.load());
       joined = new ConnectedHeap(node);
       heap = joined;
       Identities.startSweeping(node);

@@ -4,9 +4,11 @@ import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.transport.PolledNetwork;
+import io.oneheap.transport.Security;
 import java.util.Arrays;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +22,9 @@ final class Loop implements Executor, AutoCloseable {
 
   private static final byte[] PEER_GREETING = Greeting.SERVER.frame();
 
-  private final PolledNetwork network = new PolledNetwork("oneheap");
+  private final PolledNetwork network;
+  private final Security security;
+  private final LinkFailures failures = new LinkFailures();
   private final Pulse pulse = new Pulse();
 
   /** Null except while it runs and is sound. */
@@ -31,6 +35,11 @@ final class Loop implements Executor, AutoCloseable {
   private long passStartNanos;
   private long tickAtNanos = System.nanoTime();
 
+  Loop(Security security) {
+    this.security = security;
+    this.network = new PolledNetwork("oneheap", security);
+  }
+
   /** Takes an event from another thread. */
   @Override
   public void execute(Runnable event) {
@@ -38,7 +47,7 @@ final class Loop implements Executor, AutoCloseable {
   }
 
   void listen(Address address, Connection.Listener listener) {
-    network.listen(address, new Relay(listener, false));
+    network.listen(address, new Gate(new Relay(listener, false), failures::report));
   }
 
   Connection dialPeer(Address address, Connection.Listener listener) {
@@ -47,6 +56,8 @@ final class Loop implements Executor, AutoCloseable {
 
   void run(ServerCore driven, BooleanSupplier stopping) {
     core = driven;
+    driven.alsoWarnOf(
+        () -> Stream.concat(security.warnings().stream(), failures.recent().stream()).toList());
     try {
       while (!stopping.getAsBoolean()) {
         network.poll(driven.isBehind() ? 0 : tickAtNanos - System.nanoTime());
@@ -126,6 +137,10 @@ final class Loop implements Executor, AutoCloseable {
     @Override
     public void closed(Connection connection) {
       pulse.remove(connection);
+      Connection.Failure failed = connection.failure();
+      if (failed != null) {
+        failures.report(failed.host(), failed.cause());
+      }
       deliver(() -> listener.closed(connection));
     }
   }

@@ -5,36 +5,37 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.transport.Security;
 import java.io.BufferedOutputStream;
 import java.io.Closeable;
 import java.io.DataOutputStream;
 import java.io.EOFException;
 import java.io.IOException;
-import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.function.Function;
+import javax.net.ssl.SSLException;
 
 /** An operator's connection to one server. Calls block, and must all end within one time limit. */
 public final class OperatorLink implements Closeable {
   private final Address server;
+  private final Security security;
   private final Socket socket;
   private final long deadlineNanos;
 
-  private OperatorLink(Address server, Socket socket, long deadlineNanos) {
+  private OperatorLink(Address server, Security security, Duration timeout) throws IOException {
     this.server = server;
-    this.socket = socket;
-    this.deadlineNanos = deadlineNanos;
+    this.security = security;
+    this.deadlineNanos = System.nanoTime() + timeout.toNanos();
+    this.socket = security.connect(server, millisLeft());
   }
 
-  public static OperatorLink open(Address server, Duration timeout) throws IOException {
-    OperatorLink link =
-        new OperatorLink(server, new Socket(), System.nanoTime() + timeout.toNanos());
+  public static OperatorLink open(Address server, Security security, Duration timeout)
+      throws IOException {
+    OperatorLink link = new OperatorLink(server, security, timeout);
     try {
-      link.socket.setTcpNoDelay(true);
-      link.socket.connect(new InetSocketAddress(server.host(), server.port()), link.millisLeft());
       link.send(Greeting.OPERATOR.frame());
       return link;
     } catch (IOException e) {
@@ -57,10 +58,13 @@ public final class OperatorLink implements Closeable {
   public <T> T receive(Function<Input, T> reader) throws IOException {
     try {
       int length = ByteBuffer.wrap(read(Integer.BYTES)).getInt();
+      Security.requireNotTls(length);
       if (length < 0 || length > Limits.FRAME_BYTES) {
         throw new MalformedException("its reply is " + length + " bytes long");
       }
       return reader.apply(new Input(read(length)));
+    } catch (SSLException e) {
+      throw new SSLException(security.explain(e), e);
     } catch (MalformedException e) {
       throw new IOException(server + " is not a OneHeap server of this version", e);
     }

@@ -7,6 +7,7 @@ import io.oneheap.replication.disk.Disk;
 import io.oneheap.replication.disk.FileDisk;
 import io.oneheap.server.watch.HttpEndpoint;
 import io.oneheap.server.watch.Stripe;
+import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -22,10 +23,12 @@ final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
 
   private final @Nullable Address http;
+  private final Security security;
   private volatile boolean stopping;
 
   /** {@code http} is where to serve metrics, probes and the console, if anywhere. */
-  Server(@Nullable Address http) {
+  Server(@Nullable Address http, Security security) {
+    this.security = security;
     this.http = http;
   }
 
@@ -37,7 +40,7 @@ final class Server {
    */
   void run(ServerSettings settings, Path directory, Address listen, List<Address> dial)
       throws IOException {
-    try (Loop loop = new Loop();
+    try (Loop loop = new Loop(security);
         FileDisk disk = FileDisk.open(directory, loop)) {
       Network peers =
           (peer, listener) -> loop.dialPeer(dial.get(settings.servers().indexOf(peer)), listener);
@@ -46,7 +49,7 @@ final class Server {
       announce(settings, directory, listen);
       List<Address> reached = new ArrayList<>(dial);
       reached.set(settings.self(), listen);
-      Stripe stripe = new Stripe(reached, settings.self());
+      Stripe stripe = new Stripe(reached, settings.self(), security);
       try (HttpEndpoint unused = http == null ? null : new HttpEndpoint(http, stripe)) {
         loop.run(core, () -> stopping);
       }
@@ -66,12 +69,13 @@ final class Server {
         process::getProcessCpuTime);
   }
 
-  private static void announce(ServerSettings settings, Path directory, Address listen) {
+  private void announce(ServerSettings settings, Path directory, Address listen) {
     LOG.info(
-        "Server {} of {} listens on {}, with its data in {} and room for {} MB of objects",
+        "Server {} of {} listens on {} {}, with its data in {} and room for {} MB of objects",
         settings.self(),
         settings.servers(),
         listen,
+        security.isTls() ? "with TLS" : "in plain text",
         directory,
         settings.capacityBytes() >> 20);
     if (settings.servers().size() == 1) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private final Map<Connection, Caller> callers = new LinkedHashMap<>();
   private final Replica replica;
   private @Nullable Active active;
+  private Supplier<List<String>> otherWarnings = List::of;
   private Role role;
   private long tickedAtNanos;
 
@@ -190,8 +192,14 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     return meters.vitals(status(), replica.status(), active == null ? 0 : replica.unsavedBytes());
   }
 
+  /** Adds to the status what only the owner knows. */
+  void alsoWarnOf(Supplier<List<String>> warnings) {
+    otherWarnings = warnings;
+  }
+
   private List<String> warnings(ReplicaStatus log) {
     List<String> warnings = new ArrayList<>(log.troubles());
+    warnings.addAll(otherWarnings.get());
     if (log.lowDisk()) {
       warnings.add("The disk has only " + (log.freeDiskBytes() >> 20) + " MB free.");
     }

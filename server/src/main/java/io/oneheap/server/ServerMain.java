@@ -1,13 +1,17 @@
 package io.oneheap.server;
 
 import com.sun.management.HotSpotDiagnosticMXBean;
-import io.oneheap.protocol.Units;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Party;
 import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.settings.Configuration;
+import io.oneheap.settings.Setting;
+import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
@@ -16,6 +20,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.ParameterException;
@@ -26,41 +31,31 @@ import picocli.CommandLine.Spec;
     name = "server",
     description = "Runs one server of a stripe, in the foreground.",
     sortOptions = false)
-@SuppressWarnings("NullAway.Init") // picocli sets the required options
+@SuppressWarnings("NullAway.Init") // picocli sets the spec
 public final class ServerMain implements Callable<Integer> {
   private static final long STOP_SECONDS = 5;
 
   @Spec CommandSpec command;
 
-  @Option(names = "--dir", required = true, description = "This server's data directory.")
-  Path directory;
+  @Mixin final ClusterOptions cluster = new ClusterOptions();
 
-  @Option(
-      names = "--servers",
-      required = true,
-      split = ",",
-      paramLabel = "HOST:PORT",
-      description = "The stripe's servers as nodes reach them, in the same order on each.")
-  List<Address> servers;
+  @Option(names = "--dir", paramLabel = "DIR", description = "This server's data directory.")
+  @Nullable String directory;
 
-  @Option(
-      names = "--index",
-      required = true,
-      description = "This server's place in --servers, from 0.")
-  int index;
+  @Option(names = "--index", description = "This server's place among the servers, from 0.")
+  @Nullable String index;
 
   @Option(
       names = "--listen",
       paramLabel = "HOST:PORT",
       description = "Where to listen, if not at this server's own address.")
-  @Nullable Address listen;
+  @Nullable String listen;
 
   @Option(
       names = "--dial",
-      split = ",",
       paramLabel = "HOST:PORT",
       description = "Where this server reaches each of --servers, if not at their own addresses.")
-  @Nullable List<Address> dial;
+  List<String> dial = new ArrayList<>();
 
   @Option(
       names = "--capacity",
@@ -75,7 +70,7 @@ public final class ServerMain implements Callable<Integer> {
       names = "--http",
       paramLabel = "HOST:PORT",
       description = "Where to serve metrics, probes and the console. By default, nowhere.")
-  @Nullable Address http;
+  @Nullable String http;
 
   /** Exits with 1 if the server cannot run, and with 2 if the command is wrong. */
   public static void main(String[] args) {
@@ -86,6 +81,11 @@ public final class ServerMain implements Callable<Integer> {
     System.getProperties().putIfAbsent("org.slf4j.simpleLogger.showDateTime", "true");
     System.getProperties()
         .putIfAbsent("org.slf4j.simpleLogger.dateTimeFormat", "yyyy-MM-dd'T'HH:mm:ss.SSSXXX");
+    // The transport logs through the JDK, since it also runs in applications.
+    System.getProperties()
+        .putIfAbsent(
+            "java.util.logging.SimpleFormatter.format",
+            "%1$tFT%1$tT.%1$tL%1$tz %4$s %3$s - %5$s%6$s%n");
     // A thread that dies has lost events, or left the state broken. The mirrors take over.
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {
@@ -100,25 +100,29 @@ public final class ServerMain implements Callable<Integer> {
   static CommandLine commandLine() {
     return new CommandLine(
             CommandSpec.forAnnotatedObject(new ServerMain()).mixinStandardHelpOptions(true))
-        .setExpandAtFiles(false)
-        .registerConverter(Address.class, Address::parse);
+        .setExpandAtFiles(false);
   }
 
   @Override
   public Integer call() {
+    Configuration given;
     ServerSettings settings;
+    Path data;
+    Security security;
     try {
-      settings = settings();
+      given = given();
+      settings = settings(given);
+      data = given.require(Setting.DATA_DIR, "--dir");
+      security = security(given, settings);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
     }
     takeOverProcess();
-    Server server = new Server(http);
+    Server server = new Server(given.find(Setting.HTTP).orElse(null), security);
     CountDownLatch stopped = new CountDownLatch(1);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> stop(server, stopped), "oneheap-stop"));
     try {
-      Address own = servers.get(index);
-      server.run(settings, directory, listen == null ? own : listen, dial == null ? servers : dial);
+      server.run(settings, data, listen(given, settings), dial(given));
       return 0;
     } catch (IOException | UncheckedIOException e) {
       command.commandLine().getErr().println(e.getMessage());
@@ -128,13 +132,43 @@ public final class ServerMain implements Callable<Integer> {
     }
   }
 
-  private ServerSettings settings() {
-    if (dial != null && dial.size() != servers.size()) {
+  private Configuration given() {
+    return cluster
+        .with("--dir", Setting.DATA_DIR, directory)
+        .with("--index", Setting.INDEX, index)
+        .with("--listen", Setting.LISTEN, listen)
+        .with("--dial", Setting.DIAL, dial.isEmpty() ? null : String.join(",", dial))
+        .with("--capacity", Setting.CAPACITY, capacity)
+        .with("--http", Setting.HTTP, http)
+        .settings();
+  }
+
+  private static Address listen(Configuration given, ServerSettings settings) {
+    return given.find(Setting.LISTEN).orElse(settings.servers().get(settings.self()));
+  }
+
+  private static List<Address> dial(Configuration given) {
+    return given.find(Setting.DIAL).orElse(given.servers());
+  }
+
+  private static Security security(Configuration given, ServerSettings settings) {
+    Security security = Security.of(given, Party.SERVER);
+    List<Address> used = new ArrayList<>(dial(given));
+    used.set(settings.self(), listen(given, settings));
+    given.find(Setting.HTTP).ifPresent(used::add);
+    used.forEach(security::requireAllowed);
+    return security;
+  }
+
+  private static ServerSettings settings(Configuration given) {
+    List<Address> servers = given.require(Setting.SERVERS, "--servers");
+    int index = given.require(Setting.INDEX, "--index");
+    if (dial(given).size() != servers.size()) {
       throw new IllegalArgumentException("--dial needs one address for each of --servers.");
     }
     // The other half is for the old versions that a snapshot keeps, and for the network's buffers.
     long mostBytes = directMemoryBytes() / 2;
-    long capacityBytes = capacity == null ? mostBytes : Units.parseBytes(capacity);
+    long capacityBytes = given.find(Setting.CAPACITY).orElse(mostBytes);
     if (capacityBytes > mostBytes) {
       throw new IllegalArgumentException(
           "This JVM's direct memory allows a capacity of %dm. Start it with -XX:MaxDirectMemorySize=%dm."

@@ -1,6 +1,7 @@
 package io.oneheap.server;
 
 import io.oneheap.protocol.net.Address;
+import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.time.Duration;
 
@@ -14,8 +15,9 @@ public final class StatusClient {
    * @throws IOException if the server is down, is no OneHeap server, or takes longer than {@code
    *     timeout} in all
    */
-  public static ServerStatus ask(Address server, Duration timeout) throws IOException {
-    try (OperatorLink link = OperatorLink.open(server, timeout)) {
+  public static ServerStatus ask(Address server, Security security, Duration timeout)
+      throws IOException {
+    try (OperatorLink link = OperatorLink.open(server, security, timeout)) {
       return link.ask(new byte[] {ServerStatus.REQUEST}, ServerStatus::read);
     }
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.replication.DataDirectory;
 import io.oneheap.replication.disk.FileDirectory;
+import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.StringWriter;
@@ -73,7 +74,7 @@ class ServerMainTest {
       while (!isActive(address)) {
         assertThat(server.waitFor(50, TimeUnit.MILLISECONDS)).as(Files.readString(log)).isFalse();
       }
-      ServerStatus status = StatusClient.ask(address, Duration.ofSeconds(30));
+      ServerStatus status = StatusClient.ask(address, Security.LOOPBACK, Duration.ofSeconds(30));
       assertThat(status.pid()).isEqualTo(server.pid());
       assertThat(status.heap()).isEqualTo(42);
 
@@ -93,7 +94,7 @@ class ServerMainTest {
 
   private static boolean isActive(Address address) {
     try {
-      return StatusClient.ask(address, Duration.ofSeconds(5)).isActive();
+      return StatusClient.ask(address, Security.LOOPBACK, Duration.ofSeconds(5)).isActive();
     } catch (IOException notYetListening) {
       return false;
     }

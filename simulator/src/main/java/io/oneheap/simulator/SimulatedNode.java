@@ -9,6 +9,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.simulator.world.FakeProcess;
+import io.oneheap.transport.Security;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -70,7 +71,8 @@ final class SimulatedNode {
     Duration limit = Duration.ofNanos(simulation.setup.timeLimitNanos());
     core =
         new NodeCore(
-            new NodeSettings(Simulation.ADDRESSES, cacheBytes, limit, limit, host),
+            new NodeSettings(
+                Simulation.ADDRESSES, cacheBytes, limit, limit, host, Security.LOOPBACK),
             new Environment(
                 tapped, process::clockNanos, simulation.world.random().split(), collector));
     collector.addRoot(core);

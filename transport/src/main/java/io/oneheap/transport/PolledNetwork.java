@@ -34,8 +34,8 @@ public final class PolledNetwork implements Network, Executor, AutoCloseable {
   private final ExecutorService writers;
   private int writesSincePoll;
 
-  public PolledNetwork(String threadName) {
-    sockets = new SocketNetwork(threadName + "-accept", 1);
+  public PolledNetwork(String threadName, Security security) {
+    sockets = new SocketNetwork(threadName + "-accept", 1, security);
     writers =
         Executors.newFixedThreadPool(
             WRITERS, new DefaultThreadFactory(threadName + "-write", true));

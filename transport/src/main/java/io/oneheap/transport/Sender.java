@@ -12,6 +12,7 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.UnaryOperator;
 
 /**
  * Writes one socket's frames, from any thread. Netty would write only on the socket's loop, which
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicLong;
  */
 final class Sender {
   private final NioSocketChannel channel;
+  private final UnaryOperator<ByteBuf> seal;
   private final Executor writer;
   private final Runnable onFailure;
   private final Runnable write = this::write;
@@ -32,8 +34,12 @@ final class Sender {
   // Guarded by this.
   private boolean full;
   private boolean finished;
+  private boolean prodded;
 
-  Sender(NioSocketChannel channel, Executor writer, Runnable onFailure) {
+  /** {@code seal} turns frames into the bytes for the socket. */
+  Sender(
+      NioSocketChannel channel, UnaryOperator<ByteBuf> seal, Executor writer, Runnable onFailure) {
+    this.seal = seal;
     this.channel = channel;
     this.writer = writer;
     this.onFailure = onFailure;
@@ -49,6 +55,12 @@ final class Sender {
 
   long queuedBytes() {
     return queuedBytes.get();
+  }
+
+  /** Writes what {@code seal} adds of its own, even if no frame is queued. */
+  synchronized void prod() {
+    prodded = true;
+    drain();
   }
 
   /** Offers the socket what is queued, and writes no more. */
@@ -70,7 +82,8 @@ final class Sender {
   /** Returns whether the socket took all that was queued. */
   private synchronized boolean drain() {
     try {
-      while (!full && !finished && !frames.isEmpty()) {
+      while (!full && !finished && (prodded || !frames.isEmpty())) {
+        prodded = false;
         offer(gather());
       }
     } catch (IOException e) {
@@ -97,7 +110,9 @@ final class Sender {
       byte[] frame = frames.remove();
       buffer.writeInt(frame.length).writeBytes(frame);
     }
-    return buffer;
+    ByteBuf sealed = seal.apply(buffer);
+    queuedBytes.addAndGet(sealed.readableBytes() - bytes);
+    return sealed;
   }
 
   private void offer(ByteBuf buffer) throws IOException {

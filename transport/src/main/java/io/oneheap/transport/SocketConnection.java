@@ -14,17 +14,22 @@ import io.netty.handler.codec.LengthFieldBasedFrameDecoder;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.Party;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
+import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /** One socket. Only its loop reads it, closes it or calls the listener. */
 @SuppressWarnings("FutureReturnValueIgnored")
-final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implements Connection {
+final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
+    implements Connection, TlsLayer.Owner {
   private static final System.Logger LOG = System.getLogger(SocketConnection.class.getName());
   private static final int CONNECT_MILLIS = 2_000;
   private static final int LINGER_MILLIS = 2_000;
@@ -32,19 +37,33 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implem
   private final EventLoop loop;
   private final Listener listener;
   private final Executor writer;
+  private final Security security;
+  private final Executor handshakes;
+  private final AtomicReference<@Nullable Failure> failure = new AtomicReference<>();
+  private volatile String host = "";
+  private volatile @Nullable Party certified;
   private volatile boolean closing;
+  private @Nullable TlsLayer tls;
   private volatile @Nullable Sender sender;
   private @Nullable NioSocketChannel channel;
   private boolean ended;
 
   /** The socket is written by tasks given to {@code writer}, on any thread. */
-  SocketConnection(EventLoop loop, Listener listener, Executor writer) {
+  SocketConnection(
+      EventLoop loop, Listener listener, Executor writer, Security security, Executor handshakes) {
+    this.security = security;
+    this.handshakes = handshakes;
     this.loop = loop;
     this.listener = listener;
     this.writer = writer;
   }
 
-  void attach(NioSocketChannel socket) {
+  void accept(NioSocketChannel socket) {
+    host = socket.remoteAddress().getHostString();
+    attach(socket, false);
+  }
+
+  private void attach(NioSocketChannel socket, boolean dialled) {
     channel = socket;
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
     socket.config().setConnectTimeoutMillis(CONNECT_MILLIS);
@@ -52,6 +71,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implem
         .config()
         .setRecvByteBufAllocator(
             new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, Limits.FRAME_TARGET_BYTES));
+    socket.pipeline().addLast(new FirstByte(security.isTls(), this::fail));
+    if (security.isTls()) {
+      tls = new TlsLayer(security, dialled, handshakes, this);
+      socket.pipeline().addLast(tls);
+    }
     int header = FRAME_HEADER_BYTES;
     socket
         .pipeline()
@@ -62,22 +86,28 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implem
 
   /** Looking up a name blocks, so it happens on {@code resolver}. */
   void dial(Address address, Executor resolver) {
+    host = address.toString();
     Runnable lookUp =
         () -> {
-          InetSocketAddress resolved = new InetSocketAddress(address.host(), address.port());
+          InetSocketAddress resolved = Security.resolve(address);
           later(loop, () -> connect(resolved));
         };
     later(resolver, lookUp);
   }
 
   private void connect(InetSocketAddress address) {
-    if (closing || address.isUnresolved()) {
+    String refusal =
+        address.isUnresolved() ? "its name does not resolve" : security.refusal(address);
+    if (refusal != null) {
+      fail(refusal);
+    }
+    if (closing) {
       end();
       return;
     }
     try {
       NioSocketChannel socket = new NioSocketChannel();
-      attach(socket);
+      attach(socket, true);
       loop.register(socket);
       socket
           .connect(address)
@@ -105,6 +135,37 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implem
   public long queuedBytes() {
     Sender open = sender;
     return open == null ? 0 : open.queuedBytes();
+  }
+
+  @Override
+  public @Nullable Party certified() {
+    return certified;
+  }
+
+  @Override
+  public @Nullable Failure failure() {
+    return failure.get();
+  }
+
+  @Override
+  public void flush() {
+    Objects.requireNonNull(sender).prod();
+  }
+
+  @Override
+  public void secured(Party peer) {
+    certified = peer;
+    if (!closing) {
+      listener.opened(this);
+    }
+  }
+
+  @Override
+  public void fail(String cause) {
+    if (!closing) {
+      failure.compareAndSet(null, new Failure(host, cause));
+    }
+    close();
   }
 
   @Override
@@ -145,8 +206,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf> implem
 
   @Override
   public void channelActive(ChannelHandlerContext context) {
-    if (!closing) {
-      sender = new Sender((NioSocketChannel) context.channel(), writer, this::close);
+    UnaryOperator<ByteBuf> seal = tls == null ? UnaryOperator.identity() : tls::seal;
+    sender = new Sender((NioSocketChannel) context.channel(), seal, writer, this::close);
+    if (!closing && tls == null) {
       listener.opened(this);
     }
   }

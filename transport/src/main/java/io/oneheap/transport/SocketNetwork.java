@@ -32,11 +32,22 @@ import java.util.concurrent.TimeUnit;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class SocketNetwork implements Network, AutoCloseable {
   private static final long CLOSE_SECONDS = 2;
+  private static final int HANDSHAKERS = 2;
 
   private final EventLoopGroup loops;
   private final ExecutorService resolver;
+  private final ExecutorService handshakes;
+  private final Security security;
 
   public SocketNetwork(String threadName, int threads) {
+    this(threadName, threads, Security.LOOPBACK);
+  }
+
+  public SocketNetwork(String threadName, int threads, Security security) {
+    this.security = security;
+    handshakes =
+        Executors.newFixedThreadPool(
+            HANDSHAKERS, new DefaultThreadFactory(threadName + "-tls", true));
     loops =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
@@ -59,6 +70,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
   void listen(
       Address address, Connection.Listener listener, EventLoopGroup readers, Executor writer) {
+    security.requireAllowed(address);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops, readers)
@@ -68,7 +80,9 @@ public final class SocketNetwork implements Network, AutoCloseable {
                 new ChannelInitializer<NioSocketChannel>() {
                   @Override
                   protected void initChannel(NioSocketChannel channel) {
-                    new SocketConnection(channel.eventLoop(), listener, writer).attach(channel);
+                    new SocketConnection(
+                            channel.eventLoop(), listener, writer, security, handshakes)
+                        .accept(channel);
                   }
                 })
             .bind(new InetSocketAddress(address.host(), address.port()))
@@ -88,7 +102,8 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
   Connection dial(
       Address address, Connection.Listener listener, EventLoop reader, Executor writer) {
-    SocketConnection connection = new SocketConnection(reader, listener, writer);
+    SocketConnection connection =
+        new SocketConnection(reader, listener, writer, security, handshakes);
     connection.dial(address, resolver);
     return connection;
   }
@@ -100,6 +115,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
       return;
     }
     resolver.shutdownNow();
+    handshakes.shutdownNow();
     boolean onOwnThread = false;
     for (EventExecutor loop : loops) {
       onOwnThread |= loop.inEventLoop();

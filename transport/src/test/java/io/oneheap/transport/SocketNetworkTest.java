@@ -132,7 +132,7 @@ class SocketNetworkTest {
   void polledNetworkCallsOnlyItsOwnerAndKeepsOrderAcrossItsWriters() throws Exception {
     int frames = 20_000;
     Address polledAddress = freeAddress();
-    try (PolledNetwork polled = new PolledNetwork("polled")) {
+    try (PolledNetwork polled = new PolledNetwork("polled", Security.LOOPBACK)) {
       Events owner = new Events();
       polled.listen(polledAddress, owner);
       nodes.dial(polledAddress, node);

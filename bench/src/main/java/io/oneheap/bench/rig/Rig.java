@@ -5,9 +5,13 @@ import io.oneheap.bench.node.Assignment.Role;
 import io.oneheap.bench.workload.Scale;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.ClusterSpec;
+import io.oneheap.cluster.Jvm;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Party;
+import io.oneheap.settings.Configuration;
+import io.oneheap.transport.Security;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -41,19 +45,21 @@ public final class Rig {
       cluster = null;
       servers = subject.peer().start(workload, workspace, machine.servers());
     } else if (subject.servers().isEmpty()) {
-      ClusterSpec spec = ClusterSpec.defaults().withJvm(machine.servers());
+      ClusterSpec spec = ClusterSpec.defaults().withJvm(machine.servers()).withTls(subject.tls());
       cluster =
           workspace.start(
               () -> LocalCluster.launch(workspace.directory(), spec), LocalCluster::killAll);
       progress.accept("Starting an active and two mirrors in " + workspace.directory());
       cluster.awaitServing();
-      servers = new Stripe(Address.parseAll(cluster.addresses()));
+      servers = new Stripe(Address.parseAll(cluster.addresses()), cluster.security());
     } else {
       cluster = null;
-      servers = Stripe.given(subject.servers());
+      servers = Stripe.given(subject.servers(), Security.of(Configuration.load(), Party.OPERATOR));
     }
     if (subject.listen() == null) {
-      nodes = new LocalNodes(workspace, machine.nodes());
+      Jvm jvm = machine.nodes();
+      nodes =
+          new LocalNodes(workspace, cluster == null ? jvm : jvm.plusOptions(cluster.nodeOption()));
     } else {
       progress.accept("Waiting at " + subject.listen() + " for " + scale.nodes() + " nodes");
       nodes = new Workers(workspace, subject.listen(), scale.nodes());
@@ -64,7 +70,7 @@ public final class Rig {
     return servers;
   }
 
-  /** Only for {@link Subject#LOCAL}. */
+  /** Only for a local subject. */
   public LocalCluster cluster() {
     return Objects.requireNonNull(cluster);
   }

@@ -5,6 +5,7 @@ import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.server.ServerStatus;
 import io.oneheap.server.StatusClient;
+import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -12,16 +13,17 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 
 /** OneHeap's servers, wherever they run, as their status shows them. */
-record Stripe(List<Address> servers) implements Servers {
+record Stripe(List<Address> servers, Security security) implements Servers {
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
   private static final Duration SERVING_LIMIT = Duration.ofSeconds(30);
 
   /** Waits for the stripe that a user runs, and refuses one that holds anything. */
-  static Stripe given(List<Address> seeds) {
+  static Stripe given(List<Address> seeds, Security security) {
     ServerStatus any =
-        Await.value(SERVING_LIMIT, () -> new Stripe(seeds).statuses().stream().findFirst())
+        Await.value(
+                SERVING_LIMIT, () -> new Stripe(seeds, security).statuses().stream().findFirst())
             .orElseThrow(() -> notServing(seeds));
-    Stripe stripe = new Stripe(any.servers());
+    Stripe stripe = new Stripe(any.servers(), security);
     if (!Await.within(SERVING_LIMIT, stripe::allInStep)) {
       throw notServing(stripe.servers);
     }
@@ -58,9 +60,9 @@ record Stripe(List<Address> servers) implements Servers {
     return servers.stream().flatMap(server -> ask(server).stream()).toList();
   }
 
-  private static Optional<ServerStatus> ask(Address server) {
+  private Optional<ServerStatus> ask(Address server) {
     try {
-      return Optional.of(StatusClient.ask(server, STATUS_LIMIT));
+      return Optional.of(StatusClient.ask(server, security, STATUS_LIMIT));
     } catch (IOException e) {
       return Optional.empty();
     }

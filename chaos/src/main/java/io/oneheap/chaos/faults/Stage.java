@@ -43,6 +43,7 @@ public final class Stage implements AutoCloseable {
   private final Path directory;
   private final long seed;
   private final Jvm jvm;
+  private final boolean tls;
   private final int firstPort = Ports.free(SERVERS);
   private final List<Seat> seats = new ArrayList<>();
   private final List<NodeProcess> everyNode = new ArrayList<>();
@@ -57,7 +58,8 @@ public final class Stage implements AutoCloseable {
     }
   }
 
-  public Stage(Path directory, long seed, Jvm jvm) {
+  public Stage(Path directory, long seed, Jvm jvm, boolean tls) {
+    this.tls = tls;
     this.directory = directory;
     this.seed = seed;
     this.jvm = jvm.plusOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
@@ -141,7 +143,7 @@ public final class Stage implements AutoCloseable {
     requireOpen();
     List<String> dials =
         IntStream.range(0, SERVERS).mapToObj(i -> "--dial=" + linksFrom(serverEnd(i))).toList();
-    ClusterSpec spec = ClusterSpec.defaults().withJvm(jvm).withPort(firstPort);
+    ClusterSpec spec = ClusterSpec.defaults().withJvm(jvm).withPort(firstPort).withTls(tls);
     cluster = LocalCluster.launch(directory, spec.withArguments(i -> List.of(dials.get(i))));
   }
 
@@ -159,8 +161,8 @@ public final class Stage implements AutoCloseable {
       Jvm nodeJvm, String servers, Class<?> main, String... arguments) {
     requireOpen();
     Path log = directory.resolve("node-" + everyNode.size() + ".log");
-    NodeProcess node =
-        NodeProcess.start(new NodeSpec(nodeJvm, WOVEN, servers), log, main, arguments);
+    NodeSpec spec = new NodeSpec(nodeJvm.plusOptions(cluster().nodeOption()), WOVEN, servers);
+    NodeProcess node = NodeProcess.start(spec, log, main, arguments);
     everyNode.add(node);
     return node;
   }

@@ -1,5 +1,7 @@
 package io.oneheap.protocol.net;
 
+import org.jspecify.annotations.Nullable;
+
 /** One end of an ordered stream of frames. A break loses only a suffix of what was sent. */
 public interface Connection {
   /** The bytes that go before each frame on the wire: its length. */
@@ -16,6 +18,19 @@ public interface Connection {
    * listener may yet hear of frames received before, and is told of the close later.
    */
   void close();
+
+  /** Returns the role in the other side's certificate, or null if the link has no TLS. */
+  default @Nullable Party certified() {
+    return null;
+  }
+
+  /** Returns why it closed, if a person must mend something, such as a certificate. */
+  default @Nullable Failure failure() {
+    return null;
+  }
+
+  /** The cause is part of a sentence, in which "it" is the other side. */
+  record Failure(String host, String cause) {}
 
   /** Hears of a connection's life, in order, and never from within a call on the connection. */
   interface Listener {

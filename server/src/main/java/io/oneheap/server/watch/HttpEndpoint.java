@@ -1,6 +1,7 @@
 package io.oneheap.server.watch;
 
 import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
 import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
 import static java.net.HttpURLConnection.HTTP_OK;
 import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
@@ -9,7 +10,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
+import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
@@ -35,6 +42,7 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private final Map<String, Page> pages = new LinkedHashMap<>();
   private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final Security security;
   private final HttpServer http;
 
   /**
@@ -47,22 +55,32 @@ public final class HttpEndpoint implements AutoCloseable {
     for (Probe probe : Probe.values()) {
       pages.put("/" + probe, () -> reply(probe.check(stripe)));
     }
-    http = bind(listen);
+    security = stripe.security();
+    http = bind(listen, security);
     http.createContext("/", this::handle);
     http.setExecutor(threads);
     http.start();
   }
 
-  private static HttpServer bind(Address listen) throws IOException {
+  private static HttpServer bind(Address listen, Security security) throws IOException {
     // Each request has a thread, so these bound the threads, and free those of silent callers.
     System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "256");
     System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
     InetSocketAddress address = new InetSocketAddress(listen.host(), listen.port());
-    if (address.isUnresolved() || !address.getAddress().isLoopbackAddress()) {
-      throw new IOException("--http needs a loopback address, such as 127.0.0.1, not " + listen);
-    }
+    security.requireAllowed(listen);
     try {
-      return HttpServer.create(address, 0);
+      if (!security.isTls()) {
+        return HttpServer.create(address, 0);
+      }
+      HttpsServer https = HttpsServer.create(address, 0);
+      https.setHttpsConfigurator(
+          new HttpsConfigurator(security.context()) {
+            @Override
+            public void configure(HttpsParameters parameters) {
+              parameters.setSSLParameters(security.parameters());
+            }
+          });
+      return https;
     } catch (IOException e) {
       throw new IOException("Cannot serve HTTP on " + listen + ": " + e.getMessage(), e);
     }
@@ -74,7 +92,10 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private void handle(HttpExchange exchange) throws IOException {
     try (exchange) {
-      Reply reply = answer(exchange.getRequestMethod(), exchange.getRequestURI().getPath());
+      Reply reply =
+          isOperator(exchange)
+              ? answer(exchange.getRequestMethod(), exchange.getRequestURI().getPath())
+              : Reply.text(HTTP_FORBIDDEN, "This port needs the operator's certificate.");
       Headers headers = exchange.getResponseHeaders();
       headers.set("Allow", "GET, HEAD");
       headers.set("Cache-Control", "no-store");
@@ -88,6 +109,11 @@ public final class HttpEndpoint implements AutoCloseable {
         exchange.getResponseBody().write(reply.body());
       }
     }
+  }
+
+  private boolean isOperator(HttpExchange exchange) throws IOException {
+    return !(exchange instanceof HttpsExchange secured)
+        || security.peer(secured.getSSLSession()).mayGreetAs(Greeting.OPERATOR);
   }
 
   private Reply answer(String method, String path) {

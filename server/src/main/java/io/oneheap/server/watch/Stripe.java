@@ -4,6 +4,7 @@ import io.oneheap.protocol.net.Address;
 import io.oneheap.server.OperatorLink;
 import io.oneheap.server.Operators;
 import io.oneheap.server.Vitals;
+import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -11,34 +12,34 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** A stripe as one of its servers sees it: where each server is, and which is that one. */
-public record Stripe(List<Address> servers, int self) {
+public record Stripe(List<Address> servers, int self, Security security) {
   /** A large batch keeps a sound server from answering for a second or more. */
   private static final Duration OWN_LIMIT = Duration.ofSeconds(5);
 
   private static final Duration OTHERS_LIMIT = Duration.ofSeconds(1);
 
-  public static Vitals ask(Address server, Duration limit) throws IOException {
-    try (OperatorLink link = OperatorLink.open(server, limit)) {
+  public static Vitals ask(Address server, Security security, Duration limit) throws IOException {
+    try (OperatorLink link = OperatorLink.open(server, security, limit)) {
       return link.ask(new byte[] {Operators.VITALS}, Vitals::read);
     }
   }
 
   Vitals own() throws IOException {
-    return ask(servers.get(self), OWN_LIMIT);
+    return ask(servers.get(self), security, OWN_LIMIT);
   }
 
   /** Asks every server at once. One that is down or slow gives nothing. */
   List<Optional<Vitals>> all() {
-    return servers.stream().map(Stripe::askAside).toList().stream()
+    return servers.stream().map(this::askAside).toList().stream()
         .map(CompletableFuture::join)
         .toList();
   }
 
-  private static CompletableFuture<Optional<Vitals>> askAside(Address server) {
+  private CompletableFuture<Optional<Vitals>> askAside(Address server) {
     return CompletableFuture.supplyAsync(
         () -> {
           try {
-            return Optional.of(ask(server, OTHERS_LIMIT));
+            return Optional.of(ask(server, security, OTHERS_LIMIT));
           } catch (IOException e) {
             return Optional.empty();
           }

@@ -57,7 +57,11 @@ public final class TestCluster
 
   /** Starts a node, which lasts as long as the servers do. */
   public TestNode node(String... jvmOptions) {
-    return node(new NodeSpec(jvm().plusOptions(jvmOptions), WOVEN_PACKAGES, servers.addresses()));
+    return node(
+        new NodeSpec(
+            jvm().plusOptions(servers.nodeOption()).plusOptions(jvmOptions),
+            WOVEN_PACKAGES,
+            servers.addresses()));
   }
 
   /** Starts a node with its own packages or addresses. */

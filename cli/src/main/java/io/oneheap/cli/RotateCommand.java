@@ -1,0 +1,59 @@
+package io.oneheap.cli;
+
+import io.oneheap.cluster.CredentialFiles;
+import io.oneheap.server.ClusterOptions;
+import io.oneheap.settings.SettingsException;
+import java.nio.file.Path;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "rotate",
+    sortOptions = false,
+    description = {
+      "Replaces credentials while the cluster runs. Run it where authority.pem is.",
+      "After each step, copy the files to every machine. Nothing needs a restart."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the step
+final class RotateCommand extends Subcommand {
+  @Parameters(
+      paramLabel = "STEP",
+      description = {
+        "certificates: gives each role a new key and certificate.",
+        "To replace the authority, which also revokes all that it signed: add-authority, then"
+            + " certificates, then drop-authority."
+      })
+  String step;
+
+  @Mixin final ClusterOptions cluster = new ClusterOptions();
+  @Mixin final LifeOption life = new LifeOption();
+
+  @Override
+  boolean run() {
+    Path directory =
+        cluster
+            .settings()
+            .credentials()
+            .orElseThrow(
+                () -> new SettingsException("Give --config with a file that names credentials."));
+    CredentialFiles files = new CredentialFiles(directory);
+    switch (step) {
+      case "certificates" -> {
+        files.renew(cluster.servers(), life.get(this));
+        print("Each role has a new key and certificate.");
+      }
+      case "add-authority" -> {
+        files.addAuthority();
+        print("Each role trusts a new authority too. The next step is `rotate certificates`.");
+      }
+      case "drop-authority" -> {
+        files.dropOldAuthority();
+        print("Each role trusts only the newest authority.");
+      }
+      default -> require(false, "The step is certificates, add-authority or drop-authority");
+    }
+    print("First copy the changed files in " + directory + " to every machine that has them.");
+    return true;
+  }
+}

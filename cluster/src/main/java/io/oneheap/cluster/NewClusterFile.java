@@ -1,0 +1,42 @@
+package io.oneheap.cluster;
+
+import io.oneheap.protocol.net.Address;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Writes the first version of a cluster's file. From then on it is the user's. */
+public final class NewClusterFile {
+  public static final String NAME = "oneheap.conf";
+
+  /** The directory of credentials that goes beside the file. */
+  public static final String CREDENTIALS = "credentials";
+
+  private NewClusterFile() {}
+
+  public static void write(
+      Path file, List<Address> servers, @Nullable String credentials, @Nullable Path data) {
+    List<String> lines = new ArrayList<>();
+    lines.add("# Read by servers, nodes and commands. A relative path starts from this file.");
+    lines.add("servers = " + LocalServer.join(servers));
+    if (credentials != null) {
+      lines.add("credentials = " + quoted(credentials));
+    }
+    if (data != null) {
+      lines.add("data.dir = " + quoted(data.toAbsolutePath().toString()));
+    }
+    try {
+      Files.createDirectories(file.toAbsolutePath().resolveSibling(""));
+      Files.write(file, lines);
+    } catch (IOException e) {
+      throw new ClusterException("Could not write " + file, e);
+    }
+  }
+
+  private static String quoted(String path) {
+    return path.contains("#") ? '"' + path + '"' : path;
+  }
+}

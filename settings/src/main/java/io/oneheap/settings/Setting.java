@@ -1,0 +1,96 @@
+package io.oneheap.settings;
+
+import io.oneheap.protocol.Units;
+import io.oneheap.protocol.net.Address;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** One setting: its name, and how its value is read. The constants are all that there are. */
+public final class Setting<T> {
+  private static final List<Setting<?>> ALL = new ArrayList<>();
+
+  public static final Setting<Path> CONFIG = new Setting<>("config", Setting::path);
+  public static final Setting<List<Address>> SERVERS = of("servers", Address::parseAll);
+  public static final Setting<Optional<Path>> CREDENTIALS =
+      new Setting<>("credentials", Setting::pathOrNone);
+  public static final Setting<Boolean> ALLOW_PLAINTEXT = of("allow.plaintext", Setting::truth);
+
+  public static final Setting<Path> DATA_DIR = new Setting<>("data.dir", Setting::path);
+  public static final Setting<Integer> INDEX = of("index", Setting::number);
+  public static final Setting<Address> LISTEN = of("listen", Address::parse);
+  public static final Setting<List<Address>> DIAL = of("dial", Address::parseAll);
+  public static final Setting<Address> HTTP = of("http", Address::parse);
+  public static final Setting<Long> CAPACITY = of("capacity", Units::parseBytes);
+
+  public static final Setting<Long> CACHE_SIZE = of("cache.size", Units::parseBytes);
+  public static final Setting<Duration> TIMEOUT = of("timeout", Units::parseDuration);
+  public static final Setting<Duration> CONNECT_TIMEOUT =
+      of("connect.timeout", Units::parseDuration);
+
+  private final String name;
+  private final BiFunction<String, Path, T> parser;
+
+  private Setting(String name, BiFunction<String, Path, T> parser) {
+    this.name = name;
+    this.parser = parser;
+    ALL.add(this);
+  }
+
+  private static <T> Setting<T> of(String name, Function<String, T> parser) {
+    return new Setting<>(name, (text, base) -> parser.apply(text));
+  }
+
+  static List<Setting<?>> all() {
+    return Collections.unmodifiableList(ALL);
+  }
+
+  /** Its name in the cluster's file. */
+  public String name() {
+    return name;
+  }
+
+  public String variable() {
+    return "ONEHEAP_" + name.toUpperCase(Locale.ROOT).replace('.', '_');
+  }
+
+  public String property() {
+    return "oneheap." + name;
+  }
+
+  /** A relative path starts from {@code base}. */
+  T parse(String text, Path base) {
+    return parser.apply(text, base);
+  }
+
+  private static Path path(String text, Path base) {
+    return text.startsWith("~/")
+        ? Path.of(System.getProperty("user.home"), text.substring(2))
+        : base.resolve(text);
+  }
+
+  private static Optional<Path> pathOrNone(String text, Path base) {
+    return text.equalsIgnoreCase("none") ? Optional.empty() : Optional.of(path(text, base));
+  }
+
+  private static boolean truth(String text) {
+    return switch (text.toLowerCase(Locale.ROOT)) {
+      case "true", "yes", "on", "1" -> true;
+      case "false", "no", "off", "0" -> false;
+      default -> throw new IllegalArgumentException("\"" + text + "\" is neither true nor false.");
+    };
+  }
+
+  private static int number(String text) {
+    if (!text.matches("-?\\d{1,9}")) {
+      throw new IllegalArgumentException("\"" + text + "\" is not a whole number.");
+    }
+    return Integer.parseInt(text);
+  }
+}

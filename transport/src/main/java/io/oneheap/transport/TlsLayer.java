@@ -1,0 +1,279 @@
+package io.oneheap.transport;
+
+import static java.util.Objects.requireNonNull;
+import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_TASK;
+import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NEED_WRAP;
+import static javax.net.ssl.SSLEngineResult.HandshakeStatus.NOT_HANDSHAKING;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.oneheap.protocol.net.Party;
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.concurrent.Executor;
+import java.util.concurrent.TimeUnit;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLEngineResult;
+import javax.net.ssl.SSLEngineResult.HandshakeStatus;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One socket's TLS, on the JDK's engine. The loop decrypts, whichever thread writes encrypts, and
+ * helper threads do the handshake's arithmetic. Netty's handler would do all writing on the loop,
+ * which in a server is the thread that limits its speed.
+ */
+@SuppressWarnings("FutureReturnValueIgnored")
+final class TlsLayer extends ByteToMessageDecoder {
+  private static final int HEADER_BYTES = 5;
+  private static final int MAX_RECORD_BYTES = 17 << 10;
+  private static final int MAX_EARLY_BYTES = 1 << 20;
+  private static final long HANDSHAKE_SECONDS = 10;
+  private static final long RECHECK_SECONDS = 2;
+
+  /** The JDK's ciphers are fast only on arrays. */
+  private static final ThreadLocal<ByteBuffer> RECORD =
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(MAX_RECORD_BYTES));
+
+  /** The connection that the layer serves. */
+  interface Owner {
+    /** Has {@link TlsLayer#seal} called, though there may be no frame to send. */
+    void flush();
+
+    void secured(Party peer);
+
+    /** Any thread may call this. */
+    void fail(String cause);
+  }
+
+  private interface Chore {
+    void run() throws SSLException;
+  }
+
+  private final Security security;
+  private final boolean dialled;
+  private final Executor helpers;
+  private final Owner owner;
+  private volatile @Nullable SSLEngine engine;
+  private volatile @Nullable Party peer;
+  private volatile boolean failed;
+
+  // Only the loop uses these.
+  private boolean helped = true;
+  private boolean secured;
+
+  TlsLayer(Security security, boolean dialled, Executor helpers, Owner owner) {
+    this.security = security;
+    this.dialled = dialled;
+    this.helpers = helpers;
+    this.owner = owner;
+  }
+
+  @Override
+  public void channelActive(ChannelHandlerContext context) {
+    context.fireChannelActive();
+    context.executor().schedule(this::limitHandshake, HANDSHAKE_SECONDS, TimeUnit.SECONDS);
+    pauseFor(context, this::begin);
+  }
+
+  private void begin() throws SSLException {
+    SSLEngine made = security.context().createSSLEngine();
+    made.setUseClientMode(dialled);
+    made.setSSLParameters(security.parameters());
+    made.beginHandshake();
+    engine = made;
+  }
+
+  @Override
+  protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
+    if (helped && in.readableBytes() > MAX_EARLY_BYTES) {
+      fail("it sent too much before the handshake ended");
+    }
+    while (!failed && !helped && in.readableBytes() >= HEADER_BYTES) {
+      int length = HEADER_BYTES + in.getUnsignedShort(in.readerIndex() + 3);
+      if (length > MAX_RECORD_BYTES) {
+        fail("it sent a TLS record that is too long");
+      } else if (length > in.readableBytes()) {
+        return;
+      } else {
+        open(context, in, length);
+      }
+    }
+    if (failed) {
+      in.skipBytes(in.readableBytes());
+    }
+  }
+
+  private void open(ChannelHandlerContext context, ByteBuf in, int length) {
+    ByteBuffer record = RECORD.get().clear().limit(length);
+    in.readBytes(record);
+    ByteBuf plain = context.alloc().buffer(length);
+    try {
+      SSLEngineResult result = engine().unwrap(record.flip(), plain.nioBuffer(0, length));
+      if (result.getStatus() == SSLEngineResult.Status.CLOSED) {
+        failed = true;
+        context.close();
+      } else if (record.hasRemaining() || (!secured && result.bytesProduced() > 0)) {
+        fail("it sent a TLS record out of turn");
+      } else {
+        if (result.bytesProduced() > 0) {
+          context.fireChannelRead(plain.writerIndex(result.bytesProduced()).retain());
+        }
+        if (!secured || result.getHandshakeStatus() != NOT_HANDSHAKING) {
+          shakeHands(context);
+        }
+      }
+    } catch (SSLException e) {
+      fail(security.explain(e));
+      owner.flush(); // The alert.
+    } finally {
+      plain.release();
+    }
+  }
+
+  /** Does what the engine asks for, until it needs input. */
+  private void shakeHands(ChannelHandlerContext context) {
+    if (engine().getHandshakeStatus() == NEED_WRAP) {
+      owner.flush();
+    }
+    HandshakeStatus status = engine().getHandshakeStatus();
+    Party known = peer;
+    if (failed) {
+      return;
+    }
+    if (status == NEED_TASK) {
+      pauseFor(context, this::runTasks);
+    } else if (status == NOT_HANDSHAKING && known == null) {
+      pauseFor(context, () -> peer = security.peer(engine().getSession()));
+    } else if (known != null && !secured) {
+      secured = true;
+      recheckLater(context);
+      owner.secured(known);
+    }
+  }
+
+  private void runTasks() {
+    for (Runnable task; (task = engine().getDelegatedTask()) != null; ) {
+      task.run();
+    }
+  }
+
+  private void pauseFor(ChannelHandlerContext context, Chore chore) {
+    helped = true;
+    help(
+        context,
+        chore,
+        () -> {
+          helped = false;
+          shakeHands(context);
+          resume(context);
+        });
+  }
+
+  private void resume(ChannelHandlerContext context) {
+    try {
+      channelRead(context, Unpooled.EMPTY_BUFFER);
+    } catch (Exception e) {
+      context.fireExceptionCaught(e);
+    }
+  }
+
+  /** A link does not outlive the trust in its authority. It does outlive its certificate. */
+  private void recheckLater(ChannelHandlerContext context) {
+    Chore check =
+        () -> {
+          if (!security.stillTrusts(engine().getSession())) {
+            fail("it connected under an authority that is no longer trusted");
+          }
+        };
+    context
+        .executor()
+        .schedule(
+            () -> help(context, check, () -> recheckLater(context)),
+            RECHECK_SECONDS,
+            TimeUnit.SECONDS);
+  }
+
+  /** Runs a chore on a helper, and then {@code next} on the loop, while the link lasts. */
+  private void help(ChannelHandlerContext context, Chore chore, Runnable next) {
+    Runnable onLoop =
+        () -> {
+          if (isLive(context)) {
+            next.run();
+          }
+        };
+    helpers.execute(
+        () -> {
+          try {
+            if (isLive(context)) {
+              chore.run();
+              context.executor().execute(onLoop);
+            }
+          } catch (SSLException e) {
+            fail(security.explain(e));
+          } catch (RuntimeException e) {
+            fail(e.toString());
+          }
+        });
+  }
+
+  private boolean isLive(ChannelHandlerContext context) {
+    return !failed && context.channel().isActive();
+  }
+
+  /**
+   * Encrypts and releases {@code plain}, after whatever the engine itself has to say. Calls must
+   * not overlap, and their results must be written in order.
+   */
+  ByteBuf seal(ByteBuf plain) {
+    int bytes = plain.readableBytes();
+    ByteBuf sealed = plain.alloc().ioBuffer(bytes + (bytes >> 8) + 64);
+    try {
+      wrap(plain.nioBuffer(), sealed);
+    } catch (SSLException e) {
+      fail(security.explain(e));
+      wrapAlert(sealed);
+    } finally {
+      plain.release();
+    }
+    return sealed;
+  }
+
+  private void wrap(ByteBuffer plain, ByteBuf sealed) throws SSLException {
+    SSLEngineResult result;
+    do {
+      ByteBuffer record = RECORD.get().clear();
+      result = engine().wrap(plain, record);
+      sealed.writeBytes(record.flip());
+    } while (result.bytesProduced() > 0
+        && (plain.hasRemaining() || result.getHandshakeStatus() == NEED_WRAP));
+    if (plain.hasRemaining()) {
+      throw new SSLException("its TLS session has ended");
+    }
+  }
+
+  private void wrapAlert(ByteBuf sealed) {
+    try {
+      wrap(ByteBuffer.allocate(0), sealed);
+    } catch (SSLException e) {
+      sealed.clear(); // The other side sees only the close.
+    }
+  }
+
+  private void limitHandshake() {
+    if (!secured) {
+      fail("it did not finish the TLS handshake in " + HANDSHAKE_SECONDS + " s");
+    }
+  }
+
+  private void fail(String cause) {
+    failed = true;
+    owner.fail(cause);
+  }
+
+  private SSLEngine engine() {
+    return requireNonNull(engine);
+  }
+}

@@ -1,0 +1,99 @@
+package io.oneheap.transport;
+
+import io.oneheap.protocol.net.Party;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateException;
+import java.security.cert.X509Certificate;
+import java.time.Instant;
+import java.util.List;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
+
+/**
+ * Judges the other side's certificate by the JDK's rules, and says why it fails. A server is known
+ * by its role under the cluster's own authority, so any name or proxy may lead to it.
+ */
+final class Trust implements X509TrustManager {
+  private static final String THEIRS = "its certificate";
+
+  private final Keyring keyring;
+
+  Trust(Keyring keyring) {
+    this.keyring = keyring;
+  }
+
+  @Override
+  public void checkClientTrusted(X509Certificate[] chain, String type) throws CertificateException {
+    partyOf(List.of(chain));
+  }
+
+  @Override
+  public void checkServerTrusted(X509Certificate[] chain, String type) throws CertificateException {
+    Party party = partyOf(List.of(chain));
+    if (party != Party.SERVER) {
+      throw new CertificateException(THEIRS + " is an " + party.label() + "'s, not a server's");
+    }
+  }
+
+  /** Names none, so that a caller shows whatever it has and can be told what is wrong with it. */
+  @Override
+  public X509Certificate[] getAcceptedIssuers() {
+    return new X509Certificate[0];
+  }
+
+  Party partyOf(List<X509Certificate> chain) throws CertificateException {
+    requireInDate(chain.get(0), THEIRS);
+    requireSigned(chain, THEIRS, keyring.refreshed(), keyring.file);
+    Party party = Credentials.partyOf(chain.get(0));
+    if (party == null) {
+      throw new CertificateException(THEIRS + " needs one OU of server, application or operator");
+    }
+    return party;
+  }
+
+  static void requireInDate(X509Certificate certificate, String whose) throws CertificateException {
+    Instant start = certificate.getNotBefore().toInstant();
+    Instant end = certificate.getNotAfter().toInstant();
+    if (Instant.now().isAfter(end)) {
+      throw new CertificateException(
+          whose + " expired at " + end + ". Renew it with `oneheap rotate certificates`");
+    }
+    if (Instant.now().isBefore(start)) {
+      throw new CertificateException(
+          whose + " is not valid until " + start + ". Check the machines' clocks");
+    }
+  }
+
+  static void requireSigned(List<X509Certificate> chain, String whose, Credentials own, Path file)
+      throws CertificateException {
+    try {
+      KeyStore authorities = KeyStore.getInstance("PKCS12");
+      authorities.load(null, null);
+      for (X509Certificate authority : own.authorities()) {
+        authorities.setCertificateEntry(Integer.toString(authorities.size()), authority);
+      }
+      TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+      factory.init(authorities);
+      // Every role calls servers, so every certificate must be fit for a client.
+      ((X509TrustManager) factory.getTrustManagers()[0])
+          .checkClientTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
+    } catch (GeneralSecurityException | IOException e) {
+      X509Certificate last = chain.get(chain.size() - 1);
+      throw new CertificateException(
+          isNamedIn(own, last)
+              ? whose + " is not valid: " + e.getMessage()
+              : "%s is signed by \"%s\", an authority that %s does not trust. Use credentials from one `oneheap init`"
+                  .formatted(whose, last.getIssuerX500Principal(), file));
+    }
+  }
+
+  /** Returns whether a certificate's issuer has the name of a trusted authority. */
+  static boolean isNamedIn(Credentials own, X509Certificate certificate) {
+    return own.authorities().stream()
+        .anyMatch(
+            one -> one.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()));
+  }
+}
