@@ -28,6 +28,7 @@ final class CoreRunner {
   private static final int SPINS = 200;
   private static final int YIELDS = 20;
   private static final long POLL_NANOS = 1_000_000;
+  private static final long GATHER_NANOS = 1_000_000;
   private static final long QUIET_NANOS = 1_000_000;
   private static final System.Logger LOG = System.getLogger(CoreRunner.class.getName());
 
@@ -43,6 +44,7 @@ final class CoreRunner {
   private List<Thread> woken = new ArrayList<>();
   private long sentAtNanos = System.nanoTime();
   private boolean flushScheduled;
+  private boolean lateFlushScheduled;
 
   CoreRunner(NodeSettings settings) {
     sockets = new SocketNetwork("oneheap-node", 1, settings.security());
@@ -94,10 +96,17 @@ final class CoreRunner {
 
   /** Repeats a call, after each wake-up, until it gives a result. */
   <T> T block(Supplier<@Nullable T> attempt) {
+    return block(attempt, () -> false);
+  }
+
+  private <T> T block(Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon) {
     boolean interrupted = false;
     try {
       T result;
       while ((result = callBeforeSleep(attempt)) == null) {
+        if (wokenSoon.getAsBoolean()) {
+          continue;
+        }
         Carriers.park(this);
         interrupted |= Thread.interrupted();
       }
@@ -123,6 +132,11 @@ final class CoreRunner {
 
   void blockUntil(BooleanSupplier attempt) {
     block(() -> attempt.getAsBoolean() ? attempt : null);
+  }
+
+  /** Sleeps between attempts only if {@code wokenSoon}, which may spin, saw no wake-up. */
+  void blockUntil(BooleanSupplier attempt, BooleanSupplier wokenSoon) {
+    block(() -> attempt.getAsBoolean() ? attempt : null, wokenSoon);
   }
 
   /** Like {@link #blockUntil}, but an interrupt or the time limit runs {@code cancel} instead. */
@@ -160,17 +174,33 @@ final class CoreRunner {
    * Wakes threads only after letting go, since the first thing that each does is take the mutex.
    */
   private void unlock(boolean sleeps) {
-    boolean schedule = !flushScheduled && core.isUnflushed() && !core.isStopped();
+    boolean due = !flushScheduled && core.isUnflushed() && !core.isStopped();
+    boolean schedule = due && !core.isGathering();
+    boolean scheduleLate = due && !schedule && !lateFlushScheduled;
     flushScheduled |= schedule;
+    lateFlushScheduled |= scheduleLate;
     boolean here = schedule && sleeps && System.nanoTime() - sentAtNanos > QUIET_NANOS;
     List<Thread> threads = takeWoken();
     mutex.unlock();
     if (here) {
       flush();
+      // That may have parked for the mutex, and used up a wake-up. So the caller looks again.
+      Carriers.unpark(Thread.currentThread());
     } else if (schedule) {
       sockets.loop().execute(this::flush);
     }
     threads.forEach(Carriers::unpark);
+    if (scheduleLate) {
+      flushLate();
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // onLoop logs failures.
+  private void flushLate() {
+    sockets
+        .loop()
+        .schedule(
+            () -> onLoop(() -> lateFlushScheduled = false), GATHER_NANOS, TimeUnit.NANOSECONDS);
   }
 
   private void flush() {

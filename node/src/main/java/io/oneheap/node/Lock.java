@@ -13,6 +13,9 @@ final class Lock {
   /** ...and starts no further one after this long. */
   private static final long TURN_NANOS = 5_000_000;
 
+  /** This many of a turn's next threads are kept awake. More only fight over the processors. */
+  private static final int AWAKE = 4;
+
   /** A running thread may pass sleeping ones this often in a row, which avoids convoys. */
   private static final int MAX_BYPASSES = 64;
 
@@ -100,7 +103,9 @@ final class Lock {
 
   void dequeue(Strand strand) {
     if (queue != null && strand.queuedFor != Mode.NONE) {
-      turnEntries -= isInTurn(strand) ? 1 : 0;
+      turnEntries -= isAmongFirst(turnEntries, strand) ? 1 : 0;
+      strand.roused = false;
+      strand.standsBy = false;
       strand.queuedFor = Mode.NONE;
       queue.remove(strand);
       if (queue.isEmpty()) {
@@ -126,28 +131,48 @@ final class Lock {
       return false;
     }
     return (queue == null || strand == next() || bypasses < MAX_BYPASSES)
-        && (!isRecalled() || isInTurn(strand));
+        && (!isRecalled() || isAmongFirst(turnEntries, strand));
   }
 
-  private boolean isInTurn(Strand strand) {
-    int left = turnEntries;
+  /** Returns whether a queued strand may well have the lock sooner than it could sleep and wake. */
+  boolean isAboutToServe(Strand strand) {
+    return granted.covers(strand.queuedFor) && isAmongFirst(Math.min(AWAKE, turnEntries), strand);
+  }
+
+  /** Returns whether more threads will use the lock before it leaves. */
+  boolean isInMidTurn() {
+    return isRecalled() && turnEntries > 0;
+  }
+
+  /**
+   * Waking a thread takes far longer than most sections, so it starts ahead of time. A free lock is
+   * also offered to a thread that stands by, in case the first in the queue is still waking.
+   */
+  void wakeAhead() {
+    if (queue == null || granted == Mode.NONE) {
+      return;
+    }
+    boolean free = !isHeld();
+    int left = Math.min(AWAKE, turnEntries);
+    for (Strand waiter : queue) {
+      if (left-- == 0) {
+        break;
+      } else if (!waiter.roused || (free && waiter.standsBy)) {
+        free &= !waiter.standsBy;
+        waiter.roused = true;
+        waiter.wake();
+      }
+    }
+  }
+
+  private boolean isAmongFirst(int count, Strand strand) {
+    int left = count;
     for (Strand waiter : waiters()) {
       if (left-- == 0 || waiter == strand) {
         return left >= 0;
       }
     }
     return false;
-  }
-
-  /** Waking a thread takes far longer than most sections, so the wake-ups should overlap. */
-  void wakeTurn() {
-    int left = turnEntries;
-    for (Strand waiter : waiters()) {
-      if (left-- == 0) {
-        break;
-      }
-      waiter.wake();
-    }
   }
 
   void enter(Strand strand, Mode mode) {

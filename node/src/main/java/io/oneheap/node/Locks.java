@@ -63,6 +63,8 @@ final class Locks {
       writeAcquisitions += mode == Mode.WRITE ? 1 : 0;
     } else {
       lock.enqueue(strand, mode);
+      strand.roused = lock.isAboutToServe(strand);
+      strand.standsBy = strand.roused;
     }
     advance(lock);
     if (strand.probes && strand.probeNumber == 0 && lock.requested != Mode.NONE) {
@@ -92,6 +94,11 @@ final class Locks {
       hold.lock.dependencies = strand.dependencies;
     }
     advance(hold.lock);
+    hold.lock.wakeAhead();
+    if (hold.lock.isInMidTurn()) {
+      // Sent now, the batch would start a save that the turn's last one must then wait behind.
+      link.expectMore();
+    }
   }
 
   void stopWaiting(Strand strand, Handle handle) {
@@ -117,7 +124,7 @@ final class Locks {
     Lock lock = lockOf(cache.handle(id));
     lock.grant(mode, token, clock.getAsLong());
     writeGrants += mode == Mode.WRITE ? 1 : 0;
-    lock.wakeTurn();
+    lock.wakeAhead();
     advance(lock);
   }
 

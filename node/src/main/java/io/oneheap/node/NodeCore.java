@@ -338,6 +338,11 @@ public final class NodeCore {
     return node.link.isUnflushed() || node.desks.hasDue();
   }
 
+  /** Returns whether the flush had better wait, a millisecond at most, for more that is coming. */
+  public boolean isGathering() {
+    return node.link.expectsMore();
+  }
+
   /** Brings the cache within its bound, and sends what has gathered. */
   public void flush() {
     node.desks.advanceDue();

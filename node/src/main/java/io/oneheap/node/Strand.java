@@ -18,6 +18,9 @@ import org.jspecify.annotations.Nullable;
  * strand, and may call the public methods with no lock.
  */
 public final class Strand {
+  /** About twice what it takes to wake a sleeping thread. */
+  private static final long STAND_BY_NANOS = 100_000;
+
   /** A lock that a strand holds. */
   static final class Hold {
     final Lock lock;
@@ -67,6 +70,12 @@ public final class Strand {
   boolean stalled;
   long stalledSinceNanos;
   Mode queuedFor = Mode.NONE;
+
+  /** Whether it has been woken ahead of its place in a turn. */
+  boolean roused;
+
+  /** Set while the lock that it waits for is about to come free, and cleared by the wake-up. */
+  volatile boolean standsBy;
 
   /** Whether it waits for a lock only until it hears that another thread is using it. */
   boolean probes;
@@ -196,7 +205,22 @@ public final class Strand {
     writeHolds -= hold.mode == Mode.WRITE ? 1 : 0;
   }
 
+  /** Spins for a wake-up that is about to come. Returns false if the thread should sleep for it. */
+  boolean standBy() {
+    if (!standsBy) {
+      return false;
+    }
+    long startNanos = System.nanoTime();
+    while (standsBy && System.nanoTime() - startNanos < STAND_BY_NANOS) {
+      Thread.onSpinWait();
+    }
+    return !standsBy;
+  }
+
   void wake() {
+    if (standsBy) {
+      standsBy = false;
+    }
     wake.run();
   }
 }

@@ -31,6 +31,7 @@ final class StripeLink {
   private long heap;
   private long view;
   private boolean unflushed;
+  private boolean expectsMore;
 
   long bytesSent;
   long upkeepBytesSent;
@@ -53,6 +54,7 @@ final class StripeLink {
     if (active != null) {
       active.send(messages);
       unflushed = true;
+      expectsMore = false;
     }
   }
 
@@ -73,6 +75,15 @@ final class StripeLink {
 
   boolean isUnflushed() {
     return unflushed;
+  }
+
+  /** Says that the last message had better leave with some that are about to follow. */
+  void expectMore() {
+    expectsMore = true;
+  }
+
+  boolean expectsMore() {
+    return expectsMore;
   }
 
   void flush() {

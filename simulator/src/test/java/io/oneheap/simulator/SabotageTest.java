@@ -56,6 +56,12 @@ class SabotageTest {
   }
 
   @Test
+  void withoutSkippingWhatACopyHasAPatchRepeatsASplice() throws Exception {
+    assertBreaks(
+        Promise.APPLIED_ONCE, new Sabotage.Cut("node.Copies", "onPatch", "skipThrough", 0L));
+  }
+
+  @Test
   void withoutTheDependencyCheckARefusedBatchTakesEffectThroughTheNext() throws Exception {
     assertBreaks(
         Promise.HONEST_FAILURES,
