@@ -26,6 +26,7 @@
     <module>bench</module>
     <module>chaos</module>
     <module>cli</module>
+    <module>micrometer</module>
     <module>spring-boot-starter</module>
     <module>web-shop</module>
     <module>system-tests</module>

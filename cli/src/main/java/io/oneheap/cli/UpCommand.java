@@ -3,8 +3,10 @@ package io.oneheap.cli;
 import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
+import io.oneheap.cluster.Ports;
 import io.oneheap.protocol.Units;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
@@ -56,8 +58,15 @@ final class UpCommand extends Subcommand {
   @Option(names = "--tls", description = "Makes credentials, and uses mutual TLS from now on.")
   boolean tls;
 
+  @Option(
+      names = "--http",
+      paramLabel = "H",
+      description = "Servers that start now serve metrics and the console at H, H+1 and H+2.")
+  @Nullable Integer http;
+
   @Override
   boolean run() {
+    require(http == null || (http >= 1 && http <= 65_533), "--http must be from 1 to 65533");
     requireOneStripe(stripes);
     boolean isNew = !LocalCluster.existsIn(directory);
     ClusterSpec spec =
@@ -66,7 +75,7 @@ final class UpCommand extends Subcommand {
             .withTls(tls)
             .withSize(servers)
             .withPort(isNew && port == null ? Integer.valueOf(DEFAULT_PORT) : port);
-    LocalCluster cluster = LocalCluster.start(directory, withCapacity(spec));
+    LocalCluster cluster = LocalCluster.start(directory, withHttp(withCapacity(spec)));
 
     print((isNew ? "A new heap" : "The heap") + " is serving from " + cluster.directory());
     for (LocalServer server : cluster.servers()) {
@@ -82,6 +91,19 @@ final class UpCommand extends Subcommand {
             ? "Start nodes with -Doneheap.config=" + cluster.file()
             : "Start nodes with -Doneheap.servers=" + cluster.addresses());
     return true;
+  }
+
+  private ClusterSpec withHttp(ClusterSpec spec) {
+    Integer first = http;
+    if (first == null) {
+      return spec;
+    }
+    return spec.withArguments(
+        index -> {
+          List<String> arguments = new ArrayList<>(spec.arguments().apply(index));
+          arguments.add("--http=" + Ports.HOST + ":" + (first + index));
+          return arguments;
+        });
   }
 
   private ClusterSpec withCapacity(ClusterSpec spec) {

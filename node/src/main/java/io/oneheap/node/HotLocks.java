@@ -11,6 +11,9 @@ import java.util.TreeMap;
  * public methods need no lock.
  */
 public final class HotLocks {
+  /** Stands between a hot lock's class and its call site. */
+  public static final String AT = " at ";
+
   private static final int PLACES = 1024;
 
   /** A lock is hot once it has arrived this often within a period. */

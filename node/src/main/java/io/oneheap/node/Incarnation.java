@@ -90,6 +90,7 @@ final class Incarnation implements ToNode {
     holdings.tick();
     calls.tick();
     desks.tick();
+    locks.occupants.tick();
     hotLocks.tick(environment.clock().getAsLong());
   }
 
@@ -312,6 +313,12 @@ final class Incarnation implements ToNode {
   public void answersForgotten() {
     link.expectActive();
     calls.onAnswersForgotten();
+  }
+
+  @Override
+  public void inspect(long ticket, boolean threads) {
+    link.expectActive();
+    locks.occupants.onQuestion(new Occupants.Question(ticket, threads));
   }
 
   private boolean servesCalls(long lock) {

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
  * the lock on among themselves without waiting for one another's batches to be saved.
  */
 final class Locks {
+  final Occupants occupants;
   private final Set<Lock> all = new LinkedHashSet<>();
   private final Set<Strand> heirs = new LinkedHashSet<>();
   private final StripeLink link;
@@ -29,6 +30,7 @@ final class Locks {
     this.link = link;
     this.cache = cache;
     this.clock = clock;
+    this.occupants = new Occupants(clock);
     this.servesCalls = servesCalls;
   }
 
@@ -48,6 +50,7 @@ final class Locks {
   /** Takes the lock, or queues the strand. The caller has checked the lease. */
   boolean enter(Strand strand, Handle handle, Mode mode) {
     Lock lock = lockOf(handle);
+    occupants.add(strand);
     boolean entered = lock.mayEnter(strand, mode);
     if (entered) {
       if (mode == Mode.WRITE && strand.queuedFor == Mode.NONE) {
@@ -55,13 +58,14 @@ final class Locks {
       }
       lock.enter(strand, mode);
       strand.endProbe();
-      strand.add(new Strand.Hold(lock, mode));
+      strand.add(new Strand.Hold(lock, mode, occupants.tickedAtNanos));
       if (lock.dependencies.newestUnsettled() != null) {
         strand.dependencies = strand.dependencies.plus(lock.dependencies);
         heirs.add(strand);
       }
       writeAcquisitions += mode == Mode.WRITE ? 1 : 0;
     } else {
+      occupants.waits(strand, handle);
       lock.enqueue(strand, mode);
       strand.roused = lock.isAboutToServe(strand);
       strand.standsBy = strand.roused;

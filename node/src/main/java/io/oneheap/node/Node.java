@@ -52,6 +52,7 @@ public final class Node implements AutoCloseable {
               + "). Start a cluster with `oneheap up`, or name a running one with"
               + " -Doneheap.servers=host:port.");
     }
+    Inspector.start(node.runner);
     return node;
   }
 
@@ -62,7 +63,9 @@ public final class Node implements AutoCloseable {
 
   /** Returns another strand for the current thread, whose work is apart from the thread's own. */
   public Strand newStrand() {
-    return runner.newStrand();
+    Strand strand = runner.newStrand();
+    strand.thread = Thread.currentThread();
+    return strand;
   }
 
   public Handle handle(long id) {

@@ -5,6 +5,7 @@ import io.oneheap.NodeStatistics;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
@@ -328,6 +329,14 @@ public final class NodeCore {
         node.calls.sent(),
         node.desks.served(),
         node.hotLocks.samples());
+  }
+
+  Occupants occupants() {
+    return node.locks.occupants;
+  }
+
+  void inspected(long ticket, Input report) {
+    node.link.sendUpkeep(stripe -> stripe.inspected(ticket, report));
   }
 
   public void tick() {

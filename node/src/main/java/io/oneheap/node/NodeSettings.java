@@ -7,6 +7,8 @@ import io.oneheap.settings.Configuration;
 import io.oneheap.settings.Setting;
 import io.oneheap.settings.SettingsException;
 import io.oneheap.transport.Security;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.time.Duration;
 import java.util.List;
 
@@ -38,10 +40,19 @@ public record NodeSettings(
           given.find(Setting.CACHE_SIZE).orElse(Runtime.getRuntime().maxMemory() / 4),
           given.find(Setting.TIMEOUT).orElse(Duration.ofSeconds(30)),
           given.find(Setting.CONNECT_TIMEOUT).orElse(Duration.ofSeconds(10)),
-          "pid " + ProcessHandle.current().pid(),
+          given.find(Setting.NODE_NAME).orElseGet(NodeSettings::processName),
           security);
     } catch (SettingsException e) {
       throw new HeapSetupException(String.valueOf(e.getMessage()));
+    }
+  }
+
+  private static String processName() {
+    String pid = "pid " + ProcessHandle.current().pid();
+    try {
+      return pid + " on " + InetAddress.getLocalHost().getHostName();
+    } catch (UnknownHostException e) {
+      return pid; // A label is no reason to keep a node from joining.
     }
   }
 }

@@ -25,11 +25,13 @@ public final class Strand {
   static final class Hold {
     final Lock lock;
     final Mode mode;
+    final long sinceNanos;
     int depth = 1;
 
-    Hold(Lock lock, Mode mode) {
+    Hold(Lock lock, Mode mode, long sinceNanos) {
       this.lock = lock;
       this.mode = mode;
+      this.sinceNanos = sinceNanos;
     }
   }
 
@@ -92,6 +94,12 @@ public final class Strand {
   @Nullable String body;
 
   @Nullable Handle bodyLock;
+
+  // What only Occupants reads.
+  boolean isOccupant;
+  @Nullable Thread thread;
+  @Nullable Handle awaited;
+  long awaitedSinceNanos;
 
   Strand(Runnable wake) {
     this.wake = wake;
@@ -176,6 +184,10 @@ public final class Strand {
     probes = false;
     probeNumber = 0;
     heardBusy = false;
+  }
+
+  List<Hold> allHolds() {
+    return holds;
   }
 
   int holdCount() {

@@ -51,11 +51,13 @@ final class Workers {
         hire();
       }
       adopt.accept(run.strand());
+      run.strand().thread = Thread.currentThread();
       bodies.accept(run);
     } catch (RuntimeException | Error e) {
       LOG.log(System.Logger.Level.WARNING, "Delegated calls go back to their callers.", e);
       run.undo();
     } finally {
+      run.strand().thread = null;
       Thread.interrupted(); // One body's flag is not the next one's.
       spare.incrementAndGet();
     }

@@ -23,6 +23,9 @@ public final class Ids {
   /** The bucket of the type table, where a place has a meaning. No map may use it. */
   public static final long TYPE_TABLE = bucket(of(5, 0));
 
+  /** The map of roots. It exists only as the owner of entries in buckets. */
+  public static final long ROOTS = of(3, 0);
+
   private Ids() {}
 
   /** Returns the id of an ordinary object. Serial numbers start at 1. */
@@ -52,6 +55,21 @@ public final class Ids {
   /** Returns the id of the bucket for the waiters of an object's lock, or of a named one. */
   public static long waits(long lock) {
     return lock | WAITS | COORDINATES;
+  }
+
+  /** Returns whether an id is an object's {@link #guard}. */
+  public static boolean isGuard(long id) {
+    return (id & (COORDINATES | WAITS | NAMED | BUCKET)) == COORDINATES;
+  }
+
+  /** Returns the object of a {@link #guard}. */
+  public static long guarded(long guard) {
+    return guard & ~COORDINATES;
+  }
+
+  /** Returns whether an id is that of a {@link #named} lock. */
+  public static boolean isNamed(long id) {
+    return (id & (COORDINATES | WAITS | NAMED | BUCKET)) == (COORDINATES | NAMED);
   }
 
   public static boolean isBucket(long id) {

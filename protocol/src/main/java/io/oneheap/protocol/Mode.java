@@ -17,7 +17,7 @@ public enum Mode {
     return this == WRITE ? NONE : READ;
   }
 
-  static Mode read(Input in) {
+  public static Mode read(Input in) {
     return in.readChoice(ALL);
   }
 }

@@ -120,4 +120,7 @@ public interface ToNode {
 
   /** Answers each piece of a report with those of its ids that no root reached. It is a hint. */
   void unreachable(long[] ids);
+
+  /** Asks for a {@link NodeReport}, with or without threads, for an operator. */
+  void inspect(long ticket, boolean threads);
 }

@@ -32,6 +32,7 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   private static final int SERVE = 40;
   private static final int ANSWERED = 41;
   private static final int ANSWERS_FORGOTTEN = 42;
+  private static final int INSPECT = 50;
   private static final int MAX_SERVERS = 3;
 
   public ToNodeCodec(Connection connection) {
@@ -74,6 +75,7 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
       case SERVE -> to.serve(Ids.read(in), in.readFixed(), in.readVar(), in.readSized());
       case ANSWERED -> to.answered(in.readVar(), in.readSized());
       case ANSWERS_FORGOTTEN -> to.answersForgotten();
+      case INSPECT -> to.inspect(in.readVar(), in.readBoolean());
       default -> throw new MalformedException("unknown message " + tag);
     }
   }
@@ -219,5 +221,10 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   @Override
   public void answersForgotten() {
     begin(ANSWERS_FORGOTTEN);
+  }
+
+  @Override
+  public void inspect(long ticket, boolean threads) {
+    begin(INSPECT).writeVar(ticket).writeBoolean(threads);
   }
 }

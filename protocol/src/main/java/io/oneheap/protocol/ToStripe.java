@@ -121,6 +121,9 @@ public interface ToStripe {
   /** Gives a piece of a {@link ToNode#report}. The next waits for {@link ToNode#unreachable}. */
   void holds(long[] ids, boolean more);
 
+  /** Answers {@link ToNode#inspect} with a {@link NodeReport}. */
+  void inspected(long ticket, Input report);
+
   /** Asks to extend the lease. The stripe echoes {@code sentAt} and never reads it. */
   void renew(long sentAt);
 

@@ -32,6 +32,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   private static final int CALL = 40;
   private static final int DECLINE = 41;
   private static final int CONFIRM_CALLS = 42;
+  private static final int INSPECTED = 50;
 
   public ToStripeCodec(Connection connection) {
     super(connection);
@@ -85,6 +86,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
       case CALL -> to.call(Ids.read(in), in.readVar(), in.readSized());
       case DECLINE -> to.decline(in.readFixed(), in.readVar());
       case CONFIRM_CALLS -> to.confirmCalls(in.readVar(), Ids.readAll(in));
+      case INSPECTED -> to.inspected(in.readVar(), in.readSized());
       default -> throw new MalformedException("unknown message " + tag);
     }
   }
@@ -232,6 +234,11 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   @Override
   public void confirmCalls(long through, long[] open) {
     Ids.writeAll(begin(CONFIRM_CALLS).writeVar(through), open);
+  }
+
+  @Override
+  public void inspected(long ticket, Input report) {
+    begin(INSPECTED).writeVar(ticket).writeSized(report);
   }
 
   private static void writeWants(Output out, List<Want> wants) {

@@ -124,6 +124,7 @@ final class Samples {
     to.call(ID, 28, new Input(encode("argument")));
     to.decline(-29, 30);
     to.confirmCalls(33, new long[] {31, 32});
+    to.inspected(50, new Input(body()));
   }
 
   static void messages(ToNode to) {
@@ -154,6 +155,7 @@ final class Samples {
     to.serve(ID, -27, 28, new Input(encode("argument")));
     to.answered(29, new Input(encode("result")));
     to.answersForgotten();
+    to.inspect(50, true);
   }
 
   static byte[] toStripeFrame() {

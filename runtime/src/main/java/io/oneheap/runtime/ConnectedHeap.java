@@ -16,15 +16,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The heap as a program sees it. */
 final class ConnectedHeap implements Heap {
-  private static final long ROOTS = Ids.of(3, 0);
-
   private final Node node;
   private final BucketTable roots;
   private final TypeTable types;
 
   ConnectedHeap(Node node) {
     this.node = node;
-    this.roots = new BucketTable(node, node.handle(ROOTS));
+    this.roots = new BucketTable(node, node.handle(Ids.ROOTS));
     this.types = new TypeTable(node);
     node.serveCalls(Delegation::serve);
   }

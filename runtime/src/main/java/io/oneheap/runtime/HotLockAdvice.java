@@ -1,6 +1,7 @@
 package io.oneheap.runtime;
 
 import io.oneheap.Delegated;
+import io.oneheap.node.HotLocks;
 import io.oneheap.node.Node;
 
 /** Tells the user which plain lock keeps moving between nodes, and where it is taken. */
@@ -17,7 +18,7 @@ final class HotLockAdvice {
             .walk(frames -> frames.filter(f -> !f.getClassName().startsWith(OWN_CODE)).findFirst())
             .map(HotLockAdvice::describe)
             .orElse("an unknown place");
-    String lock = monitor.getClass().getName() + " at " + site;
+    String lock = monitor.getClass().getName() + HotLocks.AT + site;
     if (node.hotLocks().found(lock)) {
       LOG.log(
           System.Logger.Level.INFO,

@@ -26,6 +26,7 @@ final class Active implements SavedState.Observer {
   final Moments moments;
   final Collector collector;
   final Calls calls;
+  final Canvass canvass;
 
   private final SavedState saved;
   private final ServerSettings settings;
@@ -58,6 +59,7 @@ final class Active implements SavedState.Observer {
     this.moments = new Moments(saved, copies);
     this.collector = new Collector(saved, log, moments, members.values(), settings, counters);
     this.calls = new Calls(saved, log, locks, members, settings.garbage().graceNanos());
+    this.canvass = new Canvass(view, members.values(), locks);
     this.lastLoggedStamp = saved.lastStamp();
     // Each gets a full lease from now, which outlasts any that an earlier view renewed.
     for (Incarnation inherited : saved.roster().live()) {

@@ -1,6 +1,6 @@
 package io.oneheap.server;
 
-import io.oneheap.server.Vitals.HotLock;
+import io.oneheap.server.Vitals.Queued;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Comparator;
 import java.util.List;
@@ -20,7 +20,7 @@ final class Contention {
   }
 
   private final Long2ObjectOpenHashMap<Tally> tallies = new Long2ObjectOpenHashMap<>();
-  private List<HotLock> hottest = List.of();
+  private List<Queued> hottest = List.of();
   private long periodStartNanos;
 
   Contention(long nowNanos) {
@@ -55,10 +55,10 @@ final class Contention {
               .map(
                   entry -> {
                     Tally tally = entry.getValue();
-                    return new HotLock(
+                    return new Queued(
                         entry.getLongKey(), tally.handOffs, tally.waitNanos, periodNanos);
                   })
-              .sorted(Comparator.comparingLong(HotLock::handOffs).reversed())
+              .sorted(Comparator.comparingLong(Queued::handOffs).reversed())
               .limit(SHOWN)
               .toList();
       tallies.clear();
@@ -67,7 +67,7 @@ final class Contention {
   }
 
   /** Returns the hottest locks of the last whole period, hottest first. */
-  List<HotLock> hottest() {
+  List<Queued> hottest() {
     return hottest;
   }
 }

@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -85,6 +86,10 @@ final class Locks {
 
   long grants() {
     return holders.size();
+  }
+
+  List<Member> grantees(long lock) {
+    return Arrays.stream(holders.numbers(lock)).mapToObj(this::holder).toList();
   }
 
   void add(Member member) {

@@ -321,6 +321,12 @@ final class NodeSession implements ToStripe {
     active().collector.reports.holds(holder, ids, more);
   }
 
+  @Override
+  public void inspected(long ticket, Input report) {
+    Member reporter = welcomedMember();
+    active().canvass.answered(reporter, ticket, report);
+  }
+
   /** One renewal waits for the log at a time. Of those that arrive meanwhile, the last is next. */
   @Override
   public void renew(long sentAt) {

@@ -8,6 +8,7 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.store.ObjectStore;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Answers operators' questions. None changes the heap, takes a lock or waits for a node. Objects
@@ -20,11 +21,17 @@ public final class Operators {
   /** Takes an id. Answered with the object's type and its body. */
   public static final int OBJECT = 51;
 
-  /** Takes ids. Answered with the type of each. */
-  public static final int TYPES = 52;
+  /** Takes an id. Answered with the object's type. */
+  public static final int TYPE = 52;
 
-  /** Takes a map's id and a limit. Answered with its count of entries, and its first buckets. */
+  /** Takes a map, a bucket and a limit. Answered with the map's size and its next buckets. */
   public static final int BUCKETS = 53;
+
+  /** Takes whether to ask about threads. Answered with the nodes, and then with their reports. */
+  public static final int NODES = 54;
+
+  /** Takes an id. Answered with the nodes that have a grant of its lock. */
+  public static final int GRANTEES = 55;
 
   private final SavedState saved;
   private final Supplier<Vitals> vitals;
@@ -35,16 +42,27 @@ public final class Operators {
   }
 
   /** Throws {@link MalformedException} if the request is unknown or garbled. */
-  void answer(Connection operator, Input request) {
+  void answer(Connection operator, Input request, @Nullable Active active) {
     int tag = request.readByte();
     operator.send(
         switch (tag) {
           case VITALS -> vitals.get().toFrame();
           case OBJECT -> object(Ids.read(request));
-          case TYPES -> types(Ids.readAll(request));
-          case BUCKETS -> buckets(Ids.read(request), request.readInt(Limits.IDS_PER_MESSAGE));
+          case TYPE -> new Output().writeVar(saved.store().type(Ids.read(request))).toArray();
+          case BUCKETS ->
+              buckets(
+                  Ids.read(request), request.readVar(), request.readInt(Limits.IDS_PER_MESSAGE));
+          case NODES -> canvass(active).begin(operator, request.readBoolean());
+          case GRANTEES -> canvass(active).grantees(Ids.read(request));
           default -> throw new MalformedException("an operator's request is unknown");
         });
+  }
+
+  private static Canvass canvass(@Nullable Active active) {
+    if (active == null) {
+      throw new MalformedException("an operator asked about nodes, which only the active knows");
+    }
+    return active.canvass;
   }
 
   private byte[] object(long id) {
@@ -52,16 +70,8 @@ public final class Operators {
     return new Output().writeVar(version.type()).writeBytes(version.body()).toArray();
   }
 
-  private byte[] types(long[] ids) {
-    Output out = new Output().writeVar(ids.length);
-    for (long id : ids) {
-      out.writeVar(saved.store().type(id));
-    }
-    return out.toArray();
-  }
-
-  private byte[] buckets(long map, int limit) {
+  private byte[] buckets(long map, long after, int limit) {
     Output out = new Output().writeVar(saved.store().entries(map));
-    return Ids.writeAll(out, saved.store().buckets(map, 0, limit)).toArray();
+    return Ids.writeAll(out, saved.store().buckets(map, after, limit)).toArray();
   }
 }

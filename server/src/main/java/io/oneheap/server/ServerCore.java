@@ -250,7 +250,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
         if (Orders.isOrder(frame)) {
           orders.obey(connection, new Input(frame));
         } else {
-          operators.answer(connection, new Input(frame));
+          operators.answer(connection, new Input(frame), active);
         }
       } catch (MalformedException e) {
         dismiss(connection, caller, e.getMessage());

@@ -26,10 +26,10 @@ public record Vitals(
     long leaseExpiries,
     Durations saves,
     Durations lockWaits,
-    List<HotLock> hotLocks) {
+    List<Queued> hotLocks) {
 
   /** A lock that nodes have queued for: how often, and how long in all, within the last period. */
-  public record HotLock(long lock, long handOffs, long waitNanos, long periodNanos) {}
+  public record Queued(long lock, long handOffs, long waitNanos, long periodNanos) {}
 
   byte[] toFrame() {
     Output out = new Output().writeSized(new Input(status.toFrame())).writeVar(mirrorsInStep);
@@ -38,7 +38,7 @@ public record Vitals(
     saves.write(out);
     lockWaits.write(out);
     out.writeVar(hotLocks.size());
-    for (HotLock hot : hotLocks) {
+    for (Queued hot : hotLocks) {
       out.writeVar(hot.lock).writeVar(hot.handOffs);
       out.writeVar(hot.waitNanos).writeVar(hot.periodNanos);
     }
@@ -60,10 +60,10 @@ public record Vitals(
         readHotLocks(in));
   }
 
-  private static List<HotLock> readHotLocks(Input in) {
-    List<HotLock> locks = new ArrayList<>();
+  private static List<Queued> readHotLocks(Input in) {
+    List<Queued> locks = new ArrayList<>();
     for (int count = in.readCount(Integer.MAX_VALUE); count > 0; count--) {
-      locks.add(new HotLock(in.readVar(), in.readVar(), in.readVar(), in.readVar()));
+      locks.add(new Queued(in.readVar(), in.readVar(), in.readVar(), in.readVar()));
     }
     return locks;
   }

@@ -325,6 +325,9 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
+  public void inspect(long ticket, boolean threads) {}
+
+  @Override
   public void answersForgotten() {
     heard.add("answers forgotten");
   }

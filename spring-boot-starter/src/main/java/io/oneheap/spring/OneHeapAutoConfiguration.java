@@ -2,7 +2,9 @@ package io.oneheap.spring;
 
 import static java.util.Objects.requireNonNull;
 
+import io.micrometer.core.instrument.binder.MeterBinder;
 import io.oneheap.Heap;
+import io.oneheap.micrometer.OneHeapMetrics;
 import java.util.HashMap;
 import java.util.Map;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
@@ -18,7 +20,7 @@ import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
 import org.springframework.core.env.Environment;
 
-/** Supplies the {@link Heap}, and its health indicator. */
+/** Supplies the {@link Heap}, its health indicator and its metrics. */
 @AutoConfiguration
 @ConditionalOnBooleanProperty(name = "oneheap.enabled", matchIfMissing = true)
 public final class OneHeapAutoConfiguration {
@@ -55,6 +57,16 @@ public final class OneHeapAutoConfiguration {
     @ConditionalOnEnabledHealthIndicator("oneheap")
     HealthIndicator oneheapHealthIndicator(Heap heap) {
       return new OneHeapHealthIndicator(heap);
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(MeterBinder.class)
+  static class Metrics {
+    @Bean
+    @ConditionalOnMissingBean
+    OneHeapMetrics oneheapMetrics(Heap heap) {
+      return new OneHeapMetrics(heap);
     }
   }
 }

@@ -1,6 +1,9 @@
 package com.example.site;
 
 import com.example.site.Site.Cart;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.spring.session.OneHeapSessionRepository;
@@ -29,10 +32,16 @@ class Probes {
   private final Heap heap;
   private final OneHeapSessionRepository sessions;
   private final HealthIndicator health;
+  private final MeterRegistry meters = new SimpleMeterRegistry();
   private final Semaphore gate = new Semaphore(0);
   private volatile String verdict;
 
-  Probes(Heap heap, OneHeapSessionRepository sessions, HealthIndicator oneheapHealthIndicator) {
+  Probes(
+      Heap heap,
+      OneHeapSessionRepository sessions,
+      HealthIndicator oneheapHealthIndicator,
+      MeterBinder metrics) {
+    metrics.bindTo(meters); // As the Actuator does with every such bean.
     this.heap = heap;
     this.sessions = sessions;
     this.health = oneheapHealthIndicator;
@@ -41,6 +50,11 @@ class Probes {
   @GetMapping("/sent")
   long sent() {
     return heap.statistics().bytesSent();
+  }
+
+  @GetMapping("/meter")
+  long meter(String named) {
+    return (long) meters.get(named).meter().measure().iterator().next().getValue();
   }
 
   @GetMapping("/events")

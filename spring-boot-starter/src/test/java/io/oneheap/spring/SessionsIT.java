@@ -342,6 +342,15 @@ class SessionsIT {
   }
 
   @Test
+  void micrometerCountsTheNodesWork() {
+    String batches = "/meter?named=oneheap.node.batches";
+    long before = Long.parseLong(a.get(batches));
+    user.get(a, "/increment");
+    assertThat(Long.parseLong(a.get(batches))).isGreaterThan(before);
+    assertThat(Long.parseLong(a.get("/meter?named=oneheap.node.cache.size"))).isPositive();
+  }
+
+  @Test
   void aMissingAgentIsExplained() throws Exception {
     Process site = SiteNode.withoutAgent(SiteNode.JVM, "--server.port=0").start();
     assertThat(new String(site.getInputStream().readAllBytes(), ISO_8859_1))

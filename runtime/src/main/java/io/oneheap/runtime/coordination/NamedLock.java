@@ -1,5 +1,6 @@
 package io.oneheap.runtime.coordination;
 
+import io.oneheap.node.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.Shared;
@@ -18,12 +19,17 @@ import java.util.concurrent.locks.Lock;
  * Names often come from users, so the hash is one in which collisions cannot be worked out.
  */
 final class NamedLock implements Lock {
+  /** How much of its name operators see. */
+  private static final int SHOWN_CHARS = 200;
+
   final LockCore core = new LockCore(false, false);
   private final String name;
 
   NamedLock(String name) {
     this.name = name;
-    core.oneheapHandle(Shared.node().handle(Ids.named(hash(name))));
+    Handle handle = Shared.node().handle(Ids.named(hash(name)));
+    handle.attach(name.substring(0, Math.min(name.length(), SHOWN_CHARS)));
+    core.oneheapHandle(handle);
   }
 
   private static long hash(String name) {

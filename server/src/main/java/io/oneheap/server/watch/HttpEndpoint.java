@@ -51,6 +51,10 @@ public final class HttpEndpoint implements AutoCloseable {
    * @throws IOException if the address cannot be used; the message says why
    */
   public HttpEndpoint(Address listen, Stripe stripe) throws IOException {
+    pages.put("/", file("console.html", "text/html"));
+    pages.put("/console.css", file("console.css", "text/css"));
+    pages.put("/console.js", file("console.js", "text/javascript"));
+    pages.put("/console.json", () -> new Reply(HTTP_OK, "application/json", Console.state(stripe)));
     pages.put("/metrics", () -> new Reply(HTTP_OK, Metrics.CONTENT_TYPE, Metrics.of(stripe.own())));
     for (Probe probe : Probe.values()) {
       pages.put("/" + probe, () -> reply(probe.check(stripe)));
@@ -84,6 +88,10 @@ public final class HttpEndpoint implements AutoCloseable {
     } catch (IOException e) {
       throw new IOException("Cannot serve HTTP on " + listen + ": " + e.getMessage(), e);
     }
+  }
+
+  private static Page file(String name, String type) {
+    return () -> new Reply(HTTP_OK, type, Console.file(name));
   }
 
   private static Reply reply(Probe.Verdict verdict) {
@@ -126,7 +134,7 @@ public final class HttpEndpoint implements AutoCloseable {
     try {
       return page.get();
     } catch (IOException e) {
-      return Reply.text(HTTP_UNAVAILABLE, "The server does not answer: " + e.getMessage());
+      return reply(Probe.silent(e));
     }
   }
 

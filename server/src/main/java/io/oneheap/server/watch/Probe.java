@@ -1,8 +1,11 @@
 package io.oneheap.server.watch;
 
+import io.oneheap.protocol.net.Address;
 import io.oneheap.server.ServerStatus;
 import io.oneheap.server.Vitals;
+import io.oneheap.transport.Security;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -19,7 +22,19 @@ public enum Probe {
   /** A probe's answer, and the reason for it. */
   public record Verdict(boolean ok, String reason) {}
 
-  public Verdict check(Stripe stripe) {
+  /** Asks from outside the stripe. The server says where the others are. */
+  public Verdict check(Address server, Security security) {
+    try {
+      ServerStatus status = new Stripe(List.of(server), 0, security).own().status();
+      List<Address> servers = new ArrayList<>(status.servers());
+      servers.set(status.self(), server);
+      return check(new Stripe(servers, status.self(), security));
+    } catch (IOException e) {
+      return silent(e);
+    }
+  }
+
+  Verdict check(Stripe stripe) {
     if (this == SAFE_TO_STOP) {
       return safeToStop(stripe);
     }
@@ -27,8 +42,12 @@ public enum Probe {
       ServerStatus status = stripe.own().status();
       return new Verdict(this == LIVE || status.isInStep(), "The server is " + part(status) + ".");
     } catch (IOException e) {
-      return new Verdict(false, "The server does not answer: " + e.getMessage());
+      return silent(e);
     }
+  }
+
+  static Verdict silent(IOException cause) {
+    return new Verdict(false, "The server does not answer: " + cause.getMessage());
   }
 
   private static Verdict safeToStop(Stripe stripe) {

@@ -1,0 +1,53 @@
+package io.oneheap.cli;
+
+import io.oneheap.server.OperatorLink;
+import io.oneheap.server.Operators;
+import io.oneheap.server.Vitals;
+import io.oneheap.server.watch.Browser;
+import io.oneheap.server.watch.HotLock;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import picocli.CommandLine.Command;
+
+@Command(
+    name = "hot-locks",
+    sortOptions = false,
+    description = {
+      "Lists the 20 locks that nodes queued for most in the last 2 seconds.",
+      "It also says where the program would gain from @Delegated."
+    })
+final class HotLocksCommand extends LookCommand {
+  @Override
+  boolean look(OperatorLink link) throws IOException {
+    Vitals vitals = link.ask(new byte[] {Operators.VITALS}, Vitals::read);
+    List<HotLock> locks = HotLock.of(vitals, new Browser(link), askNodes(false).all());
+    if (json) {
+      showJson(Map.of("locks", locks));
+    } else if (locks.isEmpty()) {
+      show("No lock has lately moved between nodes.");
+    } else {
+      show("%11s %12s  %s", "HAND-OFFS/S", "MEAN WAIT", "LOCK");
+      for (HotLock lock : locks) {
+        show(
+            "%,11.1f %,9.1f ms  %s %s",
+            lock.handOffsPerSecond(), lock.meanWaitMillis(), lock.id(), lock.owner());
+      }
+      advise(locks);
+    }
+    return true;
+  }
+
+  private void advise(List<HotLock> locks) {
+    List<String> places =
+        locks.stream()
+            .flatMap(lock -> lock.delegateAt().stream().map(site -> lock.owner() + " at " + site))
+            .distinct()
+            .toList();
+    if (!places.isEmpty()) {
+      show("");
+      show("These would stay put if the work were a synchronized method marked @Delegated:");
+      places.forEach(place -> show("  %s", place));
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.oneheap.cli;
+
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import io.oneheap.cli.StripeSurvey.Answer;
+import io.oneheap.cluster.ClusterException;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Party;
+import io.oneheap.server.ClusterOptions;
+import io.oneheap.server.OperatorLink;
+import io.oneheap.server.watch.Browser;
+import io.oneheap.server.watch.Nodes;
+import io.oneheap.transport.Security;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+/** A command that asks the active about the heap, and changes nothing. */
+@SuppressWarnings("NullAway.Init") // They are set before look is called.
+abstract class LookCommand extends Subcommand {
+  private static final Duration SERVER_LIMIT = Duration.ofSeconds(20);
+  private static final Duration NODE_LIMIT = Duration.ofSeconds(2);
+  private static final Gson JSON =
+      new GsonBuilder().disableHtmlEscaping().serializeNulls().create();
+
+  /** What a terminal would obey, hide or reorder. */
+  private static final Pattern UNPRINTABLE = Pattern.compile("[\\p{C}\\p{Zl}\\p{Zp}]");
+
+  private static final Pattern NOT_ASCII = Pattern.compile("[^ -~]");
+
+  @Mixin final ClusterOptions cluster = new ClusterOptions();
+
+  @Option(names = "--json", description = "Prints one line of JSON.")
+  boolean json;
+
+  private Security security;
+  private Address active;
+
+  /** Does the work on a link to the active, and returns whether it succeeded. */
+  abstract boolean look(OperatorLink link) throws IOException;
+
+  /** Refuses arguments that are wrong, before any server is asked. */
+  void check() {}
+
+  @Override
+  final boolean run() {
+    check();
+    security = cluster.security(Party.OPERATOR);
+    active = findActive(StripeSurvey.from(cluster.servers(), security));
+    try (OperatorLink link = OperatorLink.open(active, security, SERVER_LIMIT)) {
+      return look(link);
+    } catch (IOException e) {
+      throw new ClusterException(
+          "The active, " + active + ", stopped answering: " + e.getMessage());
+    }
+  }
+
+  private static Address findActive(List<Answer> answers) {
+    Address found = null;
+    long view = -1;
+    StringBuilder others = new StringBuilder();
+    for (Answer answer : answers) {
+      var status = answer.status();
+      if (status != null && status.isActive() && status.view() > view) {
+        found = answer.address();
+        view = status.view();
+      }
+      others.append("\n  " + answer.address() + ": ");
+      others.append(status == null ? answer.error() : status.role());
+    }
+    if (found == null) {
+      throw new ClusterException("No server is active, so the heap is not serving." + others);
+    }
+    return found;
+  }
+
+  /** Asks every node, on a link of its own, since late answers may still arrive there. */
+  final Nodes askNodes(boolean threads) throws IOException {
+    try (OperatorLink link = OperatorLink.open(active, security, NODE_LIMIT)) {
+      return Nodes.ask(link, threads);
+    }
+  }
+
+  /** Returns the id in a text such as {@code @123}, or null if it is anything else. */
+  static @Nullable Long idIn(String text) {
+    try {
+      long id = text.startsWith("@") ? Long.parseLong(text.substring(1)) : 0;
+      return id > 0 ? id : null;
+    } catch (NumberFormatException e) {
+      return null;
+    }
+  }
+
+  /** Returns the id that a user means by an id or by a root's name. */
+  static long resolve(Browser browser, String object) throws IOException {
+    Long id = idIn(object);
+    if (id != null) {
+      return id;
+    }
+    Browser.Entry root =
+        browser
+            .root(object)
+            .orElseThrow(() -> failure("No root is named \"%s\". See `oneheap roots`.", object));
+    if (root.value() instanceof Browser.Reference reference) {
+      return Long.parseLong(reference.id().substring(1));
+    }
+    throw failure("The root \"%s\" is a value, which `oneheap roots` shows.", object);
+  }
+
+  static ClusterException failure(String format, String text) {
+    return new ClusterException(escape(format.formatted(text), UNPRINTABLE));
+  }
+
+  /** Prints a line in which no user's text can be anything but text. */
+  @SuppressWarnings("AnnotateFormatMethod") // The annotation is not a dependency.
+  final void show(String format, @Nullable Object... arguments) {
+    print(escape(String.format(Locale.ROOT, format, arguments), UNPRINTABLE).stripTrailing());
+  }
+
+  /** Prints JSON in ASCII, so that it is the same in every locale. */
+  final void showJson(Object value) {
+    print(escape(JSON.toJson(value), NOT_ASCII));
+  }
+
+  private static String escape(String text, Pattern unsafe) {
+    return unsafe
+        .matcher(text)
+        .replaceAll(
+            match -> {
+              StringBuilder escaped = new StringBuilder();
+              match.group().chars().forEach(unit -> escaped.append("\\\\u%04x".formatted(unit)));
+              return escaped.toString();
+            });
+  }
+}

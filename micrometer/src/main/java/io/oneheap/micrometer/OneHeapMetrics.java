@@ -1,0 +1,55 @@
+package io.oneheap.micrometer;
+
+import io.micrometer.core.instrument.FunctionCounter;
+import io.micrometer.core.instrument.Gauge;
+import io.micrometer.core.instrument.MeterRegistry;
+import io.micrometer.core.instrument.binder.BaseUnits;
+import io.micrometer.core.instrument.binder.MeterBinder;
+import io.oneheap.Heap;
+import io.oneheap.NodeStatistics;
+import java.util.List;
+import java.util.function.ToLongFunction;
+
+/** Shows {@link Heap#statistics} as meters. They cost nothing until a registry reads them. */
+public final class OneHeapMetrics implements MeterBinder {
+  private static final String PREFIX = "oneheap.node.";
+
+  private record Count(String name, String description, ToLongFunction<NodeStatistics> value) {}
+
+  private static final List<Count> EVENTS =
+      List.of(
+          new Count("lock.acquisitions", "Write locks taken", NodeStatistics::acquisitions),
+          new Count("lock.grants", "Write locks that came from a server", NodeStatistics::grants),
+          new Count("batches", "Batches published", NodeStatistics::batches),
+          new Count("cache.faults", "Reads that had to ask a server", NodeStatistics::faults),
+          new Count("cache.evictions", "Copies dropped for room", NodeStatistics::evictions),
+          new Count("calls.sent", "Delegated calls sent", NodeStatistics::callsSent),
+          new Count("calls.served", "Delegated calls run here", NodeStatistics::callsServed));
+
+  private static final List<Count> TRAFFIC =
+      List.of(
+          new Count("sent", "Sent to servers", now -> now.bytesSent() + now.upkeepBytesSent()),
+          new Count("received", "Received from servers", NodeStatistics::bytesReceived));
+
+  private final Heap heap;
+
+  public OneHeapMetrics(Heap heap) {
+    this.heap = heap;
+  }
+
+  @Override
+  public void bindTo(MeterRegistry registry) {
+    EVENTS.forEach(count -> counter(count).register(registry));
+    TRAFFIC.forEach(count -> counter(count).baseUnit(BaseUnits.BYTES).register(registry));
+    Gauge.builder(PREFIX + "cache.size", heap, node -> node.statistics().cachedBytes())
+        .description("The estimated size of the cached copies")
+        .baseUnit(BaseUnits.BYTES)
+        .register(registry);
+  }
+
+  private FunctionCounter.Builder<Heap> counter(Count count) {
+    return FunctionCounter.builder(
+            PREFIX + count.name(), heap, node -> count.value().applyAsLong(node.statistics()))
+        .description(count.description());
+  }
+}

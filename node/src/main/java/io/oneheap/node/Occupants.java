@@ -1,0 +1,100 @@
+package io.oneheap.node;
+
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.NodeReport.Use;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows which strands hold or await a lock, for operators who ask. A strand leaves the list only on
+ * a tick, and holds are dated by the tick, so taking a free lock costs one test and no clock.
+ */
+final class Occupants {
+  private static final int MAX_QUESTIONS = 64;
+
+  /** An operator's question, and whether it is about threads too. */
+  record Question(long ticket, boolean threads) {}
+
+  /** What a strand held and awaited at one instant. A desk between runs has no thread. */
+  record Sighting(@Nullable Thread thread, List<Use> uses) {}
+
+  private final List<Strand> strands = new ArrayList<>();
+  private final ArrayDeque<Question> questions = new ArrayDeque<>();
+  private final LongSupplier clock;
+  private @Nullable Strand inspector;
+
+  long tickedAtNanos;
+
+  Occupants(LongSupplier clock) {
+    this.clock = clock;
+    this.tickedAtNanos = clock.getAsLong();
+  }
+
+  void add(Strand strand) {
+    if (!strand.isOccupant) {
+      strand.isOccupant = true;
+      strands.add(strand);
+    }
+  }
+
+  /** Call this before the strand is queued. */
+  void waits(Strand strand, Handle lock) {
+    if (strand.queuedFor == Mode.NONE) {
+      strand.awaited = lock;
+      strand.awaitedSinceNanos = clock.getAsLong();
+    }
+  }
+
+  void tick() {
+    tickedAtNanos = clock.getAsLong();
+    strands.removeIf(Occupants::leaves);
+  }
+
+  private static boolean leaves(Strand strand) {
+    if (strand.queuedFor == Mode.NONE) {
+      strand.awaited = null; // It would keep the object from being collected.
+      strand.isOccupant = strand.holdCount() > 0;
+    }
+    return !strand.isOccupant;
+  }
+
+  void onQuestion(Question question) {
+    if (inspector != null && questions.size() < MAX_QUESTIONS) {
+      questions.add(question);
+      inspector.wake();
+    }
+  }
+
+  /** Returns the next question, or null; the strand is woken when one comes. */
+  @Nullable Question nextQuestion(Strand strand) {
+    inspector = strand;
+    return questions.poll();
+  }
+
+  List<Sighting> sightings() {
+    long nowNanos = clock.getAsLong();
+    List<Sighting> sightings = new ArrayList<>();
+    for (Strand strand : strands) {
+      List<Use> uses = new ArrayList<>();
+      for (Strand.Hold hold : strand.allHolds()) {
+        uses.add(use(hold.lock.handle, hold.mode, true, nowNanos - hold.sinceNanos));
+      }
+      if (strand.awaited != null && strand.queuedFor != Mode.NONE) {
+        uses.add(use(strand.awaited, strand.queuedFor, false, nowNanos - strand.awaitedSinceNanos));
+      }
+      if (!uses.isEmpty()) {
+        sightings.add(new Sighting(strand.thread, uses));
+      }
+    }
+    return sightings;
+  }
+
+  private static Use use(Handle lock, Mode mode, boolean held, long ageNanos) {
+    // A named lock has no object, and its handle keeps the name instead.
+    return new Use(
+        lock.id(), mode, held, ageNanos, lock.instance() instanceof String name ? name : null);
+  }
+}

@@ -1,0 +1,157 @@
+package io.oneheap.systemtests.monitoring;
+
+import static io.oneheap.systemtests.monitoring.Operator.list;
+import static io.oneheap.systemtests.monitoring.Operator.text;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.google.gson.JsonObject;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.server.OperatorLink;
+import io.oneheap.server.watch.Browser;
+import io.oneheap.server.watch.Browser.Entry;
+import io.oneheap.server.watch.Browser.Reference;
+import io.oneheap.server.watch.Browser.Value;
+import io.oneheap.server.watch.Nodes;
+import io.oneheap.systemtests.harness.Pending;
+import io.oneheap.systemtests.harness.Program.Outcome;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.harness.TestNode;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** The commands that show nodes, objects and locks. */
+class LookingIT {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+
+  private static Operator operator;
+  private static TestNode a;
+  private static TestNode b;
+
+  @BeforeAll
+  static void start() {
+    operator = new Operator(CLUSTER.servers());
+    a = CLUSTER.node("-Doneheap.node.name=alpha");
+    b = CLUSTER.node("-Doneheap.node.name=beta");
+  }
+
+  @Test
+  void oneCommandGivesALocksHolderAndWaiters() {
+    Pending<Void> holding = a.start(heap -> Depot.named(heap, "yard").keep(Depot.HOSTILE));
+    operator.await(seen -> seen.out().contains("held"), "locks", "yard");
+    long heldAtNanos = System.nanoTime();
+    Pending<Void> waiting = b.start(heap -> Depot.named(heap, "yard").visit("guest"));
+    Outcome plain = operator.await(seen -> seen.out().contains("awaited"), "locks", "yard");
+    long heldMillis = (System.nanoTime() - heldAtNanos) / 1_000_000;
+
+    JsonObject lock = list(operator.json("locks", "yard"), "locks").get(0);
+    assertThat(text(lock, "lock.owner")).isEqualTo(Depot.class.getName());
+    JsonObject holder = list(lock, "holders").get(0);
+    assertThat(text(holder, "node.name")).isEqualTo("alpha");
+    assertThat(text(holder, "thread")).isEqualTo(Depot.HOSTILE);
+    assertThat(holder.get("stack").toString()).contains("Depot.keep");
+    assertThat(holder.get("ageMillis").getAsLong()).isGreaterThanOrEqualTo(heldMillis);
+    JsonObject waiter = list(lock, "waiters").get(0);
+    assertThat(text(waiter, "node.name") + " " + text(waiter, "thread")).isEqualTo("beta guest");
+    assertThat(waiter.getAsJsonArray("stack").get(0).getAsString()).contains("Depot.visit");
+    assertThat(plain.exitCode()).isZero();
+    assertThat(plain.out()).contains("\\u001b[2J\\u000a\\u009b\\u202e").doesNotContain("\u001b");
+
+    a.run(heap -> Depot.GO_ON.release());
+    holding.get();
+    waiting.get();
+    JsonObject idle = list(operator.json("locks", "yard"), "locks").get(0);
+    assertThat(idle.get("holders").toString() + idle.get("waiters")).isEqualTo("[][]");
+  }
+
+  @Test
+  void aDeadlockAcrossNodesIsReported_andAFrozenNodeHangsNothing() throws IOException {
+    TestNode doomed = CLUSTER.node("-Doneheap.node.name=doomed");
+    Pending<Void> first =
+        a.start(heap -> Depot.named(heap, "siding").monitorThenLock(heap.lock("points")));
+    operator.await(seen -> seen.out().contains("held"), "locks", "siding");
+    doomed.start(heap -> Depot.named(heap, "siding").lockThenMonitor(heap.lock("points")));
+    Outcome chain = operator.await(seen -> seen.out().contains("awaited"), "locks");
+    assertThat(chain.exitCode()).isZero();
+
+    a.run(heap -> Depot.GO_ON.release());
+    Outcome found = operator.await(seen -> seen.exitCode() == 3, "locks", "--json");
+    var cycles = Operator.parse(found).getAsJsonArray("deadlocks");
+    assertThat(cycles).hasSize(1);
+    assertThat(cycles.get(0).getAsJsonArray())
+        .map(step -> text(step, "waiter.node.name") + ": " + text(step, "lock.owner"))
+        .containsExactlyInAnyOrder("alpha: a named lock", "doomed: " + Depot.class.getName());
+    assertThat(operator.run("locks", "--name", "points").out())
+        .contains("named \"points\"", "DEADLOCK", "\"lock first\" on doomed");
+
+    var servers = CLUSTER.servers();
+    Address active = servers.active().address();
+    doomed.process().freeze();
+    try (var link = OperatorLink.open(active, servers.security(), Duration.ofMillis(500))) {
+      assertThat(Nodes.ask(link, true).all())
+          .anyMatch(node -> node.name().equals("doomed") && node.report() == null);
+    }
+    // A command takes time to start, so the frozen node's lease may have ended by then.
+    Outcome partial = operator.run("locks");
+    assertThat(partial.exitCode()).isEqualTo(partial.out().contains("seen on doomed") ? 1 : 0);
+    first.get();
+    assertThat(list(operator.json("nodes"), "nodes"))
+        .map(node -> text(node, "name") + " " + text(node, "state"))
+        .contains("alpha live")
+        .noneMatch(node -> node.startsWith("doomed"));
+    doomed.process().kill();
+  }
+
+  @Test
+  void objectsShowTheirClassesFieldsAndValues() {
+    a.run(heap -> heap.root("train", Depot.Train::new));
+    assertThat(operator.run("roots").succeeded().out())
+        .contains("train = " + Depot.Train.class.getName() + " @");
+
+    String shown = operator.run("object", "train").succeeded().out();
+    assertThat(shown.lines().map(String::strip))
+        .hasSize(9)
+        .contains("seats = 40", "sold = 0", "home = null", "day = java.time.DayOfWeek(\"FRIDAY\")")
+        .contains("built = java.time.LocalDate(\"2020-02-29\")");
+    List<JsonObject> fields = list(operator.json("object", "train"), "entries");
+    assertThat(text(field(fields, "note"), "value")).isEqualTo(Depot.HOSTILE);
+
+    String axles = text(field(fields, "axles"), "value.id");
+    assertThat(operator.run("object", axles, "--limit", "1").succeeded().out().lines())
+        .containsExactly("short[] " + axles, "  0 = -1", "  ... and 1 more. See --limit.");
+    assertThat(operator.run("object", "no such root").exitCode()).isEqualTo(1);
+    assertThat(operator.run("object", "train", "--limit", "0").exitCode()).isEqualTo(2);
+  }
+
+  /** The browser knows how nodes lay out each collection, and this keeps the two in step. */
+  @Test
+  void everyCollectionShowsItsEntriesAndNothingElse() throws IOException {
+    a.run(Depot::makeOneOfEachCollection);
+    var servers = CLUSTER.servers();
+    List<List<Entry>> contents = new ArrayList<>();
+    try (var link =
+        OperatorLink.open(servers.active().address(), servers.security(), Operator.PATIENCE)) {
+      Browser browser = new Browser(link);
+      for (Entry collection : entriesOf(browser, browser.root("collections").orElseThrow())) {
+        contents.add(entriesOf(browser, collection));
+      }
+    }
+    assertThat(contents.subList(0, 4)).containsOnly(List.of(new Entry("k", "v")));
+    assertThat(contents.subList(4, 9)).containsOnly(List.of(new Entry(0, "k")));
+    assertThat(contents.get(9))
+        .containsExactly(new Entry(new Value("java.time.DayOfWeek", List.of("MONDAY")), "v"));
+  }
+
+  private static List<Entry> entriesOf(Browser browser, Entry referrer) throws IOException {
+    long id = Long.parseLong(((Reference) referrer.value()).id().substring(1));
+    return browser.object(id, 100).orElseThrow().entries();
+  }
+
+  private static JsonObject field(List<JsonObject> fields, String name) {
+    return fields.stream().filter(field -> text(field, "key").equals(name)).findAny().orElseThrow();
+  }
+}

@@ -1,0 +1,2 @@
+/** What operators see: metrics, probes, the console, objects and locks. */
+package io.oneheap.systemtests.monitoring;
