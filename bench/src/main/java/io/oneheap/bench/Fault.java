@@ -6,6 +6,8 @@ import java.util.Locale;
 public enum Fault {
   KILL_ACTIVE,
   FREEZE_ACTIVE,
+  /** The active hands over to a mirror, as planned. */
+  SWITCHOVER,
   KILL_MIRROR,
   FREEZE_MIRROR,
   /** Kills a mirror, erases its disk and starts it again. */

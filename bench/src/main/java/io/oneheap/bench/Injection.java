@@ -29,6 +29,10 @@ final class Injection {
     switch (fault) {
       case KILL_ACTIVE -> active(rig).kill();
       case FREEZE_ACTIVE -> freeze(active(rig));
+      case SWITCHOVER -> {
+        active(rig);
+        rig.cluster().switchOver();
+      }
       case KILL_MIRROR -> mirror(rig).kill();
       case FREEZE_MIRROR -> freeze(mirror(rig));
       case WIPE_MIRROR -> {

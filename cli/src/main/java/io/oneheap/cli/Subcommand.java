@@ -42,6 +42,10 @@ abstract class Subcommand implements Callable<Integer> {
     spec.commandLine().getErr().println(line);
   }
 
+  final ProgressBar progressBar(String stage) {
+    return new ProgressBar(spec.commandLine().getErr(), stage);
+  }
+
   final void require(boolean condition, String message) {
     if (!condition) {
       throw new ParameterException(spec.commandLine(), message);

@@ -4,7 +4,9 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.oneheap.protocol.net.Address;
+import io.oneheap.replication.BackupFile;
 import io.oneheap.replication.Survivor;
+import io.oneheap.server.OrderLink;
 import io.oneheap.server.ServerStatus;
 import io.oneheap.transport.Security;
 import java.io.IOException;
@@ -87,6 +89,24 @@ public final class LocalCluster implements AutoCloseable {
     return cluster;
   }
 
+  /** Makes a new cluster's directory, with a heap from a backup, and starts nothing. */
+  public static void restore(
+      Path directory, ClusterSpec spec, Path backup, BackupFile.Gauge gauge) {
+    Layout layout = Layout.choose(spec);
+    List<LocalServer> servers = new LocalCluster(directory, layout, spec).servers;
+    if (existsIn(directory)
+        || servers.stream().skip(1).anyMatch(server -> Files.exists(server.directory()))) {
+      throw new ClusterException(
+          directory + " already holds a cluster. Restore into a new directory.");
+    }
+    ServerDisks.restore(servers.get(0).directory(), backup, gauge);
+    try {
+      layout.write(directory);
+    } catch (IOException e) {
+      throw new ClusterException("Could not set up a cluster in " + directory, e);
+    }
+  }
+
   private static LocalCluster create(Path directory, ClusterSpec spec) throws IOException {
     Layout layout = Layout.choose(spec);
     LocalCluster cluster = new LocalCluster(directory, layout, spec);
@@ -149,6 +169,15 @@ public final class LocalCluster implements AutoCloseable {
   /** The value for {@code -Doneheap.servers}. */
   public String addresses() {
     return LocalServer.join(advertised);
+  }
+
+  /** Has the active begin to hand over to a mirror, without waiting for that to serve. */
+  public void switchOver() {
+    try (OrderLink link = OrderLink.open(active().address(), security())) {
+      link.switchOver(-1);
+    } catch (IOException e) {
+      throw new ClusterException("Could not begin a switchover", e);
+    }
   }
 
   /** Starts the servers that are not running, without waiting for them to serve. */

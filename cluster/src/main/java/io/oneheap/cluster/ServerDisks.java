@@ -1,9 +1,11 @@
 package io.oneheap.cluster;
 
+import io.oneheap.replication.BackupFile;
 import io.oneheap.replication.DataDirectory;
 import io.oneheap.replication.Survivor;
 import io.oneheap.replication.disk.FileDirectory;
 import java.io.IOException;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
@@ -46,6 +48,20 @@ public final class ServerDisks {
       return DataDirectory.restartFromSurvivor(directory, newHeapId());
     } catch (IOException e) {
       throw new ClusterException("Could not restart from " + survivor, e);
+    }
+  }
+
+  /** Creates a heap with a new id from a backup, on one server, which the other two will copy. */
+  public static void restore(Path path, Path backup, BackupFile.Gauge gauge) {
+    if (LocalCluster.existsIn(path)) {
+      throw new ClusterException(path + " already holds a cluster. Restore into a new directory.");
+    }
+    try (FileDirectory directory = FileDirectory.open(path)) {
+      BackupFile.restore(backup, directory, newHeapId(), gauge);
+    } catch (FileSystemException e) {
+      throw new ClusterException("Could not restore " + backup + " into " + path, e);
+    } catch (IOException e) {
+      throw new ClusterException("Nothing was restored: " + e.getMessage());
     }
   }
 

@@ -23,7 +23,7 @@ public final class OperatorLink implements Closeable {
   private final Address server;
   private final Security security;
   private final Socket socket;
-  private final long deadlineNanos;
+  private long deadlineNanos;
 
   private OperatorLink(Address server, Security security, Duration timeout) throws IOException {
     this.server = server;
@@ -42,6 +42,11 @@ public final class OperatorLink implements Closeable {
       link.close();
       throw e;
     }
+  }
+
+  /** Starts the time limit afresh. */
+  void extend(Duration timeout) {
+    deadlineNanos = System.nanoTime() + timeout.toNanos();
   }
 
   /** Sends a request, and returns what {@code reader} makes of the answer. */

@@ -4,6 +4,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.Party;
 import io.oneheap.replication.Export;
 import io.oneheap.replication.Replica;
 import java.io.IOException;
@@ -61,7 +62,10 @@ public final class Orders {
   void obey(Connection operator, Input order) {
     int tag = order.readByte();
     Active active = currentActive.get();
-    if (tag == EXPORT) {
+    Party party = operator.certified();
+    if (party != null && party != Party.OPERATOR) { // A server may ask questions, and no more.
+      refuse(operator, "That takes an operator's credentials.");
+    } else if (tag == EXPORT) {
       export(operator, order.readFixed(), order.readVar());
     } else if (active == null) {
       refuse(operator, "It is no longer the active. Try again.");

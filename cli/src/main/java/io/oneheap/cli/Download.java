@@ -1,0 +1,119 @@
+package io.oneheap.cli;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.replication.Backup;
+import io.oneheap.replication.Export.Piece;
+import io.oneheap.server.OrderLink;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.locks.LockSupport;
+
+/** Writes a backup of a running heap to a file. */
+final class Download {
+  private static final Duration STALL_LIMIT = Duration.ofMinutes(1);
+  private static final long POLL_NANOS = 1_000_000;
+
+  private final Subcommand command;
+  private final FileChannel out;
+
+  Download(Subcommand command, FileChannel out) {
+    this.command = command;
+    this.out = out;
+  }
+
+  /** A mirror does the work if there is one, so that callers do not wait behind it. */
+  void from(Stripe stripe) {
+    Instant begun = Instant.now();
+    Stripe.Server active = stripe.active();
+    long position = stripe.order(active, OrderLink::mark);
+    Stripe.Server source =
+        stripe.servers().stream()
+            .filter(server -> server.status().isInStep() && !server.status().isActive())
+            .min(Comparator.comparingInt(server -> server.status().warnings().size()))
+            .orElse(active);
+    long heap = active.status().heap();
+    stripe.order(
+        source,
+        link -> {
+          Pieces pieces = new Pieces(link, heap, position);
+          Backup.Part part = awaitSnapshot(pieces, source.status().contents().storeBytes());
+          write(new Input(new Backup(heap, begun, List.of(part)).head()));
+          copy(pieces, part.bytes());
+          return part;
+        });
+  }
+
+  private Backup.Part awaitSnapshot(Pieces pieces, long likelyBytes) throws IOException {
+    try (ProgressBar bar = command.progressBar("Snapshot")) {
+      for (; ; pieces.advance()) {
+        Backup.Part part = pieces.current.part();
+        if (part != null) {
+          bar.show(part.bytes(), part.bytes());
+          return part;
+        }
+        long written = pieces.current.writtenBytes();
+        bar.show(written, Math.max(likelyBytes, written + 1));
+      }
+    }
+  }
+
+  private void copy(Pieces pieces, long totalBytes) throws IOException {
+    try (ProgressBar bar = command.progressBar("Copying")) {
+      for (long done = 0; ; pieces.advance()) {
+        write(pieces.current.blocks());
+        done += pieces.current.blocks().remaining();
+        bar.show(done, totalBytes);
+        if (done >= totalBytes) {
+          return;
+        }
+      }
+    }
+  }
+
+  /** Unchecked, so that this disk's failure is not blamed on the server. */
+  private void write(Input bytes) {
+    ByteBuffer buffer = ByteBuffer.wrap(bytes.array(), bytes.position(), bytes.remaining());
+    try {
+      while (buffer.hasRemaining()) {
+        out.write(buffer);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /** A server's pieces, less those that bring no news. */
+  private static final class Pieces {
+    private final OrderLink link;
+    private final long heap;
+    private final long position;
+    private long mostWrittenBytes;
+    Piece current;
+
+    Pieces(OrderLink link, long heap, long position) throws IOException {
+      this.link = link;
+      this.heap = heap;
+      this.position = position;
+      this.current = link.export(heap, position);
+    }
+
+    void advance() throws IOException {
+      long deadlineNanos = System.nanoTime() + STALL_LIMIT.toNanos();
+      while (System.nanoTime() - deadlineNanos < 0) {
+        current = link.export(heap, position);
+        if (current.blocks().hasRemaining() || current.writtenBytes() > mostWrittenBytes) {
+          mostWrittenBytes = current.writtenBytes();
+          return;
+        }
+        LockSupport.parkNanos(POLL_NANOS);
+      }
+      throw new IOException("its snapshot has stalled. `oneheap status` shows if its disk is full");
+    }
+  }
+}

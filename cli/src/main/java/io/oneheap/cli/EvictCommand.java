@@ -1,0 +1,55 @@
+package io.oneheap.cli;
+
+import io.oneheap.cluster.Await;
+import io.oneheap.cluster.ClusterException;
+import io.oneheap.server.ClusterOptions;
+import java.time.Duration;
+import java.util.Map;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "evict",
+    sortOptions = false,
+    description = {
+      "Takes a node's locks away, by letting its lease run out. That takes about 3 seconds.",
+      "Its unsaved changes are lost. If it is alive, it then joins afresh."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets the required parameter
+final class EvictCommand extends Subcommand {
+  private static final Duration LIMIT = Duration.ofSeconds(30);
+
+  @Parameters(paramLabel = "NODE", description = "Its name or id, as `oneheap nodes` shows them.")
+  String node;
+
+  @Mixin final ClusterOptions cluster = new ClusterOptions();
+
+  @Option(names = "--json", description = "Prints one line of JSON.")
+  boolean json;
+
+  @Override
+  boolean run() {
+    Stripe stripe = new Stripe(cluster);
+    // By id from here on, since the node may come back under its name.
+    String id = stripe.order(stripe.active(), link -> link.evict(node)).id();
+    if (!Await.within(LIMIT, () -> hasExpired(stripe, id))) {
+      throw new ClusterException("Node " + id + " has not expired. See `oneheap status`.");
+    }
+    if (json) {
+      printJson(Map.of("evicted", id));
+    } else {
+      print("Node " + id + " has expired, and its locks are free.");
+    }
+    return true;
+  }
+
+  /** Repeats the order, since a new active knows nothing of it. */
+  private static boolean hasExpired(Stripe stripe, String id) {
+    return stripe
+        .findActive()
+        .map(active -> stripe.order(active, link -> link.evict(id)).expired())
+        .orElse(false);
+  }
+}

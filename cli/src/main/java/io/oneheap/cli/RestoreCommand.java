@@ -1,0 +1,59 @@
+package io.oneheap.cli;
+
+import io.oneheap.cluster.ClusterSpec;
+import io.oneheap.cluster.LocalCluster;
+import io.oneheap.cluster.ServerDisks;
+import java.nio.file.Path;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+@Command(
+    name = "restore",
+    sortOptions = false,
+    description = {
+      "Creates a new heap from a backup. It never overwrites data.",
+      "Run it once, for one server. The other two start with empty directories, and copy it."
+    })
+@SuppressWarnings("NullAway.Init") // picocli sets what is required
+final class RestoreCommand extends Subcommand {
+  @Parameters(paramLabel = "FILE", description = "What `oneheap backup` wrote.")
+  Path file;
+
+  @Option(
+      names = "--dir",
+      required = true,
+      paramLabel = "DIR",
+      description = "That server's data directory, new or empty.")
+  Path directory;
+
+  @Option(names = "--local", description = "Makes DIR a whole cluster for `oneheap up` instead.")
+  boolean local;
+
+  @Option(
+      names = "--port",
+      paramLabel = "P",
+      description =
+          "With --local, the first server's port. Default: " + UpCommand.DEFAULT_PORT + ".")
+  @Nullable Integer port;
+
+  @Override
+  boolean run() {
+    require(local || port == null, "--port goes with --local");
+    try (ProgressBar bar = progressBar("Restoring")) {
+      if (local) {
+        int first = port == null ? UpCommand.DEFAULT_PORT : port;
+        LocalCluster.restore(directory, ClusterSpec.defaults().withPort(first), file, bar);
+      } else {
+        ServerDisks.restore(directory, file, bar);
+      }
+    }
+    print("Restored " + file + " as a new heap in " + directory);
+    print(
+        local
+            ? "Start it with `oneheap up --dir " + directory + "`."
+            : "Start `oneheap server` on it, and the other two servers on empty directories.");
+    return true;
+  }
+}

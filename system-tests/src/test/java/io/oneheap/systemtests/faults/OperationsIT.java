@@ -1,0 +1,152 @@
+package io.oneheap.systemtests.faults;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.cluster.ClusterSpec;
+import io.oneheap.cluster.LocalCluster;
+import io.oneheap.cluster.LocalServer;
+import io.oneheap.cluster.NodeSpec;
+import io.oneheap.cluster.Ports;
+import io.oneheap.systemtests.harness.Program;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.harness.TestNode;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** The procedures in docs/operations.md, each under traffic that is audited. */
+class OperationsIT {
+  private static final int BALLAST_BYTES = 6 << 20;
+
+  @RegisterExtension final TestCluster cluster = new TestCluster();
+  @TempDir Path folder;
+
+  /** Enough for a backup of many blocks and pieces. */
+  static final class Ballast {
+    final byte[] bytes = noise();
+  }
+
+  @Test
+  void aBackupHoldsWhatWasAcknowledgedAndRestoresAsANewHeap() throws IOException {
+    TestNode node = cluster.node();
+    node.run(heap -> heap.root("ballast", Ballast::new));
+    Traffic traffic = Traffic.start(node);
+    long before = node.call(heap -> Tally.of(heap, Traffic.TALLY).read());
+    Program.Outcome taken = order("backup", "heap.backup", "--json").succeeded();
+    long after = traffic.stop();
+
+    Path file = folder.resolve("heap.backup");
+    byte[] bytes = Files.readAllBytes(file);
+    assertThat(taken.json().get("bytes").getAsLong()).isEqualTo(bytes.length);
+    assertThat(taken.err()).containsPattern("Copying +\\[#+] 100%");
+    assertThat(order("backup", "heap.backup").err()).contains("never overwrites");
+    assertThat(oneheap("verify", "heap.backup").succeeded().out()).contains("is a sound backup");
+    Files.write(folder.resolve("cut.backup"), Arrays.copyOf(bytes, bytes.length / 2));
+    Program.Outcome cut = oneheap("restore", "cut.backup", "--dir", "restored", "--local");
+    assertThat(cut.exitCode()).isOne();
+    assertThat(cut.err()).contains("cut.backup is cut off");
+
+    node.process().kill();
+    cluster.servers().killAll();
+    String port = Integer.toString(Ports.free(3));
+    String[] restore = {"restore", "heap.backup", "--dir", "restored", "--local", "--port", port};
+    oneheap(restore).succeeded();
+    assertThat(oneheap(restore).err()).contains("already holds");
+    ClusterSpec spec = ClusterSpec.defaults().withJvm(TestCluster.jvm());
+    try (LocalCluster restored = LocalCluster.start(folder.resolve("restored"), spec)) {
+      restored.server(0).kill(); // The others have copied it.
+      TestNode reader =
+          cluster.node(
+              new NodeSpec(TestCluster.jvm(), "io.oneheap.systemtests", restored.addresses()));
+      long count = reader.call(heap -> Tally.of(heap, Traffic.TALLY).read());
+      assertThat(count).isBetween(before, after);
+      assertThat(reader.<Long>call(heap -> Tally.of(heap, Traffic.TALLY).add(1)))
+          .isEqualTo(count + 1);
+      reader.run(
+          heap -> {
+            Ballast ballast = heap.root("ballast", () -> null);
+            assertThat(Arrays.equals(ballast.bytes, noise())).isTrue();
+          });
+    }
+  }
+
+  @Test
+  void aRollingRestartThatReplacesOneServerFailsNoCall() {
+    LocalCluster servers = cluster.servers();
+    TestNode node = cluster.node();
+    Holder holder = Holder.enter(node, "held");
+    Traffic traffic = Traffic.start(node);
+    LocalServer first = servers.active();
+    LocalServer restarted = servers.mirrors().get(0);
+    LocalServer replaced = servers.mirrors().get(1);
+
+    replaced.wipe();
+    Program.Outcome tooSoon = order("switchover", "--to", replaced.address().toString());
+    assertThat(tooSoon.exitCode()).isOne();
+    assertThat(tooSoon.err()).contains("That mirror is not in step");
+    assertThat(servers.active()).isSameAs(first);
+    restart(replaced);
+    restart(restarted);
+    Program.Outcome moved = order("switchover", "--to", replaced.address().toString(), "--json");
+    assertThat(moved.succeeded().json().get("active").getAsString())
+        .isEqualTo(replaced.address().toString());
+    assertThat(servers.active()).isSameAs(replaced);
+    restart(first);
+
+    assertThat(servers.active()).isSameAs(replaced);
+    assertThat(traffic.stop()).isPositive();
+    holder.leave();
+    assertThat(cluster.node().<Long>call(heap -> Tally.of(heap, "held").read())).isEqualTo(100);
+  }
+
+  @Test
+  void anEvictedNodeLosesItsLockAndItsUnsavedChangesAndJoinsAfresh() {
+    TestNode stuck = cluster.node();
+    TestNode other = cluster.node();
+    Holder holder = Holder.enter(stuck, "held");
+    Traffic traffic = Traffic.start(other);
+    var waiter = other.submit(heap -> Tally.of(heap, "held").add(1));
+
+    assertThat(order("evict", "nobody").err()).contains("No node has that name or id");
+    assertThat(waiter.isDone()).isFalse();
+    assertThat(order("evict", "pid " + stuck.process().pid()).succeeded().out())
+        .contains("its locks are free");
+
+    assertThat(waiter.get()).isOne();
+    assertThatThrownBy(holder::leave).isInstanceOf(LeaseExpiredException.class);
+    assertThat(stuck.<Long>call(heap -> Tally.of(heap, "held").add(1))).isEqualTo(2);
+    assertThat(traffic.stop()).isPositive();
+  }
+
+  private void restart(LocalServer server) {
+    server.stop();
+    server.start();
+    cluster.servers().awaitServing();
+  }
+
+  private Program.Outcome order(String... arguments) {
+    Stream<String> where = Stream.of("--config", cluster.servers().file().toString());
+    return oneheap(Stream.concat(Stream.of(arguments), where).toArray(String[]::new));
+  }
+
+  private Program.Outcome oneheap(String... arguments) {
+    return Program.oneheap(folder, arguments).finish();
+  }
+
+  private static byte[] noise() {
+    byte[] bytes = new byte[BALLAST_BYTES];
+    Random random = new Random(1);
+    for (int i = 0; i < bytes.length; i++) {
+      bytes[i] = (byte) random.nextInt();
+    }
+    return bytes;
+  }
+}
