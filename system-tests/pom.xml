@@ -30,6 +30,12 @@
     </dependency>
     <dependency>
       <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-junit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.oneheap</groupId>
       <artifactId>oneheap-larkspur</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>

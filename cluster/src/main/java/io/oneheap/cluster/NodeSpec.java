@@ -10,7 +10,8 @@ import java.nio.file.Path;
  * @param servers the value of {@code -Doneheap.servers}
  */
 public record NodeSpec(Jvm jvm, String packages, String servers) {
-  private static final String AGENT_PROPERTY = "oneheap.agent.jar";
+  /** The system property that names the agent jar. */
+  public static final String AGENT_PROPERTY = "oneheap.agent.jar";
 
   /** The agent jar that the {@code oneheap} script or the build named. */
   public static Path agentJar() {

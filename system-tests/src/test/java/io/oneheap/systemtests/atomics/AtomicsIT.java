@@ -8,7 +8,7 @@ import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalServer;
-import io.oneheap.systemtests.harness.Pending;
+import io.oneheap.junit.Pending;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.ObjectInputStream;

@@ -1,9 +1,9 @@
 package io.oneheap.systemtests.atomics;
 
-import io.oneheap.systemtests.harness.Pending;
-import io.oneheap.systemtests.harness.Task;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.Task;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.util.List;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.extension.RegisterExtension;

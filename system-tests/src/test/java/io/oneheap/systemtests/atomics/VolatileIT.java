@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
-import io.oneheap.systemtests.harness.Pending;
+import io.oneheap.junit.Pending;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.util.Date;

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.collections.TwoNodesIT.Label;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -3,9 +3,9 @@ package io.oneheap.systemtests.collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.common.collect.Lists;
-import io.oneheap.systemtests.harness.Pending;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.util.Collections;
 import java.util.EnumMap;
 import java.util.EnumSet;

@@ -3,8 +3,8 @@ package io.oneheap.systemtests.collections;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;

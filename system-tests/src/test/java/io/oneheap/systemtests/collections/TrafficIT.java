@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;

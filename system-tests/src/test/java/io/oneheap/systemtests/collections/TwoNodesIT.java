@@ -3,10 +3,10 @@ package io.oneheap.systemtests.collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oneheap.systemtests.harness.Pending;
-import io.oneheap.systemtests.harness.Task;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.Task;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.math.BigDecimal;
 import java.net.URI;
 import java.time.DayOfWeek;

@@ -4,10 +4,10 @@ import static io.oneheap.systemtests.coordination.Scene.until;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
 import io.oneheap.server.ServerStatus;
-import io.oneheap.systemtests.harness.Pending;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.util.concurrent.locks.Lock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;

@@ -9,9 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.cluster.LocalServer;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
 import io.oneheap.server.ServerStatus;
-import io.oneheap.systemtests.harness.Pending;
-import io.oneheap.systemtests.harness.TestNode;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;

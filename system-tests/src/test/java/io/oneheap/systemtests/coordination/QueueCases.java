@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
+import io.oneheap.junit.Pending;
 import io.oneheap.systemtests.coordination.Scene.Started;
-import io.oneheap.systemtests.harness.Pending;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;

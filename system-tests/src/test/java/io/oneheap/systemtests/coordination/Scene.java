@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
-import io.oneheap.systemtests.harness.Pending;
-import io.oneheap.systemtests.harness.TestNode;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
 import java.io.Serializable;
 import java.time.Duration;
 import java.util.UUID;

@@ -3,9 +3,9 @@ package io.oneheap.systemtests.coordination;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
-import io.oneheap.systemtests.harness.Pending;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;

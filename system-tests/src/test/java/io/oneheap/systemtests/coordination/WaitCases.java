@@ -9,8 +9,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
+import io.oneheap.junit.Pending;
 import io.oneheap.systemtests.coordination.Scene.Started;
-import io.oneheap.systemtests.harness.Pending;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CountDownLatch;

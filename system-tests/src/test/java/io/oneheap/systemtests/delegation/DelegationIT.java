@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
-import io.oneheap.systemtests.harness.Pending;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.io.File;
 import java.io.Serializable;
 import java.net.URL;

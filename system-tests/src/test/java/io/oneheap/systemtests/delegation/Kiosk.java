@@ -3,7 +3,7 @@ package io.oneheap.systemtests.delegation;
 import io.oneheap.Delegated;
 import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
-import io.oneheap.systemtests.harness.TestNode;
+import io.oneheap.junit.TestNode;
 import java.io.IOException;
 import java.time.Duration;
 import java.time.LocalDate;

@@ -1,8 +1,8 @@
 package io.oneheap.systemtests.faults;
 
 import io.oneheap.cluster.Await;
-import io.oneheap.systemtests.harness.Pending;
-import io.oneheap.systemtests.harness.TestNode;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
 import java.time.Duration;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;

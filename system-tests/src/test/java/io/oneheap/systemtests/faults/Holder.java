@@ -1,7 +1,7 @@
 package io.oneheap.systemtests.faults;
 
-import io.oneheap.systemtests.harness.Pending;
-import io.oneheap.systemtests.harness.TestNode;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
 
 /** A thread that has added 100 to a tally and stays inside its lock until told to leave. */
 record Holder(TestNode node, String name, Pending<Void> section) {

@@ -3,10 +3,10 @@ package io.oneheap.systemtests.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.cluster.LocalServer;
+import io.oneheap.junit.TestNode;
 import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.Limits;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.net.Socket;

@@ -9,10 +9,11 @@ import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.cluster.NodeSpec;
 import io.oneheap.cluster.Ports;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -108,7 +109,7 @@ class OperationsIT {
   }
 
   @Test
-  void anEvictedNodeLosesItsLockAndItsUnsavedChangesAndJoinsAfresh() {
+  void anEvictedNodeLosesItsLockAndItsUnsavedChangesAndJoinsAfresh() throws IOException {
     TestNode stuck = cluster.node();
     TestNode other = cluster.node();
     Holder holder = Holder.enter(stuck, "held");
@@ -117,8 +118,9 @@ class OperationsIT {
 
     assertThat(order("evict", "nobody").err()).contains("No node has that name or id");
     assertThat(waiter.isDone()).isFalse();
-    assertThat(order("evict", "pid " + stuck.process().pid()).succeeded().out())
-        .contains("its locks are free");
+    String name =
+        "pid " + stuck.process().pid() + " on " + InetAddress.getLocalHost().getHostName();
+    assertThat(order("evict", name).succeeded().out()).contains("its locks are free");
 
     assertThat(waiter.get()).isOne();
     assertThatThrownBy(holder::leave).isInstanceOf(LeaseExpiredException.class);

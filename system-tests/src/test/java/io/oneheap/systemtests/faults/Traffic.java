@@ -2,8 +2,8 @@ package io.oneheap.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.systemtests.harness.Pending;
-import io.oneheap.systemtests.harness.TestNode;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
 
 /** A thread that keeps adding to a tally, and counts what was acknowledged. */
 record Traffic(TestNode node, Pending<Long> acknowledged) {

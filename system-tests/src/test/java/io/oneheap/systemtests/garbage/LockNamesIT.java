@@ -3,8 +3,8 @@ package io.oneheap.systemtests.garbage;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,7 +1,4 @@
-/**
- * Runs tests against real servers and real nodes. Register a {@link
- * io.oneheap.systemtests.harness.TestCluster}, start nodes, and hand each a lambda to run.
- */
+/** What the tests on real processes share: their cluster, and commands as a user types them. */
 @NullMarked
 package io.oneheap.systemtests.harness;
 

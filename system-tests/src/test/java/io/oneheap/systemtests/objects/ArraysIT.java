@@ -7,7 +7,7 @@ import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
-import io.oneheap.systemtests.harness.TestNode;
+import io.oneheap.junit.TestNode;
 import io.oneheap.unwoven.Library;
 import java.io.ByteArrayInputStream;
 import java.lang.ref.WeakReference;

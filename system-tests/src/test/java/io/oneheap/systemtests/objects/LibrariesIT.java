@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
-import io.oneheap.systemtests.harness.Pending;
+import io.oneheap.junit.Pending;
 import io.oneheap.unwoven.Library;
 import java.io.Serializable;
 import java.util.ArrayList;

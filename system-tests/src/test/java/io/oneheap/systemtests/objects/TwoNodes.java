@@ -1,7 +1,7 @@
 package io.oneheap.systemtests.objects;
 
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.io.Serializable;
 import java.util.UUID;
 import java.util.function.Supplier;

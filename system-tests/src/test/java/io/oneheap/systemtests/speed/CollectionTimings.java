@@ -4,8 +4,8 @@ import static io.oneheap.systemtests.speed.Stopwatch.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.time.Month;
 import java.util.ArrayDeque;
 import java.util.ArrayList;

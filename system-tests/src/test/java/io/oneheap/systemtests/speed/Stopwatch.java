@@ -2,8 +2,8 @@ package io.oneheap.systemtests.speed;
 
 import io.oneheap.cluster.Jvm;
 import io.oneheap.cluster.NodeSpec;
+import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
-import io.oneheap.systemtests.harness.TestNode;
 import java.math.BigDecimal;
 import java.math.MathContext;
 import java.util.Arrays;

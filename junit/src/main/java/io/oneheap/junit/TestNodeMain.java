@@ -1,9 +1,9 @@
-package io.oneheap.systemtests.harness;
+package io.oneheap.junit;
 
 import io.oneheap.Heap;
 import io.oneheap.cluster.CommandChannel;
-import io.oneheap.systemtests.harness.Parcels.Reply;
-import io.oneheap.systemtests.harness.Parcels.Request;
+import io.oneheap.junit.Parcels.Reply;
+import io.oneheap.junit.Parcels.Request;
 
 /** The node's side of a {@link TestNode}. Each task gets a new thread. */
 final class TestNodeMain {

@@ -1,7 +1,8 @@
-package io.oneheap.systemtests.harness;
+package io.oneheap.junit;
 
 import io.oneheap.Heap;
 import java.io.Serializable;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Test code that runs on a node, woven. What it captures and returns is copied by serialization, so
@@ -9,7 +10,7 @@ import java.io.Serializable;
  */
 @FunctionalInterface
 public interface Task<T> extends Serializable {
-  T call(Heap heap) throws Exception;
+  @Nullable T call(Heap heap) throws Exception;
 
   /** A task with no result. */
   @FunctionalInterface

@@ -1,12 +1,14 @@
-package io.oneheap.systemtests.harness;
+package io.oneheap.junit;
 
 import io.oneheap.cluster.NodeProcess;
-import io.oneheap.systemtests.harness.Parcels.Reply;
-import io.oneheap.systemtests.harness.Parcels.Request;
+import io.oneheap.junit.Parcels.Reply;
+import io.oneheap.junit.Parcels.Request;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node JVM that runs a test's lambdas, each on a new thread. It connects on its first task. Its
@@ -16,7 +18,7 @@ public final class TestNode {
   private final NodeProcess process;
   private final Map<Long, CompletableFuture<Object>> running = new HashMap<>();
   private long lastId;
-  private RuntimeException ended;
+  private @Nullable RuntimeException ended;
 
   TestNode(NodeProcess process) {
     this.process = process;
@@ -77,7 +79,7 @@ public final class TestNode {
 
   private synchronized void complete(String line) {
     Reply reply = Parcels.unpack(line, Reply.class);
-    CompletableFuture<Object> outcome = running.remove(reply.id());
+    CompletableFuture<Object> outcome = Objects.requireNonNull(running.remove(reply.id()));
     if (reply.failure() == null) {
       outcome.complete(reply.result());
     } else {

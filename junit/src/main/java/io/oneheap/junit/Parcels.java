@@ -1,4 +1,4 @@
-package io.oneheap.systemtests.harness;
+package io.oneheap.junit;
 
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -7,12 +7,14 @@ import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.util.Base64;
+import org.jspecify.annotations.Nullable;
 
 /** Turns what a test and its own child processes tell each other into lines, and back. */
 final class Parcels {
   record Request(long id, Task<?> task) implements Serializable {}
 
-  record Reply(long id, Object result, Throwable failure) implements Serializable {}
+  record Reply(long id, @Nullable Object result, @Nullable Throwable failure)
+      implements Serializable {}
 
   private Parcels() {}
 

@@ -1,4 +1,4 @@
-package io.oneheap.systemtests.harness;
+package io.oneheap.junit;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
