@@ -35,7 +35,7 @@ final class BackupCommand extends Subcommand {
 
   @Override
   boolean run() {
-    Stripe stripe = new Stripe(cluster);
+    RunningStripe stripe = new RunningStripe(cluster);
     if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new ClusterException(file + " exists, and a backup never overwrites. Name a new file.");
     }

@@ -28,11 +28,11 @@ final class Download {
   }
 
   /** A mirror does the work if there is one, so that callers do not wait behind it. */
-  void from(Stripe stripe) {
+  void from(RunningStripe stripe) {
     Instant begun = Instant.now();
-    Stripe.Server active = stripe.active();
+    RunningStripe.Server active = stripe.active();
     long position = stripe.order(active, OrderLink::mark);
-    Stripe.Server source =
+    RunningStripe.Server source =
         stripe.servers().stream()
             .filter(server -> server.status().isInStep() && !server.status().isActive())
             .min(Comparator.comparingInt(server -> server.status().warnings().size()))

@@ -31,7 +31,7 @@ final class EvictCommand extends Subcommand {
 
   @Override
   boolean run() {
-    Stripe stripe = new Stripe(cluster);
+    RunningStripe stripe = new RunningStripe(cluster);
     // By id from here on, since the node may come back under its name.
     String id = stripe.order(stripe.active(), link -> link.evict(node)).id();
     if (!Await.within(LIMIT, () -> hasExpired(stripe, id))) {
@@ -46,7 +46,7 @@ final class EvictCommand extends Subcommand {
   }
 
   /** Repeats the order, since a new active knows nothing of it. */
-  private static boolean hasExpired(Stripe stripe, String id) {
+  private static boolean hasExpired(RunningStripe stripe, String id) {
     return stripe
         .findActive()
         .map(active -> stripe.order(active, link -> link.evict(id)).expired())

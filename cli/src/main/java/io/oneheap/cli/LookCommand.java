@@ -2,7 +2,6 @@ package io.oneheap.cli;
 
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
-import io.oneheap.cli.StripeSurvey.Answer;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
@@ -13,7 +12,6 @@ import io.oneheap.server.watch.Nodes;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Locale;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -51,32 +49,13 @@ abstract class LookCommand extends Subcommand {
   final boolean run() {
     check();
     security = cluster.security(Party.OPERATOR);
-    active = findActive(StripeSurvey.from(cluster.servers(), security));
+    active = new RunningStripe(cluster).active().address();
     try (OperatorLink link = OperatorLink.open(active, security, SERVER_LIMIT)) {
       return look(link);
     } catch (IOException e) {
       throw new ClusterException(
           "The active, " + active + ", stopped answering: " + e.getMessage());
     }
-  }
-
-  private static Address findActive(List<Answer> answers) {
-    Address found = null;
-    long view = -1;
-    StringBuilder others = new StringBuilder();
-    for (Answer answer : answers) {
-      var status = answer.status();
-      if (status != null && status.isActive() && status.view() > view) {
-        found = answer.address();
-        view = status.view();
-      }
-      others.append("\n  " + answer.address() + ": ");
-      others.append(status == null ? answer.error() : status.role());
-    }
-    if (found == null) {
-      throw new ClusterException("No server is active, so the heap is not serving." + others);
-    }
-    return found;
   }
 
   /** Asks every node, on a link of its own, since late answers may still arrive there. */

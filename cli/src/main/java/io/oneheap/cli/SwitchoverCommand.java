@@ -33,11 +33,11 @@ final class SwitchoverCommand extends Subcommand {
 
   @Override
   boolean run() {
-    Stripe stripe = new Stripe(cluster);
-    Stripe.Server old = stripe.active();
+    RunningStripe stripe = new RunningStripe(cluster);
+    RunningStripe.Server old = stripe.active();
     List<Address> all = old.status().servers();
     require(to == null || all.contains(to), "--to must be one of " + all + ", not " + to);
-    Stripe.Server active = old.address().equals(to) ? old : handOver(stripe, old, all);
+    RunningStripe.Server active = old.address().equals(to) ? old : handOver(stripe, old, all);
     long view = active.status().view();
     if (json) {
       printJson(Map.of("active", active.address().toString(), "view", view));
@@ -47,9 +47,10 @@ final class SwitchoverCommand extends Subcommand {
     return true;
   }
 
-  private Stripe.Server handOver(Stripe stripe, Stripe.Server old, List<Address> all) {
+  private RunningStripe.Server handOver(
+      RunningStripe stripe, RunningStripe.Server old, List<Address> all) {
     int successor = stripe.order(old, link -> link.switchOver(to == null ? -1 : all.indexOf(to)));
-    Stripe.Server next =
+    RunningStripe.Server next =
         Await.value(
                 OrderLink.LIMIT,
                 () -> stripe.findActive().filter(now -> now.status().view() > old.status().view()))

@@ -118,7 +118,7 @@ public final class Orders {
   private void expel(Connection operator, Active active, String node) {
     List<Incarnation> named =
         roster.get().live().stream()
-            .filter(live -> live.name.equals(node) || isId(node, live.id))
+            .filter(live -> live.name.equals(node) || Long.toHexString(live.id).equals(node))
             .toList();
     List<String> ids = named.stream().map(live -> Long.toHexString(live.id)).toList();
     if (named.size() == 1) {
@@ -132,11 +132,6 @@ public final class Orders {
     } else {
       refuse(operator, "No node has that name or id. `oneheap nodes` lists them.");
     }
-  }
-
-  private static boolean isId(String text, long id) {
-    return text.equalsIgnoreCase(Long.toHexString(id))
-        || text.equalsIgnoreCase("%016x".formatted(id));
   }
 
   private static void answer(Connection operator, Consumer<Output> result) {

@@ -4,18 +4,26 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.cluster.NodeSpec;
 import io.oneheap.cluster.Ports;
 import io.oneheap.junit.TestNode;
+import io.oneheap.protocol.net.Party;
+import io.oneheap.server.OrderLink;
+import io.oneheap.settings.Configuration;
+import io.oneheap.settings.Configuration.Flag;
+import io.oneheap.settings.Setting;
 import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.Random;
 import java.util.stream.Stream;
@@ -23,11 +31,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The procedures in docs/operations.md, each under traffic that is audited. */
+/** The procedures in docs/operations.md, each over TLS and under traffic that is audited. */
 class OperationsIT {
   private static final int BALLAST_BYTES = 6 << 20;
 
-  @RegisterExtension final TestCluster cluster = new TestCluster();
+  @RegisterExtension final TestCluster cluster = new TestCluster(spec -> spec.withTls(true));
   @TempDir Path folder;
 
   /** Enough for a backup of many blocks and pieces. */
@@ -94,7 +102,8 @@ class OperationsIT {
     assertThat(tooSoon.exitCode()).isOne();
     assertThat(tooSoon.err()).contains("That mirror is not in step");
     assertThat(servers.active()).isSameAs(first);
-    restart(replaced);
+    replaced.start();
+    servers.awaitServing();
     restart(restarted);
     Program.Outcome moved = order("switchover", "--to", replaced.address().toString(), "--json");
     assertThat(moved.succeeded().json().get("active").getAsString())
@@ -117,6 +126,8 @@ class OperationsIT {
     var waiter = other.submit(heap -> Tally.of(heap, "held").add(1));
 
     assertThat(order("evict", "nobody").err()).contains("No node has that name or id");
+    assertThatThrownBy(() -> evictAsAServer("anyone"))
+        .hasMessage("That takes an operator's credentials.");
     assertThat(waiter.isDone()).isFalse();
     String name =
         "pid " + stuck.process().pid() + " on " + InetAddress.getLocalHost().getHostName();
@@ -128,7 +139,21 @@ class OperationsIT {
     assertThat(traffic.stop()).isPositive();
   }
 
+  private void evictAsAServer(String node) throws IOException {
+    var file = new Flag("--config", Setting.CONFIG, cluster.servers().file().toString());
+    Security server = Security.of(Configuration.load(file), Party.SERVER);
+    try (OrderLink link = OrderLink.open(cluster.servers().active().address(), server)) {
+      link.evict(node);
+    }
+  }
+
   private void restart(LocalServer server) {
+    String address = server.address().toString();
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () -> order("probe", "safe-to-stop", address).exitCode() == 0))
+        .isTrue();
     server.stop();
     server.start();
     cluster.servers().awaitServing();

@@ -12,9 +12,10 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
-/** A running stripe, as the commands that act on it see it. */
-final class Stripe {
+/** A running stripe, as a command sees it. */
+final class RunningStripe {
   /** A server that answered. */
   record Server(Address address, ServerStatus status) {}
 
@@ -27,28 +28,23 @@ final class Stripe {
   private final List<Address> seeds;
   private final Security security;
 
-  Stripe(ClusterOptions cluster) {
+  RunningStripe(ClusterOptions cluster) {
     this.seeds = cluster.servers();
     this.security = cluster.security(Party.OPERATOR);
   }
 
   /** Returns the servers that answer now. */
   List<Server> servers() {
-    return StripeSurvey.from(seeds, security).stream()
-        .flatMap(answer -> up(answer).stream())
-        .toList();
+    return up(survey()).toList();
   }
 
   Optional<Server> findActive() {
-    return servers().stream()
-        .filter(server -> server.status().isActive())
-        .max(Comparator.comparingLong(server -> server.status().view()));
+    return activeAmong(survey());
   }
 
   Server active() {
-    return findActive()
-        .orElseThrow(
-            () -> new ClusterException("No active server answers. `oneheap status` shows why."));
+    List<Answer> answers = survey();
+    return activeAmong(answers).orElseThrow(() -> notServing(answers));
   }
 
   <T> T order(Server server, Errand<T> errand) {
@@ -61,7 +57,28 @@ final class Stripe {
     }
   }
 
-  private static Optional<Server> up(Answer answer) {
-    return Optional.ofNullable(answer.status()).map(status -> new Server(answer.address(), status));
+  private List<Answer> survey() {
+    return StripeSurvey.from(seeds, security);
+  }
+
+  private static Stream<Server> up(List<Answer> answers) {
+    return answers.stream()
+        .flatMap(one -> Stream.ofNullable(one.status()).map(is -> new Server(one.address(), is)));
+  }
+
+  private static Optional<Server> activeAmong(List<Answer> answers) {
+    return up(answers)
+        .filter(server -> server.status().isActive())
+        .max(Comparator.comparingLong(server -> server.status().view()));
+  }
+
+  private static ClusterException notServing(List<Answer> answers) {
+    StringBuilder text = new StringBuilder("No server is active, so the heap is not serving.");
+    for (Answer answer : answers) {
+      ServerStatus status = answer.status();
+      text.append("\n  " + answer.address() + ": ");
+      text.append(status == null ? answer.error() : status.role());
+    }
+    return new ClusterException(text.toString());
   }
 }
