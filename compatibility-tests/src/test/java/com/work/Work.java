@@ -6,6 +6,7 @@ import java.io.PrintWriter;
 import java.io.StringWriter;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -24,13 +25,16 @@ public final class Work {
   public static void main(String[] arguments) {
     if (System.getProperty("oneheap.servers") != null) {
       // Hooks cost more once something of their kind is shared.
-      Object[] kinds = {Order.random(new Random(0)), new byte[100], new char[100], new long[100]};
+      Object[] kinds = {
+        Order.random(new Random(0)), new byte[100], new char[100], new long[100], new BitSet()
+      };
       Heap.connect().root("kinds-" + ProcessHandle.current().pid(), () -> kinds);
     }
     LongSupplier program =
         switch (arguments[0]) {
           case "json" -> Work::json;
           case "report" -> Work::report;
+          case "bits" -> Work::bits;
           case "compile" -> () -> compile(arguments[2]);
           default -> throw new IllegalArgumentException(arguments[0]);
         };
@@ -71,6 +75,16 @@ public final class Work {
       }
     }
     return report.toString().hashCode();
+  }
+
+  /** A million reads of a set. */
+  private static long bits() {
+    BitSet bits = BitSet.valueOf(new Random(1).longs(16).toArray());
+    long count = 0;
+    for (int i = 0; i < 1_000_000; i++) {
+      count += bits.get(i & 1023) ? 1 : 0;
+    }
+    return count;
   }
 
   private static long compile(String sources) {

@@ -8,10 +8,13 @@ import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import static org.objectweb.asm.Opcodes.ACC_VOLATILE;
+import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.F_NEW;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import io.oneheap.node.Handle;
 import io.oneheap.runtime.FieldAccess;
+import io.oneheap.runtime.Maker;
 import io.oneheap.runtime.Shareable;
 import io.oneheap.runtime.Woven;
 import java.lang.invoke.VarHandle;
@@ -22,15 +25,18 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
 import org.objectweb.asm.commons.Method;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Gives a class its handle, and a static getter and setter for each shared field. They use the real
- * field while the handle is null, and the runtime afterwards. The runtime knows a field by its
+ * field until the object has a handle, and the runtime afterwards. The runtime knows a field by its
  * number, which counts through the class's lineage from the top.
  */
 final class Accessors {
-  private static final String HANDLE_FIELD = "oneheap$handle";
+  private static final Type MAKER = Type.getType(Maker.class);
   private static final Type HANDLE = Type.getType(Handle.class);
   private static final Type RUNTIME = Type.getType(FieldAccess.class);
   private static final int VISIBILITY = ACC_PUBLIC | ACC_PROTECTED | ACC_PRIVATE;
@@ -57,6 +63,7 @@ final class Accessors {
 
   void addTo(ClassNode node) {
     if (ancestors.stream().noneMatch(Outline::shareable)) {
+      node.methods.stream().filter(method -> method.name.equals("<init>")).forEach(this::noteMaker);
       addHandle(node);
     }
     node.visitField(
@@ -84,22 +91,37 @@ final class Accessors {
     }
     node.visitField(
         ACC_PROTECTED | ACC_TRANSIENT | ACC_SYNTHETIC,
-        HANDLE_FIELD,
-        HANDLE.getDescriptor(),
+        Woven.STATE_FIELD,
+        Code.OBJECT.getDescriptor(),
         null,
         null);
 
     GeneratorAdapter get = add(node, ACC_PUBLIC, new Method("oneheapHandle", HANDLE, new Type[0]));
     get.loadThis();
-    get.getField(self, HANDLE_FIELD, HANDLE);
+    get.getField(self, Woven.STATE_FIELD, Code.OBJECT);
+    get.invokeStatic(RUNTIME, new Method("handleIn", HANDLE, new Type[] {Code.OBJECT}));
     get.returnValue();
+    GeneratorAdapter maker = add(node, ACC_PUBLIC, Method.getMethod("Object oneheapMaker()"));
+    maker.loadThis();
+    maker.getField(self, Woven.STATE_FIELD, Code.OBJECT);
+    maker.returnValue();
 
     GeneratorAdapter set =
         add(node, ACC_PUBLIC, new Method("oneheapHandle", Type.VOID_TYPE, new Type[] {HANDLE}));
     set.loadThis();
     set.loadArg(0);
-    set.putField(self, HANDLE_FIELD, HANDLE);
+    set.putField(self, Woven.STATE_FIELD, Code.OBJECT);
     set.returnValue();
+  }
+
+  /** This comes before the superclass's constructor, which could share the object. */
+  private void noteMaker(MethodNode constructor) {
+    constructor.instructions.insert(
+        Code.listOf(
+            new VarInsnNode(ALOAD, 0),
+            Code.hook(Maker.class, "current", Code.OBJECT),
+            new FieldInsnNode(
+                PUTFIELD, outline.name(), Woven.STATE_FIELD, Code.OBJECT.getDescriptor())));
   }
 
   private void addGetter(ClassNode node, FieldNode field, int number) {
@@ -107,8 +129,7 @@ final class Accessors {
     GeneratorAdapter code = addAccessor(node, field, getter(node.name, field.name, field.desc));
     Object[] locals = {node.name};
     Label shared = code.newLabel();
-    loadHandle(code);
-    code.ifNonNull(shared);
+    jumpIfShared(code, shared);
     code.loadArg(0);
     code.getField(self, field.name, type);
     if (Code.isReference(type)) {
@@ -118,8 +139,7 @@ final class Accessors {
       code.ifNonNull(done);
       code.pop();
       code.invokeStatic(RUNTIME, Method.getMethod("void fence()"));
-      loadHandle(code);
-      code.ifNonNull(shared);
+      jumpIfShared(code, shared);
       code.push((String) null);
       code.mark(done);
       code.visitFrame(F_NEW, 1, locals, 1, new Object[] {Code.inFrame(type)});
@@ -128,7 +148,8 @@ final class Accessors {
 
     code.mark(shared);
     code.visitFrame(F_NEW, 1, locals, 0, null);
-    loadHandle(code);
+    loadState(code);
+    code.checkCast(HANDLE);
     code.push(number);
     Type[] parameters = {HANDLE, Type.INT_TYPE};
     if ((field.access & ACC_VOLATILE) != 0) {
@@ -150,8 +171,7 @@ final class Accessors {
     Type type = Type.getType(field.desc);
     GeneratorAdapter code = addAccessor(node, field, setter(node.name, field.name, field.desc));
     Label shared = code.newLabel();
-    loadHandle(code);
-    code.ifNonNull(shared);
+    jumpIfShared(code, shared);
     if ((field.access & ACC_FINAL) == 0) {
       code.loadArgs();
       code.putField(self, field.name, type);
@@ -179,23 +199,33 @@ final class Accessors {
   /**
    * Another thread may have shared the object since the handle was read. It sets the handle and
    * then compares the fields, so with a fence on both sides one of the two sees the other. A class
-   * that has never had an instance shared goes without.
+   * that has never had an instance shared goes without, and so does the object's {@link Maker}.
    */
   private void recheck(GeneratorAdapter code, Type type, int number) {
     Label done = code.newLabel();
     code.getStatic(self, Woven.IN_USE_FIELD, Type.BOOLEAN_TYPE);
     code.ifZCmp(GeneratorAdapter.EQ, done);
+    loadState(code);
+    code.invokeStatic(MAKER, Method.getMethod("boolean exempts(Object)"));
+    code.ifZCmp(GeneratorAdapter.NE, done);
     code.invokeStatic(Type.getType(VarHandle.class), Method.getMethod("void fullFence()"));
-    loadHandle(code);
-    code.ifNull(done);
+    loadState(code);
+    code.instanceOf(HANDLE);
+    code.ifZCmp(GeneratorAdapter.EQ, done);
     callSetter(code, "setAfterRace", type, number);
     code.mark(done);
     code.visitFrame(F_NEW, 0, new Object[0], 0, null);
   }
 
-  private void loadHandle(GeneratorAdapter code) {
+  private void jumpIfShared(GeneratorAdapter code, Label shared) {
+    loadState(code);
+    code.instanceOf(HANDLE);
+    code.ifZCmp(GeneratorAdapter.NE, shared);
+  }
+
+  private void loadState(GeneratorAdapter code) {
     code.loadArg(0);
-    code.getField(self, HANDLE_FIELD, HANDLE);
+    code.getField(self, Woven.STATE_FIELD, Code.OBJECT);
   }
 
   private static GeneratorAdapter addAccessor(ClassNode node, FieldNode field, Method method) {

@@ -44,6 +44,10 @@ public final class FieldAccess {
     return Objects.requireNonNull(layouts[handle.type()]);
   }
 
+  public static @Nullable Handle handleIn(@Nullable Object state) {
+    return state instanceof Handle handle ? handle : null;
+  }
+
   /** Keeps the load of a real field before the next load of its object's handle. */
   public static void fence() {
     VarHandle.loadLoadFence();

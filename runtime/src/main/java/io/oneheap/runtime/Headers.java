@@ -1,14 +1,17 @@
 package io.oneheap.runtime;
 
-import java.lang.invoke.MethodHandle;
 import static java.lang.invoke.MethodType.methodType;
+
+import java.lang.invoke.MethodHandle;
 
 /**
  * Reads an object's header, to learn that nothing has asked for its identity hash. Asking is a call
  * into the JVM the first time, and most arrays die without one.
  */
 final class Headers {
-  /** HotSpot keeps the hash in bits 8 to 38 or, from Java 24 on, 11 to 41. The rest of these are 0. */
+  /**
+   * HotSpot keeps the hash in bits 8 to 38 or, from Java 24 on, 11 to 41. The rest of these are 0.
+   */
   private static final long HASH_BITS = (1L << 42) - (1L << 8);
 
   /** In any other state, the hash may be kept elsewhere. */

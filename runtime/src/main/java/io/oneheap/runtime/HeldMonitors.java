@@ -12,6 +12,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.WeakHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +37,12 @@ final class HeldMonitors {
         }
       };
 
+  private static final AtomicIntegerFieldUpdater<HeldMonitors> DEPTH =
+      AtomicIntegerFieldUpdater.newUpdater(HeldMonitors.class, "depth");
+
   private volatile @Nullable Object[] stack = new Object[4];
 
-  /** Written after the stack. Being volatile, it also comes before the next read of a handle. */
+  /** Written after the stack, and before the next read of a handle. */
   private volatile int depth;
 
   private volatile @Nullable Object awaited;
@@ -84,7 +88,6 @@ final class HeldMonitors {
     }
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
   void entered(Object monitor) {
     if (depth == stack.length) {
       stack = Arrays.copyOf(stack, 2 * depth);
@@ -96,8 +99,13 @@ final class HeldMonitors {
       }
     }
     stack[depth] = monitor;
-    depth++;
+    setDepth(depth + 1, monitor);
     carryOverIfShared(monitor);
+  }
+
+  private void setDepth(int now, Object monitor) {
+    DEPTH.lazySet(this, now);
+    Maker.fenceFor(monitor);
   }
 
   /** Takes the shared lock of a monitor that was shared while this thread waited for it. */
@@ -116,13 +124,12 @@ final class HeldMonitors {
     return carryover;
   }
 
-  @SuppressWarnings("NonAtomicVolatileUpdate") // One thread writes.
   void exited(Object monitor) {
     if (depth == 0 || stack[depth - 1] != monitor) {
       return; // An error such as a stack overflow cut entered() short.
     }
     stack[depth - 1] = null;
-    depth--;
+    setDepth(depth - 1, monitor);
     if ((hasCarryovers || Shared.handleOf(monitor) != null) && !contains(monitor)) {
       Carryover carryover = carryoverOf(monitor);
       if (carryover != null) {

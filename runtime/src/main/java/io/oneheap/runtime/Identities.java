@@ -1,7 +1,6 @@
 package io.oneheap.runtime;
 
 import io.oneheap.UnshareableException;
-
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Slots;

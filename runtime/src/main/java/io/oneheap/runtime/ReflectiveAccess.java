@@ -106,7 +106,7 @@ public final class ReflectiveAccess {
 
   /** A tool that copies every field must not give the copy its original's handle, or erase one. */
   static boolean isHandleField(Field field) {
-    return field.getType() == Handle.class;
+    return field.isSynthetic() && field.getName().equals(Woven.STATE_FIELD);
   }
 
   private static @Nullable Handle handleOf(Field field, @Nullable Object target) {

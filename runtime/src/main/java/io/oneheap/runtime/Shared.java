@@ -32,9 +32,12 @@ public final class Shared {
     return entry == null ? null : entry.handle();
   }
 
-  /** Does {@link #handleOf} faster for an atomic. It takes no lock, and uses no atomic scalar. */
-  public static @Nullable Handle handleOfAtomic(Object atomic) {
-    Identities.Entry entry = Identities.lookUp(atomic);
+  /**
+   * Does {@link #handleOf} faster for an atomic or a set. It takes no lock, and uses no atomic
+   * scalar.
+   */
+  public static @Nullable Handle handleByIdentity(Object object) {
+    Identities.Entry entry = Identities.lookUp(object);
     return entry == null ? null : entry.handle();
   }
 

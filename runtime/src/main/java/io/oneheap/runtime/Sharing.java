@@ -58,6 +58,7 @@ final class Sharing {
         images.add(member.kind.image(member.instance, values.get(i)));
         node.define(member.handle(), images.get(i));
       }
+      Maker.revokeOthers(members);
       lockedElsewhere = Carryover.around(members, this::attach, this::checkUnchanged);
     }
     try {

@@ -12,6 +12,9 @@ public @interface Woven {
   String GETTER_PREFIX = "oneheap$get$";
   String SETTER_PREFIX = "oneheap$set$";
 
+  /** Holds the handle of a shared instance, and until then its {@link Maker} or null. */
+  String STATE_FIELD = "oneheap$state";
+
   /** A static flag, set before the first instance of the class or of a subclass is shared. */
   String IN_USE_FIELD = "oneheap$inUse";
 

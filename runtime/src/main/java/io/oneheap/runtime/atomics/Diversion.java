@@ -39,7 +39,7 @@ public final class Diversion {
 
   /** Every atomic in the JVM asks this, also in the JDK's schedulers, so it never waits. */
   public static boolean diverts(Object atomic) {
-    return Shared.handleOfAtomic(atomic) != null && BYPASSING.get() == null;
+    return Shared.handleByIdentity(atomic) != null && BYPASSING.get() == null;
   }
 
   /**
@@ -59,7 +59,7 @@ public final class Diversion {
                   + " lost. Share an object before other threads use it.")
               .formatted(method, kind.name()));
     }
-    Handle handle = requireNonNull(Shared.handleOfAtomic(atomic));
+    Handle handle = requireNonNull(Shared.handleByIdentity(atomic));
     return kind.call(handle, method, call[3], call[4]);
   }
 

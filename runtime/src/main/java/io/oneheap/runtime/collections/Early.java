@@ -3,6 +3,7 @@ package io.oneheap.runtime.collections;
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.JdkInternals;
+import io.oneheap.runtime.Maker;
 import io.oneheap.runtime.Shared;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Method;
@@ -58,14 +59,14 @@ final class Early {
    * Follows a write. The sharer sets the backing and then compares the contents, so with a fence on
    * each side one of the two sees the other.
    */
-  static void fence() {
-    if (fencing) {
+  static void fence(@Nullable Object maker) {
+    if (fencing && !Maker.exempts(maker)) {
       VarHandle.fullFence();
     }
   }
 
   static void requirePlainAfterWrite(Shell shell) {
-    fence();
+    fence(shell.oneheapMaker());
     requirePlain(shell);
   }
 

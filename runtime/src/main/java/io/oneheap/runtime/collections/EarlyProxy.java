@@ -104,7 +104,7 @@ final class EarlyProxy implements InvocationHandler {
     }
     Object result = Calls.invoke(plain, call, arguments);
     Class<?> type = call.getReturnType();
-    Early.fence();
+    Early.fence(null);
     if (shell.oneheapBacking() != null) {
       throw Early.sharedDuring(call.getDeclaringClass().getSimpleName() + "." + call.getName());
     } else if (result == null) {

@@ -30,8 +30,9 @@ public final class Peers {
 
   /** Returns what a shared collection forwards to, or null for anything else. */
   public static @Nullable Object backingOf(@Nullable Object collection) {
-    if (collection instanceof Shell shell) {
-      return shell.oneheapBacking();
+    // A test for an interface that fails is slow, so the sets, which are never shells, come first.
+    if (!isSet(collection)) {
+      return collection instanceof Shell shell ? shell.oneheapBacking() : null;
     }
     Handle handle = handleOfSet(collection);
     if (handle == null) {
@@ -42,10 +43,8 @@ public final class Peers {
 
   /** Returns an object whose private state is right: this one, or a copy if it is shared. */
   public static @Nullable Object readable(@Nullable Object peer) {
-    if (peer instanceof Shell shell) {
-      return shell instanceof EnumMap && shell.oneheapBacking() != null
-          ? shell.writeReplace()
-          : peer;
+    if (peer instanceof EnumMap && peer instanceof Shell shell) {
+      return shell.oneheapBacking() != null ? shell.writeReplace() : peer;
     }
     Handle handle = handleOfSet(peer);
     if (handle == null) {
@@ -57,7 +56,7 @@ public final class Peers {
   /** Follows a use of a collection's private state, and throws if that was no longer its state. */
   public static void requirePlain(Object collection, boolean written) {
     if (written) {
-      Early.fence();
+      Early.fence(null);
     }
     if (backingOf(collection) != null) {
       throw Early.outdated();
@@ -65,6 +64,10 @@ public final class Peers {
   }
 
   private static @Nullable Handle handleOfSet(@Nullable Object object) {
-    return object instanceof EnumSet || object instanceof BitSet ? Shared.handleOf(object) : null;
+    return object != null && isSet(object) ? Shared.handleByIdentity(object) : null;
+  }
+
+  private static boolean isSet(@Nullable Object object) {
+    return object instanceof EnumSet || object instanceof BitSet;
   }
 }

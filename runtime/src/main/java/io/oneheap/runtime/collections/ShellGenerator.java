@@ -14,6 +14,7 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.V17;
 
+import io.oneheap.runtime.Maker;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
@@ -57,6 +58,7 @@ final class ShellGenerator {
   private static final Type METHOD = Type.getType(Method.class);
   private static final Type METHODS = Type.getType(Method[].class);
   private static final String BACKING = "backing";
+  private static final String MAKER = "maker";
   private static final String SUBSTITUTE = "substitute";
   private static final String PROXIED = "proxied";
   private static final String UNGUARDED = "unguardedView";
@@ -108,12 +110,16 @@ final class ShellGenerator {
     out.visit(V17, ACC_PUBLIC | ACC_FINAL, name, signature(), parent, interfaces);
     int access = ACC_PRIVATE | ACC_TRANSIENT | ACC_VOLATILE;
     out.visitField(access, BACKING, OBJECT.getDescriptor(), null, null);
-    out.visitField(access, UNGUARDED, "Z", null, null);
+    if (substitute.isConcurrent()) {
+      out.visitField(access, UNGUARDED, "Z", null, null);
+    } else {
+      out.visitField(ACC_PRIVATE | ACC_TRANSIENT, MAKER, OBJECT.getDescriptor(), null, null);
+    }
     out.visitField(ACC_STATIC, SUBSTITUTE, OBJECT.getDescriptor(), null, null);
     out.visitField(ACC_STATIC, PROXIED, METHODS.getDescriptor(), null, null);
     for (Constructor<?> constructor : plainType.getConstructors()) {
       String descriptor = Type.getConstructorDescriptor(constructor);
-      define("<init>", descriptor, code -> callSuper(code, "<init>", descriptor));
+      define("<init>", descriptor, code -> construct(code, descriptor));
     }
     Set<String> written = new HashSet<>();
     for (Method method : plainType.getMethods()) {
@@ -126,6 +132,15 @@ final class ShellGenerator {
     // Serializes as the JDK's class, which needs no agent to read.
     define("writeReplace", "()Ljava/lang/Object;", code -> copy(code, plain));
     return out.toByteArray();
+  }
+
+  private void construct(GeneratorAdapter code, String descriptor) {
+    if (!substitute.isConcurrent()) {
+      code.loadThis();
+      call(code, INVOKESTATIC, Type.getType(Maker.class), "current", "()Ljava/lang/Object;");
+      code.putField(self, MAKER, OBJECT);
+    }
+    callSuper(code, "<init>", descriptor);
   }
 
   private boolean needsOverride(Method method) {
@@ -156,9 +171,16 @@ final class ShellGenerator {
         "oneheapHasUnguardedView",
         "()Z",
         code -> {
-          code.loadThis();
-          code.getField(self, UNGUARDED, Type.BOOLEAN_TYPE);
+          if (substitute.isConcurrent()) {
+            code.loadThis();
+            code.getField(self, UNGUARDED, Type.BOOLEAN_TYPE);
+          } else {
+            code.push(false);
+          }
         });
+    if (!substitute.isConcurrent()) {
+      define("oneheapMaker", getter, this::loadMaker);
+    }
     String iterator = "()Ljava/util/Iterator;";
     define(
         "oneheapIteratePlain",
@@ -236,7 +258,8 @@ final class ShellGenerator {
   private void checkStillPlain(GeneratorAdapter code, Method method, Label redo) {
     Label stillPlain = new Label();
     if (Early.mayWrite(method) && !substitute.isConcurrent()) {
-      call(code, INVOKESTATIC, Type.getType(Early.class), "fence", "()V");
+      loadMaker(code);
+      call(code, INVOKESTATIC, Type.getType(Early.class), "fence", "(Ljava/lang/Object;)V");
     }
     loadBacking(code);
     code.ifNull(stillPlain);
@@ -328,6 +351,11 @@ final class ShellGenerator {
     String descriptor = Type.getMethodDescriptor(OBJECT, SHELL, Type.getType(Class.class));
     call(code, INVOKESTATIC, Type.getType(Blanks.class), "copy", descriptor);
     code.checkCast(into);
+  }
+
+  private void loadMaker(GeneratorAdapter code) {
+    code.loadThis();
+    code.getField(self, MAKER, OBJECT);
   }
 
   private void loadBacking(GeneratorAdapter code) {

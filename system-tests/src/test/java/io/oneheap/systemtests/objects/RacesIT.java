@@ -17,6 +17,9 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -170,8 +173,36 @@ class RacesIT extends TwoNodes {
             });
   }
 
-  /** Writes 1, 2, 3 and so on, each of which must read back, until the object has been shared. */
+  /** A maker has no fence. There are enough makers here for the node to stop exempting them. */
+  @Test
+  void aWriteByTheThreadThatMadeTheObject() {
+    share(Box::new)
+        .on(
+            bob,
+            root -> {
+              root.set(new Box(new ArrayList<>()));
+              for (int round = 0; round < 2 * ROUNDS; round++) {
+                ExecutorService maker = Executors.newSingleThreadExecutor();
+                if (round % 2 == 0) {
+                  Box box = maker.submit(() -> new Box(0)).get();
+                  race(maker, root, box, value -> box.value = value, () -> (int) box.value);
+                } else {
+                  List<Integer> list = maker.submit(() -> new ArrayList<>(List.of(0))).get();
+                  race(maker, root, list, value -> list.set(0, value), () -> list.get(0));
+                }
+                maker.shutdown();
+              }
+            });
+  }
+
   private static void race(Box root, Object object, IntConsumer write, IntSupplier read)
+      throws Exception {
+    race(task -> new Thread(task).start(), root, object, write, read);
+  }
+
+  /** Writes 1, 2, 3 and so on, each of which must read back, until the object has been shared. */
+  private static void race(
+      Executor thread, Box root, Object object, IntConsumer write, IntSupplier read)
       throws Exception {
     AtomicBoolean stop = new AtomicBoolean();
     CountDownLatch started = new CountDownLatch(1);
@@ -192,7 +223,7 @@ class RacesIT extends TwoNodes {
               }
               return read.getAsInt() == last;
             });
-    new Thread(writer).start();
+    thread.execute(writer);
     started.await();
     boolean sharerWasTold = false;
     try {
