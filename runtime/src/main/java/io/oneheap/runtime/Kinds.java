@@ -170,7 +170,7 @@ final class Kinds {
     if (remedy != null) {
       return remedy;
     } else if (type.isHidden()) {
-      return "A lambda or other hidden class can be shared only if it is a Comparator, a Function, or a ToIntFunction or its kin,"
+      return "A lambda can be shared only if it is a Comparator, a Function, or a ToIntFunction or its kin,"
           + " in the agent's packages. Use a named class or an enum, or mark the field transient.";
     } else if (isJdk(type)) {
       return "OneHeap does not track this JDK class. If it is immutable, call Heap.registerValue. If not, keep its data in a class of your own, or mark"
