@@ -134,7 +134,7 @@ final class Thrown {
     for (Class<?> each = type; each != Throwable.class; each = each.getSuperclass()) {
       int left = Modifier.STATIC | (isJdk(each.getName()) ? Modifier.TRANSIENT : 0);
       for (Field field : each.getDeclaredFields()) {
-        if ((field.getModifiers() & left) == 0) {
+        if ((field.getModifiers() & left) == 0 && !ReflectiveAccess.isHandleField(field)) {
           fields.add(field);
         }
       }
