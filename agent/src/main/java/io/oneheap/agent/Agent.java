@@ -21,20 +21,27 @@ public final class Agent {
       throws Throwable {
     try {
       Packages packages = Packages.fromAgentOptions(options);
-      Thread warmer = new Thread(new Weaver(packages)::warmUp, "oneheap-warm-up");
-      warmer.setDaemon(true);
-      warmer.start();
+      WovenLibraries libraries = new WovenLibraries();
+      Weaver weaver = new Weaver(packages, libraries);
+      inBackground(new CacheFile(libraries, String.valueOf(options)), "oneheap-cache");
+      inBackground(weaver::warmUp, "oneheap-warm-up");
       Lookup insider = insider(instrumentation);
       Retransformer retransformer = new Retransformer(instrumentation);
       Installation installation = Installation.install(packages, insider, retransformer);
       Bridge.define();
       installation.leaveAtExit();
-      retransformer.start(new Transformer(installation, instrumentation));
+      retransformer.start(new Transformer(installation, instrumentation, weaver));
     } catch (HeapSetupException e) {
       // An exception from here would bury the message under the JVM's own crash report.
       System.err.println(e.getMessage());
       System.exit(1);
     }
+  }
+
+  private static void inBackground(Runnable work, String name) {
+    Thread thread = new Thread(work, name);
+    thread.setDaemon(true);
+    thread.start();
   }
 
   private static Lookup insider(Instrumentation instrumentation)

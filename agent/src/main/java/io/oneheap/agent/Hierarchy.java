@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -25,6 +26,7 @@ final class Hierarchy {
   /** A hidden class may have the name of another, so its outline stays out of the cache. */
   private @Nullable Outline own;
 
+  private final Map<String, Long> consulted = new HashMap<>();
   private String libraryName = "";
   private byte[] libraryFile = {};
   private Set<String> ownNatives = Set.of();
@@ -143,6 +145,16 @@ final class Hierarchy {
     return keepsMembers;
   }
 
+  /** Returns the checksums of the class files that a library's weaving has depended on. */
+  Map<String, Long> consulted() {
+    return Map.copyOf(consulted);
+  }
+
+  /** Returns 0 for a class that cannot be found. */
+  long checksumOf(String name) {
+    return outline(name).map(Outline::checksum).orElse(0L);
+  }
+
   boolean isForLibrary() {
     return forLibrary;
   }
@@ -160,7 +172,11 @@ final class Hierarchy {
     if (!cache.containsKey(name)) {
       cache.putIfAbsent(name, read(name));
     }
-    return cache.getOrDefault(name, Optional.empty());
+    Optional<Outline> outline = cache.getOrDefault(name, Optional.empty());
+    if (forLibrary && !name.equals(libraryName) && !name.startsWith("java/")) {
+      consulted.put(name, outline.isPresent() ? outline.get().checksum() : 0);
+    }
+    return outline;
   }
 
   private Optional<Outline> read(String name) {

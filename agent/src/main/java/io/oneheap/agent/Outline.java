@@ -26,7 +26,8 @@ record Outline(
     Reach reach,
     int access,
     List<FieldNode> fields,
-    Map<String, Integer> methods) {
+    Map<String, Integer> methods,
+    long checksum) {
 
   static Outline of(byte[] classFile, Reach reach) {
     ClassNode node = new ClassNode();
@@ -39,7 +40,8 @@ record Outline(
         node.access,
         node.fields,
         node.methods.stream()
-            .collect(Collectors.toMap(each -> each.name + each.desc, each -> each.access)));
+            .collect(Collectors.toMap(each -> each.name + each.desc, each -> each.access)),
+        Checksum.of(classFile));
   }
 
   boolean isInterface() {

@@ -26,10 +26,10 @@ final class Transformer implements ClassFileTransformer {
   /** The classes that came through here, until the early ones have been told from them. */
   private volatile @Nullable Set<String> seen = ConcurrentHashMap.newKeySet();
 
-  Transformer(Installation installation, Instrumentation instrumentation) {
+  Transformer(Installation installation, Instrumentation instrumentation, Weaver weaver) {
     this.installation = installation;
     this.instrumentation = instrumentation;
-    this.weaver = new Weaver(installation.packages());
+    this.weaver = weaver;
     // What sends the agent's own classes away is linked now. Once one of those were loading, that
     // would be a circularity, which the JVM remembers.
     if (!Reach.isNeverWoven(Type.getInternalName(Transformer.class))) {

@@ -27,11 +27,13 @@ final class Weaver {
           "java/util/Locale");
 
   private final Packages packages;
+  private final WovenLibraries libraries;
   private final Set<String> early = ConcurrentHashMap.newKeySet();
   private final Map<ClassLoader, Map<String, Optional<Outline>>> outlines =
       Collections.synchronizedMap(new WeakHashMap<>());
 
-  Weaver(Packages packages) {
+  Weaver(Packages packages, WovenLibraries libraries) {
+    this.libraries = libraries;
     this.packages = packages;
   }
 
@@ -42,8 +44,20 @@ final class Weaver {
 
   /** Weaves a class as it loads. Like the other two, it returns null if nothing changes. */
   byte @Nullable [] weave(@Nullable ClassLoader loader, String name, byte[] classFile) {
+    long checksum = Checksum.of(classFile);
+    Hierarchy library = hierarchy(loader, Reach.LIBRARY, false);
+    WovenLibraries.Entry known = loader == null ? null : libraries.find(checksum, library);
+    if (known != null) {
+      return known.woven().length == 0 ? null : known.woven();
+    }
     Reach reach = Reach.of(packages, name, classFile);
-    if (reach == Reach.INSTANCES && loader == null) {
+    if (reach == Reach.LIBRARY && loader != null) {
+      byte[] woven = weave(loader, classFile, library);
+      libraries.add(
+          checksum,
+          new WovenLibraries.Entry(library.consulted(), woven == null ? new byte[0] : woven));
+      return woven;
+    } else if (reach == Reach.INSTANCES && loader == null) {
       throw new UnweavableException(
           "it is in the agent's packages, but on the boot class path. Move it to the class path");
     }
@@ -84,16 +98,20 @@ final class Weaver {
     }
     // The boot loader sees no class of the named packages, and so none of their fields.
     Reach reach = loader == null ? Reach.LIBRARY : wanted;
-    Hierarchy hierarchy = hierarchy(loader, reach, keepsMembers);
+    return weave(loader, classFile, hierarchy(loader, reach, keepsMembers));
+  }
+
+  private static byte @Nullable [] weave(
+      @Nullable ClassLoader loader, byte[] classFile, Hierarchy hierarchy) {
     ClassReader reader = new ClassReader(classFile);
     byte[] woven =
-        reach == Reach.LIBRARY
+        hierarchy.isForLibrary()
             ? Objects.requireNonNullElse(
                 LibraryWeaver.weave(classFile, reader, hierarchy), classFile)
             : new ClassWeaver(
                     hierarchy, hierarchy.outlineOfLoading(reader.getClassName(), classFile))
                 .weave(classFile);
-    if (!keepsMembers && Survey.hasNativeToWrap(reader)) {
+    if (!hierarchy.keepsMembers() && Survey.hasNativeToWrap(reader)) {
       woven = NativeWeaver.weave(woven, hierarchy);
     }
     if (loader == null && woven != classFile) {

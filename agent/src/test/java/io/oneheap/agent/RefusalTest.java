@@ -76,7 +76,8 @@ class RefusalTest {
     byte[] truncated = {(byte) 0xCA, (byte) 0xFE, (byte) 0xBA, (byte) 0xBE, 0, 0, 0, 61};
     ClassLoader loader = getClass().getClassLoader();
     byte[] result =
-        new Transformer(installation, null)
+        new Transformer(
+                installation, null, new Weaver(installation.packages(), new WovenLibraries()))
             .transform(loader.getUnnamedModule(), loader, "org/odd/Cart", null, null, truncated);
     assertThat(result).isNotEmpty().containsOnly(0);
   }

@@ -24,7 +24,7 @@ final class WeavingLoader extends ClassLoader {
   WeavingLoader(String packageName, String named, UnaryOperator<byte[]> beforeWeaving) {
     super(WeavingLoader.class.getClassLoader());
     this.prefix = packageName + ".";
-    this.weaver = new Weaver(Packages.fromAgentOptions("packages=" + named));
+    this.weaver = new Weaver(Packages.fromAgentOptions("packages=" + named), new WovenLibraries());
     this.beforeWeaving = beforeWeaving;
   }
 

@@ -36,9 +36,11 @@ class AgentCost {
 
   @Test
   void start() throws Exception {
+    Map<String, List<String>> variants = variants("com.shop");
+    variants.put("agent, no cache", List.of(variants.get("agent").get(0), "-Duser.home=none"));
     compare(
         "Spring Boot start",
-        variants("com.shop"),
+        variants,
         options -> {
           long start = System.nanoTime();
           assertThat(java(options, "-jar", System.getProperty("boot.jar"))).contains("closed");
@@ -56,7 +58,7 @@ class AgentCost {
         variants.put(
             name + ", sharing", List.of(agent, "-Doneheap.servers=" + servers.addresses()));
       }
-      for (String program : System.getProperty("programs", "json,report,compile").split(",")) {
+      for (String program : System.getProperty("programs", "json,report,bits,compile").split(",")) {
         Set<String> answers = new HashSet<>();
         compare(program, variants, options -> work(program, options, answers));
         assertThat(answers).hasSize(1);
@@ -124,7 +126,9 @@ class AgentCost {
     List<String> command = new ArrayList<>(List.of(JVM.java().toString()));
     command.addAll(JVM.plusOptions(options).options());
     command.addAll(List.of(program));
-    Process process = new ProcessBuilder(command).redirectErrorStream(true).start();
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().remove("XDG_CACHE_HOME");
+    Process process = builder.start();
     String output = new String(process.getInputStream().readAllBytes(), UTF_8);
     assertThat(process.waitFor()).as(output).isZero();
     return output.strip();

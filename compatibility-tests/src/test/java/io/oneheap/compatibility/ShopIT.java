@@ -13,6 +13,7 @@ import java.nio.file.FileSystem;
 import java.nio.file.FileSystems;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -52,6 +53,19 @@ class ShopIT {
     assertVisit(1, java("packaged", List.of(AGENT), "-cp", CLASS_PATH, Visitor.class.getName()));
     assertVisit(2, java("packaged", List.of(AGENT), "-jar", System.getProperty("boot.jar")));
     assertVisit(3, deploy("packaged", war()));
+  }
+
+  @Test
+  void aLaterStartTakesItsLibrariesFromTheCache(@TempDir Path home) throws Exception {
+    List<String> options = List.of(AGENT, "-Duser.home=" + home);
+    assertVisit(1, java("cached", options, "-jar", System.getProperty("boot.jar")));
+    Path file;
+    try (Stream<Path> files = Files.list(home.resolve(".cache/oneheap/woven"))) {
+      file = files.findAny().orElseThrow();
+    }
+    FileTime written = Files.getLastModifiedTime(file);
+    assertVisit(2, java("cached", options, "-jar", System.getProperty("boot.jar")));
+    assertThat(Files.getLastModifiedTime(file)).isEqualTo(written);
   }
 
   @Test
@@ -163,8 +177,9 @@ class ShopIT {
     command.addAll(jvm.options());
     command.addAll(List.of(program));
     Path log = Files.createTempFile(directory, shop, ".log");
-    Process process =
-        new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile()).start();
+    ProcessBuilder builder = new ProcessBuilder(command).redirectErrorStream(true);
+    builder.environment().remove("XDG_CACHE_HOME");
+    Process process = builder.redirectOutput(log.toFile()).start();
     boolean ended = process.waitFor(3, TimeUnit.MINUTES);
     process.destroyForcibly();
     assertThat(ended).as("ended in time after:%n%s", Files.readString(log)).isTrue();
