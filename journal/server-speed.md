@@ -18,7 +18,7 @@ table of followers. The network threads spent half of their time waking other th
 
 | Bottleneck | Change |
 |---|---|
-| A saved batch woke 11 threads in turn | The core's thread reads the sockets, and any thread may write one. Now it wakes 6 |
+| A saved batch woke 11 threads in turn | The core's thread reads the sockets, and any thread may write one. Now it wakes 5 |
 | A write costs 10 to 20 µs, mostly to wake its reader | The core does the first two of a pass, and other threads the rest |
 | New records waited while old ones were applied | A pass sends and writes its block first |
 | Three forces on one disk take 235 µs, and two 141 µs | The second mirror gets its blocks once a millisecond |
