@@ -32,6 +32,7 @@ final class Feed {
   private long forced;
 
   private boolean good;
+  private long startNanos;
   private long progressNanos;
 
   /** When it last had nothing to send, or sent. */
@@ -83,6 +84,7 @@ final class Feed {
     Optional<Point> shared =
         log.history().lastShared(follow.ends()).filter(point -> point.position() >= log.start());
     progressNanos = context.timing().nowNanos();
+    startNanos = progressNanos;
     if (shared.isPresent()) {
       forced = shared.get().position();
       reader = log.reader(forced);
@@ -148,7 +150,9 @@ final class Feed {
 
   private @Nullable Block next() {
     if (snapshot != null) {
-      return snapshot.poll();
+      double seconds = context.timing().since(startNanos) / 1e9;
+      boolean due = snapshot.doneBytes() <= seconds * context.settings().snapshotBytesPerSecond();
+      return due ? snapshot.poll() : null;
     }
     return reader == null ? null : storage.log.poll(reader, storage.log.end());
   }

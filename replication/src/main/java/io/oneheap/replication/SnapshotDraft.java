@@ -3,8 +3,10 @@ package io.oneheap.replication;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.replication.disk.Disk;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.function.Consumer;
 
 /**
@@ -12,6 +14,8 @@ import java.util.function.Consumer;
  * when all of it is on disk, so the old state stands until the new is complete.
  */
 final class SnapshotDraft {
+  private static final int WRITE_BYTES = 512 << 10;
+
   private enum Stage {
     OPEN,
     COMMITTING,
@@ -24,7 +28,7 @@ final class SnapshotDraft {
   private final String draft;
   private final Point point;
   private final Consumer<SnapshotFile> committed;
-  private final List<Block> waiting = new ArrayList<>();
+  private final Queue<Block> waiting = new ArrayDeque<>();
   private Stage stage = Stage.OPEN;
   private long addedBytes;
   private long forcedBytes;
@@ -103,12 +107,14 @@ final class SnapshotDraft {
     }
   }
 
-  // Each write is forced, since one large force at the end would stall the log's small ones.
+  // Each write is small and is forced, since a large force would stall the log's small ones.
   private void write() {
-    List<Block> blocks = List.copyOf(waiting);
+    List<Block> blocks = new ArrayList<>();
+    while (!waiting.isEmpty() && waiting.element().position() - forcedBytes < WRITE_BYTES) {
+      blocks.add(waiting.remove());
+    }
     long offset = Preamble.BYTES + forcedBytes;
-    long end = addedBytes;
-    waiting.clear();
+    long end = blocks.get(blocks.size() - 1).end();
     writing = true;
     submit(
         directory -> {
