@@ -51,6 +51,27 @@ changes above, and before neighbours and followers were looked up in groups.
 - A second writing thread was kept for stripes with hundreds of nodes. That case was not measured.
 - Spinning gained nothing, and took 84% of a core.
 
+## Where it ended
+
+The goal was missed. On a machine like the one above, the finished server carried 219,066 and 205,570
+requests/s, with a p99 of 7.3 ms, against 176,962 for `7898a5a` between those runs. On the development
+machine, which other work shared, it carried 283,285; with every session travelling whole, the server had
+carried 202,214 there before. The active's thread is the limit, at 3.4 to 4.7 µs a request:
+
+| On the active's thread | Share |
+|---|---|
+| Locks, and sending the copies that come with a grant | 26% |
+| Changing the objects | 18% |
+| System calls, and waking other threads | about 17% |
+| Loading the objects that batches will change | 12% |
+| Invalidations and histories | 11% |
+
+- The overwrite in place took the store's share from 20.5% to 18%. We had expected twice that gain.
+- That thread is nearly always busy even at 150,000 requests/s, since a lighter load makes shorter passes.
+  A save then takes 1 to 2 ms. So 8 nodes of 32 threads are bound by latency: they made about 100,000
+  requests/s with their cores half idle.
+- No one item is left to remove. The next step is more stripes on the same cores.
+
 ## Forcing
 
 A C loop appended 8 KB to files filled with zeros. The table gives the median in µs.
@@ -73,3 +94,26 @@ suspected. Refusing such batches would break programs that work. Applying in sli
 reader of the store to wait, which is what one long pass does anyway. So another thread says `Busy` for
 a server in a long pass. The active also tells the mirrors that the batch is saved before it applies it,
 or they would stall the log a second time.
+
+## Snapshots and catching up
+
+The generator offered 150,000 requests/s, on the shared development machine, and a mirror was wiped. It had
+1.1 GB to fetch. All three servers share one disk there.
+
+| The snapshot is | p99 of a 15 s run | In step after |
+|---|---|---|
+| Sent as fast as it goes, and forced up to 8 MiB at a time | 14.4 ms | 10.1 s |
+| Sent at 200 MiB/s, and forced 512 KiB at a time | 8.4 ms | over 13 s; 12.0 s in a second run |
+
+The second was kept. A second without a catch-up had a p99 of 2 to 6 ms, and most seconds with one 4 to
+10 ms. The second of the wipe itself still reaches 26 to 32 ms, and one other reached 40 ms.
+
+A snapshot's chunks went from 1 MB to 128 KB, since requests wait while one is made. With a snapshot of
+220 MB every 20 s or so, the p99 of single seconds ranged from 4 to 17 ms, around a median of 6.
+
+## Failover
+
+At 50,000 requests/s on real nodes, the slowest request in the second of a killed active took 0.44 s, and
+the backlog then grew to 0.85 s. Near their capacity, nodes serve about half their rate for 4 s or more
+afterwards. The likely cause is that a new active follows no copy, so a node asks again for each on its
+first use. Nothing was built for that.
