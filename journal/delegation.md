@@ -75,3 +75,24 @@ Those nodes shared their cores. Once each had its own, waking in a chain gained 
 against 139,200), so it was dropped. What remains is that a caller which is about to sleep writes for
 itself if the node has sent nothing for 1 ms. A busy node seldom meets that case. On `booking`, five
 such variants were within 7% of their mean and in no order, so that run could not tell them apart.
+
+That change first went in with a lost wake-up. The caller's own write could park for the node's
+mutex, and so use up the wake-up that was meant for its grant. The simulator runs no real threads, and
+the tests passed; it showed as a hang in `booking`. The caller now looks again after writing.
+
+## Against the targets
+
+Neither target is met. These runs are on a quiet 32-core EPYC VM, with the servers on 8 cores.
+
+| `hot`, delegated | Target | Calls a second | p99, ms |
+|---|---|---|---|
+| 8 nodes x 25 threads, three runs | 200,000 | 69,900, 101,800, 104,000 | 11.1, 5.8, 5.6 |
+| x 50 and x 100, in the first of those runs | | 101,100 and 153,400 | 12.5 and 12.9 |
+| 200 nodes on 12 cores, 50,000 offered | p99 under 10 ms | 48,600 | 229 |
+| 200 nodes on 24 cores, 50,000 offered | p99 under 10 ms | 49,700 | 28 |
+| 200 nodes x 8 threads on 12 and on 24 cores, closed loop | | 54,300 and 81,100 | 46 and 31 |
+
+The shared Xeon machine gave 117,000 to 150,000 with 25 threads, and 305,000 with 100. With 8 nodes
+the limit is a call's latency, of which the save is most. With 200 it is the nodes' CPU: so many JVMs
+on so few cores take 200 to 550 µs a call, against 30. The lock never moved in any of these runs. Two
+hundred nodes on machines of their own were not measured.
