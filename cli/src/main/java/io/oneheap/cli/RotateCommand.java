@@ -1,5 +1,6 @@
 package io.oneheap.cli;
 
+import io.oneheap.settings.Setting;
 import io.oneheap.cluster.CredentialFiles;
 import io.oneheap.server.ClusterOptions;
 import io.oneheap.settings.SettingsException;
@@ -40,7 +41,7 @@ final class RotateCommand extends Subcommand {
     CredentialFiles files = new CredentialFiles(directory);
     switch (step) {
       case "certificates" -> {
-        files.renew(cluster.servers(), life.get(this));
+        files.renew(cluster.settings().require(Setting.SERVERS, "--servers"), life.get(this));
         print("Each role has a new key and certificate.");
       }
       case "add-authority" -> {
