@@ -38,7 +38,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   private final Listener listener;
   private final Executor writer;
   private final Security security;
-  private final Executor handshakes;
+  private final Handshakers handshakes;
   private final AtomicReference<@Nullable Failure> failure = new AtomicReference<>();
   private volatile String host = "";
   private volatile @Nullable Party certified;
@@ -50,7 +50,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** The socket is written by tasks given to {@code writer}, on any thread. */
   SocketConnection(
-      EventLoop loop, Listener listener, Executor writer, Security security, Executor handshakes) {
+      EventLoop loop,
+      Listener listener,
+      Executor writer,
+      Security security,
+      Handshakers handshakes) {
     this.security = security;
     this.handshakes = handshakes;
     this.loop = loop;

@@ -32,11 +32,10 @@ import java.util.concurrent.TimeUnit;
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class SocketNetwork implements Network, AutoCloseable {
   private static final long CLOSE_SECONDS = 2;
-  private static final int HANDSHAKERS = 2;
 
   private final EventLoopGroup loops;
   private final ExecutorService resolver;
-  private final ExecutorService handshakes;
+  private final Handshakers handshakes;
   private final Security security;
 
   public SocketNetwork(String threadName, int threads) {
@@ -45,9 +44,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
 
   public SocketNetwork(String threadName, int threads, Security security) {
     this.security = security;
-    handshakes =
-        Executors.newFixedThreadPool(
-            HANDSHAKERS, new DefaultThreadFactory(threadName + "-tls", true));
+    handshakes = new Handshakers(threadName + "-tls");
     loops =
         new MultiThreadIoEventLoopGroup(
             threads, new DefaultThreadFactory(threadName, true), NioIoHandler.newFactory());
@@ -115,7 +112,7 @@ public final class SocketNetwork implements Network, AutoCloseable {
       return;
     }
     resolver.shutdownNow();
-    handshakes.shutdownNow();
+    handshakes.close();
     boolean onOwnThread = false;
     for (EventExecutor loop : loops) {
       onOwnThread |= loop.inEventLoop();

@@ -12,7 +12,6 @@ import io.netty.handler.codec.ByteToMessageDecoder;
 import io.oneheap.protocol.net.Party;
 import java.nio.ByteBuffer;
 import java.util.List;
-import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLEngineResult;
@@ -54,7 +53,7 @@ final class TlsLayer extends ByteToMessageDecoder {
 
   private final Security security;
   private final boolean dialled;
-  private final Executor helpers;
+  private final Handshakers helpers;
   private final Owner owner;
   private volatile @Nullable SSLEngine engine;
   private volatile @Nullable Party peer;
@@ -63,8 +62,9 @@ final class TlsLayer extends ByteToMessageDecoder {
   // Only the loop uses these.
   private boolean helped = true;
   private boolean secured;
+  private long steps;
 
-  TlsLayer(Security security, boolean dialled, Executor helpers, Owner owner) {
+  TlsLayer(Security security, boolean dialled, Handshakers helpers, Owner owner) {
     this.security = security;
     this.dialled = dialled;
     this.helpers = helpers;
@@ -205,6 +205,7 @@ final class TlsLayer extends ByteToMessageDecoder {
           }
         };
     helpers.execute(
+        steps++,
         () -> {
           try {
             if (isLive(context)) {
