@@ -1,8 +1,8 @@
 package io.oneheap.cli;
 
-import io.oneheap.settings.Setting;
 import io.oneheap.cluster.CredentialFiles;
 import io.oneheap.server.ClusterOptions;
+import io.oneheap.settings.Setting;
 import io.oneheap.settings.SettingsException;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;

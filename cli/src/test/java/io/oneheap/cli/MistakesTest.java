@@ -33,6 +33,12 @@ class MistakesTest {
           up --dir DIR --capacity lots             | 2 | a size
           down --dir DIR                           | 1 | holds no cluster
           status --servers nonsense                | 2 | host:port
+          status --config DIR/absent               | 2 | does not exist
+          status --credentials DIR                 | 2 | operator.pem does not exist
+          init                                     | 2 | Give --servers
+          init --servers a:1,b:1 --config DIR/c    | 2 | three servers
+          rotate certificates                      | 2 | names credentials
+          rotate all --credentials DIR             | 2 | add-authority
           recover --dir DIR                        | 1 | --accept-data-loss
           bench nonsense                           | 2 | booking
           bench booking --stripes 4                | 2 | one stripe
@@ -77,7 +83,7 @@ class MistakesTest {
   private void assertFails(String command, int exitCode, String explanation) {
     String[] arguments =
         Stream.of(command.split(" "))
-            .map(word -> word.equals("DIR") ? directory.toString() : word)
+            .map(word -> word.replace("DIR", directory.toString()))
             .toArray(String[]::new);
     StringWriter err = new StringWriter();
     int actual = OneHeapCommand.commandLine().setErr(new PrintWriter(err)).execute(arguments);

@@ -4,7 +4,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
 import io.oneheap.systemtests.harness.Program;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +41,17 @@ class BenchIT {
     assertThat(result.get("errors").getAsLong()).isZero();
     assertThat(result.get("handOffsPerSecond").getAsDouble()).isPositive();
     assertThat(result.get("acquisitionsPerSecond")).isEqualTo(result.get("requestsPerSecond"));
+  }
+
+  @Test
+  void aRunCanUseTls() throws IOException {
+    bench("hot --tls --keep --seconds 1 --warm-up 0");
+
+    try (Stream<Path> runs = Files.list(scratch)) {
+      assertThat(runs.findAny().orElseThrow().resolve("server-0.log"))
+          .content()
+          .contains("with TLS");
+    }
   }
 
   @Test

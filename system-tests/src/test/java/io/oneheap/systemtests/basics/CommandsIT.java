@@ -99,6 +99,20 @@ class CommandsIT {
     assertThat(grown.err()).contains("holds a cluster of 1");
   }
 
+  @Test
+  void aClusterKeepsItsDataWhenItTakesUpTls() {
+    oneheap("up", "--dir", DIR, "--port", Integer.toString(port), "--servers", "1").succeeded();
+    String heap = field(status(), "heap").get(0);
+    assertThat(oneheap("up", "--dir", DIR, "--tls").err()).contains("`oneheap down` first");
+    oneheap("down", "--dir", DIR).succeeded();
+
+    assertThat(oneheap("up", "--dir", DIR, "--tls").succeeded().out())
+        .contains("-Doneheap.config=");
+    assertThat(oneheap("status", "--json", "--config", DIR + "/oneheap.conf").succeeded().out())
+        .contains(heap);
+    assertThat(oneheap("status", "--servers", address).out()).contains("it uses TLS");
+  }
+
   private Outcome oneheap(String... arguments) {
     return Program.oneheap(home, arguments).finish();
   }

@@ -29,7 +29,9 @@ import java.security.KeyStore;
 import java.security.cert.CertificateFactory;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.SSLException;
@@ -78,8 +80,12 @@ class SecuredClusterIT {
 
   @Test
   void oneFileServesNodesAndCommands() throws IOException {
-    assertThat(tickets("-Doneheap.config=etc/oneheap.conf").succeeded().out())
-        .contains("Sold ticket");
+    Program node = tickets();
+    node.awaitOutput("Sold ticket");
+    oneheap("locks", CONFIG).succeeded();
+    oneheap("switchover", CONFIG).succeeded();
+    oneheap("backup", CONFIG, "heap.backup").succeeded();
+    node.finish().succeeded();
     assertThat(oneheap("status", CONFIG).succeeded().out()).contains("active", "mirror");
     for (String name : List.of("authority", "server", "application", "operator")) {
       assertThat(Files.getPosixFilePermissions(credentials.resolve(name + ".pem")))
@@ -127,64 +133,46 @@ class SecuredClusterIT {
   }
 
   @Test
-  void plainTextAgainstTlsIsNamedOnBothSides() {
-    String plain = "--servers=" + addresses.get(0);
-    assertThat(oneheap("status", plain).out()).contains("it uses TLS, and this side has no");
-    assertThat(
-            tickets("-Doneheap.servers=" + addresses.get(0), "-Doneheap.connect.timeout=3s").err())
-        .contains("it uses TLS, and this side has no");
-    assertThat(oneheap("status", CONFIG).out()).contains("failed: it uses plain text");
-  }
-
-  @Test
-  void tlsAgainstPlainTextIsNamed() {
+  void eachMismatchIsNamedToNodesAndCommands() {
     Address plain = new Address(Ports.HOST, Ports.free(1));
     oneheap("init", "--dir=plain").succeeded();
     SERVERS.add(Program.oneheap(home, "server", "--servers=" + plain, "--index=0", "--dir=plain"));
-    assertThat(
-            Await.within(
-                PATIENCE,
-                () ->
-                    oneheap("status", CONFIG, "--servers=" + plain)
-                        .out()
-                        .contains("it uses plain text")))
-        .isTrue();
-    assertThat(
-            tickets(
-                    "-Doneheap.config=etc/oneheap.conf",
-                    "-Doneheap.servers=" + plain,
-                    "-Doneheap.connect.timeout=3s")
-                .err())
-        .contains("it uses plain text, and this side uses TLS");
-  }
-
-  @Test
-  void anotherClustersCredentialsAreNamed() {
     new CredentialFiles(home.resolve("other")).create(addresses, Duration.ofDays(90));
+    assertThat(Await.within(PATIENCE, () -> inStep(plain, Security.LOOPBACK))).isTrue();
+    Map<String, String> causes =
+        Map.of(
+            "credentials=none",
+            "it uses TLS, and this side has no credentials",
+            "servers=" + plain,
+            "it uses plain text, and this side uses TLS",
+            "credentials=other",
+            "an authority that other/");
 
-    assertThat(oneheap("status", CONFIG, "--credentials=other").out())
-        .contains("an authority that other/operator.pem does not trust");
-    assertThat(
-            tickets(
-                    "-Doneheap.config=etc/oneheap.conf",
-                    "-Doneheap.credentials=other",
-                    "-Doneheap.connect.timeout=5s")
-                .err())
-        .contains("an authority that other/application.pem does not trust");
+    Map<Program, String> nodes = new HashMap<>();
+    causes.forEach(
+        (setting, cause) -> {
+          nodes.put(tickets("-Doneheap." + setting, "-Doneheap.connect.timeout=5s"), cause);
+          assertThat(oneheap("status", CONFIG, "--" + setting).out()).contains(cause);
+        });
+    assertThat(oneheap("status", CONFIG).out())
+        .contains("failed: it uses plain text", "failed: it refused the certificate");
+    nodes.forEach((node, cause) -> assertThat(node.finish().err()).contains(cause));
   }
 
   @Test
   void aMisplacedOrExposedKeyAndAMisspeltPropertyStopANodeAtOnce() throws IOException {
     Path wrong = Files.createDirectory(home.resolve("wrong")).resolve("application.pem");
-    String servers = "-Doneheap.config=etc/oneheap.conf";
     Files.copy(credentials.resolve("operator.pem"), wrong);
-    assertThat(tickets(servers, "-Doneheap.credentials=wrong").err()).contains("OU=application");
+    Path open = Files.createDirectory(home.resolve("open")).resolve("application.pem");
+    Files.copy(credentials.resolve("application.pem"), open);
+    Files.setPosixFilePermissions(open, PosixFilePermissions.fromString("rw-r--r--"));
 
-    Files.setPosixFilePermissions(wrong, PosixFilePermissions.fromString("rw-r--r--"));
-    assertThat(tickets(servers, "-Doneheap.credentials=wrong").err()).contains("chmod 600");
-
-    assertThat(tickets(servers, "-Doneheap.timout=1s").err())
-        .contains("HeapSetupException", "Did you mean -Doneheap.timeout?");
+    Map.of(
+            tickets("-Doneheap.credentials=wrong"), "must hold a certificate with OU=application",
+            tickets("-Doneheap.credentials=open"), "Run chmod 600",
+            tickets("-Doneheap.timout=1s"), "Did you mean -Doneheap.timeout?")
+        .forEach(
+            (node, cause) -> assertThat(node.finish().err()).contains("HeapSetupException", cause));
   }
 
   private static SSLContext trustingWithNoCertificate() throws Exception {
@@ -222,15 +210,15 @@ class SecuredClusterIT {
     return Program.oneheap(home, arguments).finish();
   }
 
-  private static Outcome tickets(String... options) {
+  private static Program tickets(String... options) {
     Stream<String> program =
         Stream.of(
             "-XX:TieredStopAtLevel=1",
+            "-Doneheap.config=etc/oneheap.conf",
             "-javaagent:" + AGENT + "=packages=tickets",
             "-cp",
             AGENT,
             Program.ROOT.resolve("examples/tickets/Tickets.java").toString());
-    return Program.java(home, Stream.concat(Stream.of(options), program).toArray(String[]::new))
-        .finish();
+    return Program.java(home, Stream.concat(Stream.of(options), program).toArray(String[]::new));
   }
 }
