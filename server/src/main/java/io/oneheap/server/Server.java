@@ -78,6 +78,9 @@ final class Server {
         security.isTls() ? "with TLS" : "in plain text",
         directory,
         settings.capacityBytes() >> 20);
+    if (!security.isTls() && !Security.LOOPBACK.allows(listen)) {
+      LOG.warn("There is no TLS, so whoever can reach this port can read and change the heap");
+    }
     if (settings.servers().size() == 1) {
       LOG.warn("A stripe of one server is for development only: its disk is the only copy");
     }

@@ -140,6 +140,10 @@ public final class Security {
     }
   }
 
+  public boolean allows(Address address) {
+    return refusal(resolve(address)) == null;
+  }
+
   @Nullable String refusal(InetSocketAddress address) {
     return address.isUnresolved() || allowed.test(address.getAddress())
         ? null

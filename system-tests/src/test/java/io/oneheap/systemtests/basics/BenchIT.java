@@ -45,7 +45,8 @@ class BenchIT {
 
   @Test
   void aRunCanUseTls() throws IOException {
-    bench("hot --tls --keep --seconds 1 --warm-up 0");
+    String command = "bench hot --tls --nodes 2 --threads 4 --seconds 1 --warm-up 0 --dir . --keep";
+    Program.oneheap(scratch, (command + " --node-heap 256m").split(" ")).finish().succeeded();
 
     try (Stream<Path> runs = Files.list(scratch)) {
       assertThat(runs.findAny().orElseThrow().resolve("server-0.log"))
