@@ -33,6 +33,7 @@ import picocli.CommandLine.Parameters;
     })
 final class LocksCommand extends LookCommand implements IExitCodeGenerator {
   private static final int DEADLOCK = 3;
+  private static final int THREADS_SHOWN = 10;
 
   private record Report(
       List<State> locks, int omittedLocks, List<List<Wait>> deadlocks, List<NodeName> unseen) {}
@@ -43,7 +44,10 @@ final class LocksCommand extends LookCommand implements IExitCodeGenerator {
       description = "Shows only this lock: a root's name, or an id such as @536872961.")
   @Nullable String object;
 
-  @Option(names = "--name", description = "Shows only the lock that heap.lock(name) gives.")
+  @Option(
+      names = "--name",
+      paramLabel = "NAME",
+      description = "Shows only the lock that heap.lock(name) gives.")
   @Nullable String name;
 
   @Option(
@@ -64,12 +68,7 @@ final class LocksCommand extends LookCommand implements IExitCodeGenerator {
   boolean look(OperatorLink link) throws IOException {
     Browser browser = new Browser(link);
     LockSurvey survey = new LockSurvey(link, browser, askNodes(true));
-    List<Long> ids =
-        object != null
-            ? List.of(resolve(browser, object))
-            : survey.inUse().stream()
-                .filter(lock -> name == null || name.equals(survey.nameOf(lock)))
-                .toList();
+    List<Long> ids = choose(browser, survey);
     List<State> locks = new ArrayList<>();
     for (long id : ids.subList(0, Math.min(limit, ids.size()))) {
       locks.add(survey.state(id));
@@ -88,6 +87,16 @@ final class LocksCommand extends LookCommand implements IExitCodeGenerator {
     return report.unseen().isEmpty();
   }
 
+  /** An object's main lock is shown even if idle, since some node may have its grant. */
+  private List<Long> choose(Browser browser, LockSurvey survey) throws IOException {
+    List<Long> inUse = survey.inUse();
+    if (object == null) {
+      return inUse.stream().filter(id -> name == null || name.equals(survey.nameOf(id))).toList();
+    }
+    List<Long> own = browser.locksOf(resolve(browser, object));
+    return own.stream().filter(id -> id.equals(own.get(0)) || inUse.contains(id)).toList();
+  }
+
   /** picocli exits with the greater of this and the command's own code. */
   @Override
   public int getExitCode() {
@@ -98,8 +107,8 @@ final class LocksCommand extends LookCommand implements IExitCodeGenerator {
     for (State state : report.locks()) {
       show("%s", text(state.lock()));
       state.grants().forEach(to -> show("  granted to %s, to %s", text(to.node()), to.mode()));
-      state.holders().forEach(user -> describe("held", user));
-      state.waiters().forEach(user -> describe("awaited", user));
+      describe("held", state.holders());
+      describe("awaited", state.waiters());
       if (state.holders().isEmpty() && state.waiters().isEmpty()) {
         show("  no thread that was seen holds or awaits it");
       }
@@ -122,6 +131,13 @@ final class LocksCommand extends LookCommand implements IExitCodeGenerator {
     report.unseen().forEach(node -> show("Not all threads were seen on %s.", text(node)));
   }
 
+  private void describe(String how, List<User> users) {
+    users.stream().limit(THREADS_SHOWN).forEach(user -> describe(how, user));
+    if (users.size() > THREADS_SHOWN) {
+      show("  %s by %,d more threads, which --json lists", how, users.size() - THREADS_SHOWN);
+    }
+  }
+
   private void describe(String how, User user) {
     show("  %s to %s for %,.1f s by %s", how, user.mode(), user.ageMillis() / 1e3, text(user));
     user.stack().forEach(frame -> show("      at %s", frame));
@@ -132,7 +148,7 @@ final class LocksCommand extends LookCommand implements IExitCodeGenerator {
   }
 
   private static String text(User user) {
-    return '"' + user.thread() + "\" on " + text(user.node());
+    return '"' + user.thread() + "\" #" + user.threadId() + " on " + text(user.node());
   }
 
   private static String text(NodeName node) {

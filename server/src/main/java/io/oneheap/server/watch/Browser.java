@@ -58,6 +58,8 @@ public final class Browser {
   private static final String CONCURRENT_MAP = "java.util.concurrent.ConcurrentHashMap";
   private static final String CONCURRENT_SET = "io.oneheap.runtime.collections.ConcurrentKeySet";
 
+  private static final List<String> LOCK_PARTS = List.of("io.oneheap.Lock", "io.oneheap.Guard");
+
   private final OperatorLink link;
   private final Types types;
 
@@ -122,6 +124,19 @@ public final class Browser {
       return new Entry(place, Stored.primitive(type.replace("[]", ""), bits));
     }
     return shape.keyed() ? new Entry(first, stored.slot(slot + 1)) : new Entry(place, first);
+  }
+
+  /**
+   * Returns the locks that an object stands for. An explicit lock or a queue keeps its own in a
+   * part, and then that comes first. The rest are its monitor, and the guards of both.
+   */
+  public List<Long> locksOf(long id) throws IOException {
+    List<Long> locks = new ArrayList<>();
+    if (read(link, id, 1).slot(0) instanceof Ref part && LOCK_PARTS.contains(typeOf(part.id()))) {
+      locks.addAll(List.of(part.id(), Ids.guard(part.id())));
+    }
+    locks.addAll(List.of(id, Ids.guard(id)));
+    return locks.stream().distinct().toList();
   }
 
   /** Says what a lock belongs to: mostly a class's name. */

@@ -20,6 +20,8 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -86,7 +88,8 @@ class LookingIT {
         .map(step -> text(step, "waiter.node.name") + ": " + text(step, "lock.owner"))
         .containsExactlyInAnyOrder("alpha: a named lock", "doomed: " + Depot.class.getName());
     assertThat(operator.run("locks", "--name", "points").out())
-        .contains("named \"points\"", "DEADLOCK", "\"lock first\" on doomed");
+        .contains("named \"points\"", "DEADLOCK")
+        .containsPattern("\"lock first\" #\\d+ on doomed");
 
     var servers = CLUSTER.servers();
     Address active = servers.active().address();
@@ -104,6 +107,21 @@ class LookingIT {
         .contains("alpha live")
         .noneMatch(node -> node.startsWith("doomed"));
     doomed.process().kill();
+  }
+
+  @Test
+  void anExplicitLockIsFoundByItsOwnObject() {
+    Pending<Void> holding =
+        a.start(
+            heap -> {
+              Lock gate = heap.root("gate", ReentrantLock::new);
+              gate.lock();
+              Depot.GO_ON.acquire();
+              gate.unlock();
+            });
+    operator.await(seen -> seen.out().contains("held to write"), "locks", "gate");
+    a.run(heap -> Depot.GO_ON.release());
+    holding.get();
   }
 
   @Test
