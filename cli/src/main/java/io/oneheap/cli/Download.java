@@ -19,8 +19,15 @@ final class Download {
   private static final Duration STALL_LIMIT = Duration.ofMinutes(1);
   private static final long POLL_NANOS = 1_000_000;
 
+  /** A snapshot that is too old may be under way at first. Any more have failed. */
+  private static final int MAX_RESTARTS = 2;
+
+  /** One large force at the end would stall a server that shares this disk. */
+  private static final long FORCE_EVERY_BYTES = 4 << 20;
+
   private final Subcommand command;
   private final FileChannel out;
+  private long unforcedBytes;
 
   Download(Subcommand command, FileChannel out) {
     this.command = command;
@@ -81,7 +88,11 @@ final class Download {
     ByteBuffer buffer = ByteBuffer.wrap(bytes.array(), bytes.position(), bytes.remaining());
     try {
       while (buffer.hasRemaining()) {
-        out.write(buffer);
+        unforcedBytes += out.write(buffer);
+      }
+      if (unforcedBytes >= FORCE_EVERY_BYTES) {
+        out.force(false);
+        unforcedBytes = 0;
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -93,7 +104,7 @@ final class Download {
     private final OrderLink link;
     private final long heap;
     private final long position;
-    private long mostWrittenBytes;
+    private int restarts;
     Piece current;
 
     Pieces(OrderLink link, long heap, long position) throws IOException {
@@ -104,16 +115,22 @@ final class Download {
     }
 
     void advance() throws IOException {
+      long before = current.writtenBytes();
       long deadlineNanos = System.nanoTime() + STALL_LIMIT.toNanos();
       while (System.nanoTime() - deadlineNanos < 0) {
         current = link.export(heap, position);
-        if (current.blocks().hasRemaining() || current.writtenBytes() > mostWrittenBytes) {
-          mostWrittenBytes = current.writtenBytes();
+        if (current.part() == null
+            && current.writtenBytes() < before
+            && ++restarts > MAX_RESTARTS) {
+          break;
+        }
+        if (current.blocks().hasRemaining() || current.writtenBytes() != before) {
           return;
         }
         LockSupport.parkNanos(POLL_NANOS);
       }
-      throw new IOException("its snapshot has stalled. `oneheap status` shows if its disk is full");
+      throw new IOException(
+          "it cannot finish a snapshot. `oneheap status` shows if its disk is full");
     }
   }
 }
