@@ -1,0 +1,56 @@
+# Backup, switchover and eviction
+
+Operators need to copy a heap, move the active role and remove a node while callers go on. The aim
+was to add no rule that safety rests on: each ends in something that was already checked.
+
+## Backup
+
+| Option | For | Against |
+|---|---|---|
+| Copy a server's directory | No code | Files are cut and recycled during the copy; it needs a shell on that machine |
+| Stream a snapshot from memory | No disk traffic on the server | The store has one snapshot at a time, and keeps the old version of all that changes until it is sent. A slow client would cost memory and hold up the server's own snapshots |
+| The latest snapshot and the log after it | No new snapshot | Up to twice the bytes, a second format, and a replay at every restore |
+| **A new snapshot on a mirror's disk, then its file** | The code that feeds a new mirror; a slow client costs only disk | The snapshot's pace, 200 MiB/s, comes before the copy's |
+
+Only the last was built. The client pulls each piece, so there is no window to manage.
+
+A mirror does not know what is acknowledged, and a deposed active does not know that it is deposed.
+So the client first asks the active for a position, which it gives only once a later record is saved.
+Saved positions mean the same on every server and in every view, so any server whose snapshot reaches
+that position will do, even across a failover.
+
+The header lists the stripes, each with its point and length. With several stripes, the positions
+will have to form a consistent cut; the file need not change.
+
+## Switchover
+
+| Option | Against |
+|---|---|
+| Kill the active | The stripe is one fault from an outage until it has caught up, and the successor cannot be chosen |
+| The active resigns | Its own log ranks highest, so it is elected again |
+| Wait until nothing is unsaved, then hand over | A save's round trip more, and a second way of stopping nodes |
+| **Stop appending, send the log's end, invite the successor** | One new message |
+
+The old active keeps saying that it leads until the successor's view ends that, so the third server
+never stands. Records that are logged and not yet saved are saved by the new view, and resends are
+skipped as after any failover. The invitation only replaces the choice of when to stand, which the
+Spin model leaves free.
+
+The target was 200 ms as callers see it. I expected the election to be the cost. It takes 5 to 9 ms,
+and opening the view 19 ms more on a server that has never been active. At 25,000 requests a second on
+a busy machine, the slowest request took 156 and 182 ms when the successor had been active before, and
+289 to 457 ms when it had not. So the target is missed on a first switchover under load. That
+difference points to code that only an active runs, which is neither loaded nor compiled on a mirror.
+Not tried: rehearsing that code on mirrors, and letting nodes keep their copies across a planned view change.
+
+## Eviction
+
+The obvious way is to log the node's expiry at once. But a node trusts its lease: one that has not
+heard yet would go on reading under locks that others now write under. So the active only stops
+hearing it, and the lease runs out as for any silent node. That costs 3 seconds.
+
+The mark is not logged. The command repeats its order until the node has expired, which also carries
+it across a failover.
+
+Adding evictions to the simulator failed 4 seeds of 5,000. The fault was the simulator's: its audit
+demanded progress from a node whose eviction was still running. It now waits one lease first.
