@@ -56,7 +56,7 @@ changes above, and before neighbours and followers were looked up in groups.
 The goal was missed. On a machine like the one above, the finished server carried 219,066 and 205,570
 requests/s, with a p99 of 7.3 ms, against 176,962 for `7898a5a` between those runs. On the development
 machine, which other work shared, it carried 283,285; with every session travelling whole, the server had
-carried 202,214 there before. The active's thread is the limit, at 3.4 to 4.7 µs a request:
+carried 202,214 there before, under a profiler. The active's thread is the limit, at 3.4 to 4.7 µs a request:
 
 | On the active's thread | Share |
 |---|---|
@@ -105,11 +105,11 @@ The generator offered 150,000 requests/s, on the shared development machine, and
 | Sent as fast as it goes, and forced up to 8 MiB at a time | 14.4 ms | 10.1 s |
 | Sent at 200 MiB/s, and forced 512 KiB at a time | 8.4 ms | over 13 s; 12.0 s in a second run |
 
-The second was kept. A second without a catch-up had a p99 of 2 to 6 ms, and most seconds with one 4 to
+The second was kept. Most seconds without a catch-up had a p99 of 2 to 6 ms, and most with one 4 to
 10 ms. The second of the wipe itself still reaches 26 to 32 ms, and one other reached 40 ms.
 
-A snapshot's chunks went from 1 MB to 128 KB, since requests wait while one is made. With a snapshot of
-220 MB every 20 s or so, the p99 of single seconds ranged from 4 to 17 ms, around a median of 6.
+A snapshot's chunks went from 1 MB to 128 KB, since requests wait while one is made. What a server's own
+snapshot costs the p99 was not measured apart from the noise.
 
 ## Failover
 
@@ -117,3 +117,6 @@ At 50,000 requests/s on real nodes, the slowest request in the second of a kille
 the backlog then grew to 0.85 s. Near their capacity, nodes serve about half their rate for 4 s or more
 afterwards. The likely cause is that a new active follows no copy, so a node asks again for each on its
 first use. Nothing was built for that.
+
+A frozen active stalled callers for 0.97 s at that rate. With a killed mirror the slowest request took
+102 ms, less than the 157 ms of a second before the fault. Each is one run on a heavily loaded machine.
