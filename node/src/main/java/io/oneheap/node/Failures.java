@@ -45,6 +45,17 @@ final class Failures {
 
   private Failures() {}
 
+  /** Repeats a failure. Throwing one object twice would break a try-with-resources that unlocks. */
+  static Supplier<HeapException> like(HeapException first) {
+    return () -> {
+      try {
+        return first.getClass().getConstructor(String.class).newInstance(first.getMessage());
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("Every HeapException is made from its message", e);
+      }
+    };
+  }
+
   static Supplier<HeapException> refused(Refusal reason) {
     return refusal(
         switch (reason) {

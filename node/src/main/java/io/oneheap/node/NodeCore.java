@@ -295,7 +295,7 @@ public final class NodeCore {
 
   /** Fails the rest of the strand's section, if it is in one, so that it publishes nothing more. */
   public HeapException fail(Strand strand, HeapException cause) {
-    return sections.fail(strand, () -> cause);
+    return sections.fail(strand, Failures.like(cause));
   }
 
   public long fencingToken(Strand strand, Handle handle) {

@@ -11,7 +11,9 @@ import io.oneheap.systemtests.harness.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -70,6 +72,7 @@ class FailedSharingIT {
         heap -> {
           Shelf shelf = Shelf.of(heap, "refused");
           shelf.share("old");
+          Queue<Object> queue = heap.root("queue", LinkedBlockingQueue::new);
           Map<Integer, String> ballast = heap.root("ballast", ConcurrentHashMap::new);
           assertThatThrownBy(() -> IntStream.range(0, 1_000).forEach(i -> ballast.put(i, TEXT)))
               .isInstanceOf(BatchRefusedException.class);
@@ -84,6 +87,9 @@ class FailedSharingIT {
                 .isInstanceOf(BatchRefusedException.class);
             assertThat(shelf.<Object>item()).isEqualTo("old");
           }
+          // The offer fails, and then so does the release of the queue's own lock.
+          assertThatThrownBy(() -> queue.offer(holder)).isInstanceOf(BatchRefusedException.class);
+          assertThat(queue).isEmpty();
           ballast.clear();
           assertThat(shelf.share(bystander)).hasSize(1);
           shelf.share(holder);
