@@ -42,10 +42,7 @@ public final class HazelcastMember {
           "--add-opens=java.management/sun.management=ALL-UNNAMED",
           "--add-opens=jdk.management/com.sun.management.internal=ALL-UNNAMED");
 
-  /**
-   * Pools that fit the cores double the rate of locks, and add a tenth to that of processors behind
-   * a near cache. But they halve that of processors on one hot key.
-   */
+  /** Pools that fit the cores help locks and cached processors, but not processors on a hot key. */
   private static final List<String> FEW_THREADS =
       List.of(
           "-Dhazelcast.operation.thread.count=2",
