@@ -39,7 +39,9 @@ public final class Delegation {
       throws Throwable {
     DelegatedMethod method = requireNonNull(DelegatedMethod.find(target, id));
     Handle lock = requireNonNull(Shared.handleOf(target));
-    @Nullable Object[] parcel = method.staysHere ? null : pack(method, arguments);
+    // On another thread, the body could wait for a monitor that its own caller is inside.
+    boolean staysHere = method.staysHere || HeldMonitors.current().any();
+    @Nullable Object[] parcel = staysHere ? null : pack(method, arguments);
     @Nullable Object[] answer = parcel == null ? null : Shared.node().delegate(lock, parcel);
     if (answer == null || answer.length == 0) {
       return runInPlace(method, target, lock, arguments);

@@ -143,6 +143,10 @@ final class HeldMonitors {
     awaited = monitor;
   }
 
+  boolean any() {
+    return depth > 0;
+  }
+
   boolean contains(Object monitor) {
     for (int i = depth - 1; i >= 0; i--) {
       if (stack[i] == monitor) {

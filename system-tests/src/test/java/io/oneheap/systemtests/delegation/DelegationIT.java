@@ -107,6 +107,17 @@ class DelegationIT {
   }
 
   @Test
+  void aCallInsideALocalMonitorRunsInPlace() {
+    fromAfar(
+        (kiosk, holderPid) -> {
+          assertThat(kiosk.where()).isEqualTo(holderPid);
+          synchronized (Kiosk.class) {
+            assertThat(kiosk.where()).isEqualTo(ProcessHandle.current().pid());
+          }
+        });
+  }
+
+  @Test
   void aCallThroughABridgeAndSuperRunsOnlyTheMarkedBodyThere() {
     String root = name;
     holder.run(heap -> heap.root(root, Kiosk.Branch::new));
