@@ -40,7 +40,20 @@ The target was 200 ms as callers see it. I expected the election to be the cost.
 and opening the view 19 ms more on a server that has never been active. At 25,000 requests a second on
 a busy machine, the slowest request took 156 and 182 ms when the successor had been active before, and
 289 to 457 ms when it had not. So the target is missed on a first switchover under load. That
-difference points to code that only an active runs, which is neither loaded nor compiled on a mirror.
+difference points to code that is neither loaded nor compiled until a view changes. My next guess, that
+the backlog made up most of it, was wrong too: at 5,000 requests a second it took 401 and 432 ms.
+
+The times at which classes first load give a timeline for the second of those runs. No one step dominates:
+
+| ms | The new active |
+|---|---|
+| 10 | is elected, and its marker is saved |
+| 32 | serves |
+| 55 | reads the first check-in; nodes first walk all their locks |
+| 100 | gives the first welcome, having read claims for about 100,000 locks |
+| 161 | first answers a fetch; on a welcome, a node first walks its whole cache |
+| 243 | first takes back a lock behind a batch |
+
 Not tried: rehearsing that code on mirrors, and letting nodes keep their copies across a planned view change.
 
 ## Eviction
