@@ -36,7 +36,7 @@ final class Keyring extends X509ExtendedKeyManager {
 
   private volatile @Nullable String fault;
   private String text = "";
-  private long readAtNanos = System.nanoTime();
+  private long readAtNanos = System.nanoTime() - REREAD_NANOS; // Even a short command is warned.
   private Instant remindAt = Instant.MIN;
 
   Keyring(Path directory, Party party) {
