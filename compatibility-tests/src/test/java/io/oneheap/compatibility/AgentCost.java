@@ -73,6 +73,7 @@ class AgentCost {
     String[] result =
         java(
                 options,
+                "-XX:+AlwaysPreTouch", // Or the first rounds pay for the heap's pages.
                 "-cp",
                 System.getProperty("java.class.path"),
                 Work.class.getName(),

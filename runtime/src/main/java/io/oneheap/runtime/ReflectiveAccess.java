@@ -2,6 +2,7 @@ package io.oneheap.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
@@ -78,6 +79,19 @@ public final class ReflectiveAccess {
       Handle handle = requireNonNull(Shared.handleOf(target));
       int number = Layout.numberOf(field);
       FieldAccess.set(handle, number, Layout.of(handle).realValue(requireNonNull(scratch), number));
+    } else if (scratch == target && target instanceof Shareable) {
+      requireStillUnshared(field, target);
+    }
+  }
+
+  /** Another thread may have shared the object since {@link #scratchFor}, and missed the write. */
+  private static void requireStillUnshared(Field field, Object target) {
+    Maker.fenceFor(target);
+    if (handleOf(field, target) != null) {
+      throw new UnshareableException(
+          "This thread set "
+              + field
+              + " while another was sharing its object, and the change may be lost. Share an object before other threads use it.");
     }
   }
 

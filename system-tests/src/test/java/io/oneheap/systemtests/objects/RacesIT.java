@@ -10,6 +10,7 @@ import java.io.ByteArrayInputStream;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
 import java.lang.reflect.Array;
+import java.lang.reflect.Field;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
@@ -171,6 +172,29 @@ class RacesIT extends TwoNodes {
                 race(root, atomic, atomic::lazySet, atomic::get);
               }
             });
+  }
+
+  @Test
+  void aFieldThatReflectionSets() {
+    share(Box::new)
+        .on(
+            alice,
+            root -> {
+              Field field = Box.class.getDeclaredField("value");
+              field.setAccessible(true);
+              for (int round = 0; round < ROUNDS; round++) {
+                Box box = new Box(0);
+                race(root, box, value -> set(field, box, value), () -> (int) box.value);
+              }
+            });
+  }
+
+  private static void set(Field field, Box box, int value) {
+    try {
+      field.set(box, value);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot set " + field, e);
+    }
   }
 
   /** A maker has no fence. There are enough makers here for the node to stop exempting them. */
