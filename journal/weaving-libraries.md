@@ -13,7 +13,7 @@ field just after another thread had shared the object.
 |---|---|
 | Throw when an array leaves woven code | A getter cannot tell what its caller will do, and a library may hold the array before it is shared |
 | Retransform libraries when the first array is shared | Free until then, but running methods keep their old code, and the JVM allows no new method for a method reference. Not tried |
-| Keep woven classes on disk | No help to a container's first start. Not tried |
+| Keep woven classes on disk | No help to a first start. [Added later](#a-cache) |
 | **Weave every library as it loads, after a survey of its bytes** | Chosen |
 
 The survey steps over the bytecode and picks the methods that lock, reflect, or use an array which
@@ -72,6 +72,21 @@ The Gson program was timed again too, side by side for 12 s, with nothing shared
 best) of six runs were 21.5 (19.2) ms with no agent, 22.9 (19.9) with the weaver above, and 24.0 (20.3)
 with the new guards. Every variant had a fast mode and a slow one, so it still needs a quiet machine.
 A profile put 6% of its time in hooks, and 22% once arrays and collections of its kinds were shared.
+
+### A cache
+
+A third count found 2,952 methods chosen, of which 324 needed no change. Dropping those, and the arrays
+of reflection's classes, would save an eighth of the instructions. So the agent now keeps its work on
+disk, by the checksum of each class file and of the others that the weaver read for it. Classes that
+use the named packages are few, and depend on much more, so they are woven each time.
+
+| Medians of three batches of three starts, on a quiet machine | Added to 3.7 s |
+|---|---|
+| Before the cache | 27%, 33%, 36% |
+| With the cache turned off | 24%, 32%, 34% |
+| With the cache | 10%, 8%, 21% |
+
+**A first start still misses the target.** Patching bytes remains the way to improve it.
 
 ## A write that races the sharing
 

@@ -66,11 +66,33 @@ An atomic's unordered writes gained the fence. After rewriting an atomic class, 
 threads that are still in the old code. No public method lists virtual threads, so it walks the
 JDK's thread containers, as a thread dump does.
 
-The fences are most of what unshared objects pay once their class has shared instances. Three ways
-to avoid them were considered and not built:
+The fences were most of what unshared objects paid once their class had shared instances. The
+`report` program took 11.2 ms with them, 8.2 ms in a trial with none, and 6.5 ms with no agent.
 
-| Option | Why not |
+| Option | Verdict |
 |---|---|
 | No fence, and the sharer waits for store buffers to drain | No specification bounds that time |
 | Fence only in the second after a sharing | No gain for a program that keeps sharing |
-| Exempt the thread that made the object | Adds a field to every object, shared or not. It is the one to try next |
+| No guard on an object that the method has just made | Misses setters and collections, which are most writes |
+| **Exempt the thread that made the object** | Chosen |
+
+That seemed to need a field in every object, but the handle's field is free until the object is shared.
+It holds a token and not the thread, which would keep its task alive. Another thread that shares the
+object revokes the token and stops every thread once. After 256 stops, the node exempts nobody.
+Monitors use the same exemption. Arrays have nowhere to keep a token, and still pay.
+
+An array's first identity hash was the other suspect. A lookup now reads the object's header, and skips
+an array that has never been hashed. That gained little: 11.4 to 11.2 ms, within the noise. An unshared
+`BitSet` was slow for another reason, tests for interfaces that failed.
+
+| With others of the same kinds shared | No agent | Before | After | Method |
+|---|---|---|---|---|
+| `report` | 6.2 ms | 11.1 | 7.9 | Fifth percentile of rounds, median of 3 or 4 runs, busy machine |
+| `bits` | 0.6 ms | 22.8 | 1.5 | The same, but one run for "before" |
+| `json` | 26.7 ms | 34.2 | 34.5 | Median round, median of 3 runs, quiet machine |
+| `report` | 7.7 to 8.5 ms | 10.4 to 21.1 | 10.4 to 17.3 | The same, as ranges |
+
+So Gson gained nothing: its cost is the test of each array access against the table of lengths. The
+quiet machine did not confirm the gain of `report`, whose runs varied twofold even with nothing shared.
+The likely cause is the first touch of the heap's pages, so the benchmark now touches them first. That
+has not been run on a quiet machine. Both programs still miss the target of 5%.
