@@ -81,8 +81,9 @@ It holds a token and not the thread, which would keep its task alive. Another th
 object revokes the token and stops every thread once. After 256 stops, the node exempts nobody.
 Monitors use the same exemption. Arrays have nowhere to keep a token, and still pay.
 
-An array's first identity hash was the other suspect. A lookup now reads the object's header, and skips
-an array that has never been hashed. That gained little: 11.4 to 11.2 ms, within the noise. An unshared
+An array's first identity hash was the other suspect. Commit `2048c0f` read the object's header, to skip
+an array that had never been hashed. That gained little (11.4 to 11.2 ms, within the noise) and tied us to
+HotSpot's layout, so it was removed. The table below was measured with it. An unshared
 `BitSet` was slow for another reason, tests for interfaces that failed.
 
 | With others of the same kinds shared | No agent | Before | After | Method |

@@ -1,6 +1,5 @@
 package io.oneheap.runtime;
 
-import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Slots;
@@ -108,12 +107,7 @@ final class Identities {
     return object != null && ArrayFilter.mayBeShared(object) ? lookUp(object) : null;
   }
 
-  /** Every instance in the table has been hashed, so most others are told by their header. */
   static @Nullable Entry lookUp(Object object) {
-    return Headers.mayHaveHash(object) ? search(object) : null;
-  }
-
-  private static @Nullable Entry search(Object object) {
     AtomicReferenceArray<@Nullable Link> links = table;
     int index = System.identityHashCode(object) & (links.length() - 1);
     for (Link link = links.get(index); link != null; link = link.next()) {
@@ -139,10 +133,6 @@ final class Identities {
       return present;
     }
     Entry entry = new Entry(instance, handle);
-    if (!Headers.mayHaveHash(instance)) {
-      throw new UnshareableException(
-          "OneHeap does not know this JVM's object headers. Use an OpenJDK build of Java 17 to 25.");
-    }
     boolean isEmptyShell = present == null && instance instanceof Object[];
     entry.shown = isEmptyShell ? null : version;
     if (!instance.getClass().isArray()) {

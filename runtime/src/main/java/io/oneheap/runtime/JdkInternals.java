@@ -157,7 +157,7 @@ public final class JdkInternals {
     call(() -> register.invoke(LAST_SHUTDOWN_SLOT, false, hook));
   }
 
-  static MethodHandle unsafe(String name, MethodType type) {
+  private static MethodHandle unsafe(String name, MethodType type) {
     return method(UNSAFE, "getUnsafe", UNSAFE, name, type);
   }
 
