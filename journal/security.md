@@ -16,7 +16,9 @@ A server's one core thread reads its sockets, and hands most writes to two other
 | A sidecar proxy | Not built. It cannot tell the server the caller's role |
 | **The JDK's `SSLEngine`, driven by `TlsLayer`** | Chosen. Whoever writes also encrypts, and the agent bundles nothing new. The price is 250 lines that a library would have had |
 
-[security.md](../docs/security.md#cost) has the cost. It was within the goal at the first attempt, so nothing was tuned.
+[security.md](../docs/security.md#cost) has the cost. The goal is under 15%. The medians are just within it, but the machine was too
+busy to show that, and nothing has been tuned. Thousands of requests a second, in the order run, plain then TLS:
+125 and 147, 178 and 169, 170 and 92, 105 and 128, 153 and 132.
 
 ## Credentials
 
