@@ -34,7 +34,8 @@ final class Audit {
       simulation.faults.healAll();
     }
     readEverything();
-    settle(this::troubleOnServers);
+    // The answers to a departed node's calls are kept for the grace.
+    settle(this::troubleOnServers, simulation.setup.garbage().graceNanos());
   }
 
   private static boolean isServed(SimulatedNode node) {
@@ -56,7 +57,7 @@ final class Audit {
 
   private void drain(List<SimulatedNode> nodes) {
     for (SimulatedNode node : nodes) {
-      settle(() -> troubleOn(node));
+      settle(() -> troubleOn(node), 0);
     }
     nodes.forEach(SimulatedNode::leave);
     nodes.forEach(simulation::dismiss);
@@ -105,10 +106,10 @@ final class Audit {
     return trouble;
   }
 
-  private void settle(Supplier<List<String>> trouble) {
+  private void settle(Supplier<List<String>> trouble, long extraNanos) {
     long waitNanos = World.MILLISECOND;
     for (List<String> left = trouble.get(); !left.isEmpty(); left = trouble.get()) {
-      Promise.DRAINS.check(waitNanos < Simulation.PATIENCE_NANOS, "%s", left);
+      Promise.DRAINS.check(waitNanos < Simulation.PATIENCE_NANOS + extraNanos, "%s", left);
       simulation.world.runFor(waitNanos);
       waitNanos *= 2;
     }
