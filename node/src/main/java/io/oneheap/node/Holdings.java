@@ -34,7 +34,12 @@ final class Holdings {
   private boolean morePieces;
   private int pieceIds;
   private long gainBytes;
-  private boolean anyUnreachable;
+  private int unreachableCount;
+  private int lastUnreachableCount;
+
+  /** What the stripe hoped for when the garbage that is still going was larger. */
+  private long earlierGainBytes;
+
   private Cache.@Nullable Pass tidying;
 
   /** {@code letGo} frees a handle's state, or refuses if it is in use. */
@@ -48,7 +53,7 @@ final class Holdings {
   void onReport(int idsInPiece, long hopedBytes) {
     if (tidying == null) {
       report++;
-      anyUnreachable = false;
+      unreachableCount = 0;
     }
     pieceIds = idsInPiece;
     gainBytes = hopedBytes;
@@ -61,7 +66,7 @@ final class Holdings {
       Handle handle = cache.handles.existing(id);
       if (handle != null) {
         handle.unreachableIn = report;
-        anyUnreachable = true;
+        unreachableCount++;
       }
     }
     if (morePieces) {
@@ -75,10 +80,21 @@ final class Holdings {
     int steps = gainBytes > 0 ? HURRY * HANDLES_PER_TICK : HANDLES_PER_TICK;
     if (tidying != null && tidying.advance(steps, this::tidy)) {
       tidying = null;
-      if (anyUnreachable) {
-        collector.suggestRun(gainBytes);
-      }
+      suggestRun();
     }
+  }
+
+  /**
+   * Garbage goes in stages. Its last part is too small to ask for, but follows while it shrinks.
+   */
+  private void suggestRun() {
+    if (gainBytes > 0 || unreachableCount == 0 || unreachableCount > lastUnreachableCount) {
+      earlierGainBytes = gainBytes;
+    }
+    if (unreachableCount > 0) {
+      collector.suggestRun(unreachableCount < lastUnreachableCount ? earlierGainBytes : gainBytes);
+    }
+    lastUnreachableCount = unreachableCount;
   }
 
   private void sendPiece() {
@@ -102,7 +118,7 @@ final class Holdings {
   /** A followed copy of a live object refers only to live ones. A bucket may be a dead map's. */
   private boolean pinsGarbage(Handle handle) {
     Slots copy = handle.copy;
-    if (!anyUnreachable
+    if (unreachableCount == 0
         || copy == null
         || copy.width() != Body.VALUES
         || (handle.followed && !Ids.isBucket(handle.id()))) {
