@@ -91,7 +91,6 @@ final class SavedState implements Records.Visitor {
 
   /** Has the processor fetch what these records will change, for all of them at once. */
   void foresee(List<Input> records, @Nullable Observer watching) {
-    foreseen.clear();
     for (Input record : records) {
       Input changes = record.remaining() < FORESEEN_BYTES ? Records.changesIn(record) : null;
       if (changes != null) {
@@ -102,6 +101,7 @@ final class SavedState implements Records.Visitor {
     if (watching != null) {
       watching.foresee(foreseen);
     }
+    foreseen.clear();
   }
 
   void apply(Input record, @Nullable Observer watching) {
