@@ -29,6 +29,27 @@ Neither later commit is outside the baseline's range in throughput, so neither i
 of `8d17d09` is 12% lower, and its p99.9 was 140 to 206 ms against 94 to 178 ms. Garbage collection
 is the suspect, and its cost has not been measured alone.
 
+## After tuning
+
+`baseline` and `02ffdf5` ran `booking --plain` in turn on one fresh machine, three times, with phases of
+8 s. The baseline had `--warm-up 25`, and `02ffdf5` was run by `bench/compare booking/oneheap-plain`.
+Every audit passed.
+
+| commit | threads | requests/s | p99, ms | server CPU, µs | node CPU, µs |
+|---|---|---|---|---|---|
+| `baseline` | 32 | 60,999 / 66,148 / 64,926 | 55 / 39 / 28 | 60 / 61 / 61 | 142 / 151 / 150 |
+| `02ffdf5` | 32 | 105,706 / 107,985 / 103,038 | 12.7 / 12.5 / 13.1 | 26 / 26 / 27 | 65 / 62 / 66 |
+| `02ffdf5` | 24 | 97,410 / 94,907 / 93,870 | 9.3 / 9.8 / 9.6 | 29 / 29 / 30 | 65 / 65 / 67 |
+
+- With the same threads, the median rate is 1.63 times the baseline's, at a third of the p99 and 43% of
+  the CPU a request.
+- **Not all of that is the product's.** Each commit ran its own harness. The baseline's nodes share
+  their 12 cores and warm up for a fixed time. Today each node has cores of its own, and the warm-up
+  waits for the compiler. The harness's part of the gain was not measured.
+- The plain hot lock with 8 threads a node served 5,242 requests/s at 8 nodes, 3,878 at 50 and 2,367 at
+  200, where p99 was 1,335 ms. These single runs were not side by side with the baseline's below, but
+  at 200 nodes they show no gain, and a longer tail. `@Delegated` served 43,604, 56,169 and 47,993.
+
 ## Lock ping-pong
 
 The fear was that one lock wanted by 200 nodes would collapse to a few hundred acquisitions a second.
