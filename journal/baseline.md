@@ -104,3 +104,16 @@ From a CPU profile of `548a40f`, 36 to 48 s after the nodes started:
   only after the last has left.
 - **The store** takes 5 to 8 µs a batch once the heap outgrows the processor's cache; see
   [object-store.md](object-store.md).
+
+## Stalls before any tuning
+
+One run each at commit `1115401`, with 64 threads a node. The nodes could not carry more.
+
+| fault | longest stall at 25,000 requests/s | at 45,000 |
+|---|---|---|
+| `kill-active` | 0.63 s | 1.04 s |
+| `freeze-active` | 1.03 s | 1.76 s |
+| `kill-mirror`; `freeze-mirror` | 0.16 s | 0.23 s |
+| `wipe-mirror` | 0.50 s | 0.25 s |
+| `kill-node`; `freeze-node` | 3.05 s | 3.06 s |
+| `kill-active-and-node` | | 3.60 s |

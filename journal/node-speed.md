@@ -102,6 +102,10 @@ nodes, for every product. That is a change of method, not a gain of the product'
 | G1 with a pause goal of 5 ms | 138,000 | 47 ms | 83 ms |
 | Shenandoah | 122,000 | 28 ms | 64 ms |
 
+On a quiet machine, with divided cores and 32 threads, G1 gave 106,000 requests/s with a p99.9 of 49 ms.
+ZGC, with a 4 GB heap and the same cache, gave 114,000 and 11 ms. G1 with a young generation of 3 GB paused
+for about 300 ms every 24 s. So the pauses are the likely cause of the open loop's long tail.
+
 ## What is left
 
 Of 51 µs: parking and waking 25%, reading the session 16%, receiving frames 9%, writing them 8%, the
