@@ -67,6 +67,7 @@ public final class Strand {
   final Set<Handle> keptLocks = new LinkedHashSet<>();
 
   @Nullable Moment moment;
+  private final Viewpoint viewpoint = new Viewpoint();
 
   // The state of a call that has to be repeated.
   boolean stalled;
@@ -121,6 +122,10 @@ public final class Strand {
 
   public boolean isAtomic() {
     return !marks.isEmpty();
+  }
+
+  public Viewpoint viewpoint() {
+    return viewpoint;
   }
 
   public boolean isInSnapshot() {
