@@ -182,6 +182,11 @@ final class Lock {
     usedSinceGrant = true;
   }
 
+  /** Turns the writer into the only reader. */
+  void downgrade() {
+    holders = 1;
+  }
+
   void exit() {
     holders = Math.max(0, holders - 1);
   }

@@ -93,6 +93,7 @@ final class Locks {
       heirs.remove(strand);
     }
     hold.lock.exit();
+    PartlySaved.left(link, hold);
     if (hold.mode == Mode.WRITE) {
       // These include all that the lock had, and batches published under inner locks too.
       hold.lock.dependencies = strand.dependencies;
@@ -103,6 +104,14 @@ final class Locks {
       // Sent now, the batch would start a save that the turn's last one must then wait behind.
       link.expectMore();
     }
+  }
+
+  /** Lets readers in, on every node, while the strand keeps writers out. */
+  void downgrade(Strand strand, Strand.Hold hold) {
+    strand.downgrade(hold);
+    hold.lock.downgrade();
+    hold.lock.dependencies = strand.dependencies;
+    advance(hold.lock);
   }
 
   void stopWaiting(Strand strand, Handle handle) {
@@ -182,6 +191,7 @@ final class Locks {
         stripe.claim(lock.handle.id(), lock.granted, lock.token);
       }
     }
+    occupants.forEachHold(hold -> PartlySaved.tell(stripe, hold));
   }
 
   /** Asks again for what threads wait for, since requests and recalls die with their connection. */

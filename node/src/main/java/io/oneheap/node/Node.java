@@ -262,8 +262,8 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * Releases every lock, whatever is thrown. The first release publishes, so its outcome is the
-   * outcome: a lease that is lost after it must not make saved work look dropped.
+   * Releases every lock, whatever is thrown. The outcome is that of the release that publishes: a
+   * lease that is lost after it must not make saved work look dropped.
    */
   public void releaseAll(Strand strand, List<Handle> locks) {
     RuntimeException failure = null;
@@ -276,7 +276,7 @@ public final class Node implements AutoCloseable {
       try {
         int holds = strand.holdCount();
         release(strand, lock);
-        saved = strand.holdCount() < holds; // Leaving a re-entered lock publishes nothing.
+        saved = strand.holdCount() < holds && !strand.hasDrafts();
       } catch (RuntimeException e) {
         failure = failure == null ? e : failure;
       }
@@ -311,7 +311,13 @@ public final class Node implements AutoCloseable {
 
   /** See {@link NodeCore#release}. */
   public void release(Strand strand, Handle handle) {
+    PartlySaved.locate(strand, handle);
     runner.blockUntil(() -> core.release(strand, handle));
+  }
+
+  /** See {@link NodeCore#downgrade}. */
+  public void downgrade(Strand strand, Handle handle) {
+    runner.blockUntil(() -> core.downgrade(strand, handle));
   }
 
   /** See {@link NodeCore#releaseUnchanged}. */

@@ -161,12 +161,20 @@ public final class NodeCore {
   }
 
   /**
-   * Leaves a lock. Leaving a write lock publishes the strand's drafts, hands the lock on at once,
-   * and completes when all that the strand wrote or depends on is saved. The lock is let go even if
-   * this throws.
+   * Leaves a lock, and hands it on at once. Leaving a write lock publishes all the strand's drafts
+   * if it has written since it took that lock, and completes when all that it has published or
+   * depends on is saved. The lock is let go even if this throws.
    */
   public boolean release(Strand strand, Handle handle) {
     return strand.isInSnapshot() || sections.release(strand, handle, true);
+  }
+
+  /**
+   * Releases a write lock that the strand has also taken for reading, and keeps it for reading with
+   * no gap. One hold is gone even if this throws. The strand must not be in an atomic stretch.
+   */
+  public boolean downgrade(Strand strand, Handle handle) {
+    return sections.downgrade(strand, handle);
   }
 
   /** Leaves a lock under which the strand wrote nothing, as if it had only been a read lock. */
@@ -214,6 +222,7 @@ public final class NodeCore {
    */
   public void beginAtomic(Strand strand) {
     node.batches.mark(strand);
+    strand.writes().mark();
   }
 
   /**
@@ -222,6 +231,7 @@ public final class NodeCore {
    */
   public List<Handle> endAtomic(Strand strand, boolean keep) {
     node.batches.unmark(strand, keep);
+    strand.writes().unmark(keep);
     if (strand.isAtomic()) {
       return List.of();
     }
@@ -408,6 +418,10 @@ public final class NodeCore {
       throw sections.fail(strand, Failures.refused(Refusal.OBJECT_TOO_LARGE));
     }
     Slots base = readBeneathDraft(strand, handle);
-    return base == null ? null : node.batches.draft(strand, handle, base);
+    if (base == null) {
+      return null;
+    }
+    strand.writes().add();
+    return node.batches.draft(strand, handle, base);
   }
 }

@@ -5,6 +5,7 @@ import io.oneheap.protocol.NodeReport.Use;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -72,6 +73,10 @@ final class Occupants {
   @Nullable Question nextQuestion(Strand strand) {
     inspector = strand;
     return questions.poll();
+  }
+
+  void forEachHold(Consumer<Strand.Hold> action) {
+    strands.forEach(strand -> strand.allHolds().forEach(action));
   }
 
   List<Sighting> sightings() {

@@ -6,6 +6,7 @@ import io.oneheap.protocol.Refusal;
 import java.time.Duration;
 import java.util.Objects;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Decides when a strand may go on, when its release is complete, and how its section fails. */
 final class Sections {
@@ -41,8 +42,9 @@ final class Sections {
       }
       // An enclosing lock's release vouches for what was read under a read lock.
       boolean vouches = used == Mode.WRITE || strand.holdCount() == 1;
+      boolean wrote = mayHaveWritten && strand.hasWrittenUnder(hold);
       try {
-        if (vouches && !finish(strand, mayGoOn(strand) && publish(strand, used))) {
+        if (vouches && !finish(strand, mayGoOn(strand) && publish(strand, handle, wrote))) {
           return false;
         }
       } catch (HeapException e) {
@@ -62,9 +64,28 @@ final class Sections {
     return awaitResult(strand);
   }
 
+  /** See {@link NodeCore#downgrade}. */
+  boolean downgrade(Strand strand, Handle handle) {
+    if (!strand.awaitingResult) {
+      Strand.Hold hold = strand.requireHoldOn(handle);
+      try {
+        boolean wrote = strand.hasWrittenUnder(hold);
+        if (!finish(strand, mayGoOn(strand) && publish(strand, handle, wrote))) {
+          return false;
+        }
+      } catch (HeapException e) {
+        hold.depth--;
+        throw e;
+      }
+      hold.depth--;
+      node.locks.downgrade(strand, hold);
+    }
+    return awaitResult(strand);
+  }
+
   /** Publishes and waits as a release does, but leaves no lock. */
   boolean saveAll(Strand strand) {
-    return (strand.awaitingResult || finish(strand, mayGoOn(strand) && publish(strand, Mode.WRITE)))
+    return (strand.awaitingResult || finish(strand, mayGoOn(strand) && publish(strand, null, true)))
         && awaitResult(strand);
   }
 
@@ -75,10 +96,17 @@ final class Sections {
     }
   }
 
-  private boolean publish(Strand strand, Mode mode) {
-    boolean writes = mode == Mode.WRITE && !strand.drafts.isEmpty();
+  private boolean publish(Strand strand, @Nullable Handle leaving, boolean wrote) {
+    boolean writes = wrote && strand.hasDrafts();
+    HeapException refusal = strand.writes().refusal();
+    if (writes && refusal != null) {
+      throw fail(strand, Failures.like(refusal));
+    }
     if (writes && !node.batches.hasRoom(strand)) {
       return false;
+    }
+    if (writes && leaving != null) {
+      PartlySaved.publishing(node.link, strand, leaving);
     }
     if (writes && !node.batches.publish(strand)) {
       throw fail(strand, Failures.TOO_LARGE);
@@ -173,6 +201,7 @@ final class Sections {
       }
       strand.dependencies = Dependencies.NONE;
       strand.failure = null;
+      strand.writes().refusal(null);
     }
   }
 

@@ -24,9 +24,16 @@ public final class Strand {
   /** A lock that a strand holds. */
   static final class Hold {
     final Lock lock;
-    final Mode mode;
     final long sinceNanos;
+    Mode mode;
     int depth = 1;
+
+    /** The strand's count of {@link Writes} when it took the lock. */
+    long writesBefore;
+
+    // What only PartlySaved uses.
+    @Nullable String splitAt;
+    boolean isPartlySaved;
 
     Hold(Lock lock, Mode mode, long sinceNanos) {
       this.lock = lock;
@@ -38,6 +45,7 @@ public final class Strand {
   private final Runnable wake;
   private final List<Hold> holds = new ArrayList<>(2);
   private int writeHolds;
+  private final Writes writes = new Writes();
 
   final Map<Handle, Edit> drafts = new LinkedHashMap<>();
 
@@ -110,6 +118,25 @@ public final class Strand {
     return writeHolds > 0;
   }
 
+  public Writes writes() {
+    return writes;
+  }
+
+  public boolean hasDrafts() {
+    return !drafts.isEmpty();
+  }
+
+  /** Returns whether releasing a lock once would publish a batch. */
+  boolean wouldPublish(Handle handle) {
+    Hold hold = holdOn(handle);
+    return hold != null && hold.depth == 1 && !isAtomic() && hasDrafts() && hasWrittenUnder(hold);
+  }
+
+  /** The last lock answers for all the drafts, whenever it was taken. */
+  boolean hasWrittenUnder(Hold hold) {
+    return hold.mode == Mode.WRITE && (writes.count() != hold.writesBefore || writeHolds == 1);
+  }
+
   public boolean holds(Handle handle) {
     return holdOn(handle) != null;
   }
@@ -163,6 +190,7 @@ public final class Strand {
     boolean within = slot < draft.length();
     if (within) {
       draft.set(slot, value);
+      writes.add();
     }
     return within;
   }
@@ -213,8 +241,14 @@ public final class Strand {
   }
 
   void add(Hold hold) {
+    hold.writesBefore = writes.count();
     holds.add(hold);
     writeHolds += hold.mode == Mode.WRITE ? 1 : 0;
+  }
+
+  void downgrade(Hold hold) {
+    hold.mode = Mode.READ;
+    writeHolds--;
   }
 
   void remove(Hold hold) {

@@ -58,6 +58,13 @@ final class StripeLink {
     }
   }
 
+  /** Sends a message that can wait for the next frame or tick. */
+  void sendWithNext(Consumer<ToStripe> message) {
+    if (active != null) {
+      active.send(message);
+    }
+  }
+
   /** Sends as many messages as the ids need. */
   void sendIds(long[] ids, BiConsumer<ToStripe, long[]> message) {
     for (int from = 0; from < ids.length; from += Limits.IDS_PER_MESSAGE) {

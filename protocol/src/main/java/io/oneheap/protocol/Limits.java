@@ -29,5 +29,8 @@ public final class Limits {
   /** How deep composite values nest. */
   public static final int VALUE_DEPTH = 32;
 
+  /** The longest place in a program that a node names to the stripe. */
+  public static final int CALL_SITE_CHARS = 300;
+
   private Limits() {}
 }

@@ -42,6 +42,12 @@ public interface ToStripe {
    */
   void acquire(long lock, Mode mode, List<Want> wants);
 
+  /**
+   * Says that the section which holds a lock is publishing part of its work, at this place in the
+   * program. An empty place says that the section has ended. A check-in repeats the open ones.
+   */
+  void partlySaved(long lock, String site);
+
   /** Takes the node out of a lock's queue. A grant may cross this. */
   void withdraw(long lock);
 

@@ -13,6 +13,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   private static final int BATCH = 5;
   private static final int ACQUIRE = 6;
   private static final int WITHDRAW = 20;
+  private static final int PARTLY_SAVED = 27;
   private static final int GIVE_BACK = 7;
   private static final int FETCH = 8;
   private static final int DROP = 9;
@@ -60,6 +61,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
       }
       case ACQUIRE -> to.acquire(Ids.read(in), Mode.read(in), readWants(in));
       case WITHDRAW -> to.withdraw(Ids.read(in));
+      case PARTLY_SAVED -> to.partlySaved(Ids.read(in), in.readText());
       case LEND -> to.lend(Ids.read(in), readWants(in));
       case GIVE_BACK -> to.giveBack(Ids.read(in), in.readVar(), Mode.read(in), in.readVar());
       case FETCH -> to.fetch(readWants(in));
@@ -129,6 +131,11 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   @Override
   public void acquire(long lock, Mode mode, List<Want> wants) {
     writeWants(begin(ACQUIRE).writeVar(lock).writeChoice(mode), wants);
+  }
+
+  @Override
+  public void partlySaved(long lock, String site) {
+    begin(PARTLY_SAVED).writeVar(lock).writeText(site);
   }
 
   @Override

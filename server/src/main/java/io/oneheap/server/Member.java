@@ -30,6 +30,8 @@ final class Member {
   final Long2ObjectOpenHashMap<Locks.Request> requests = new Long2ObjectOpenHashMap<>();
   final ArrayDeque<Locks.RidingReturn> ridingReturns = new ArrayDeque<>();
 
+  final PartlySaved partlySaved = new PartlySaved();
+
   Life life = Life.LIVE;
 
   /** Counts only time in which the active could have renewed the lease. */

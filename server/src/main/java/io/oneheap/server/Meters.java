@@ -7,6 +7,7 @@ import java.util.function.LongSupplier;
 /** Measures what {@link Vitals} shows. Batches are timed by the pass, so each costs nothing. */
 final class Meters {
   long leaseExpiries;
+  long unfinishedSections;
 
   private final LongSupplier clock;
   private final Durations saves = new Durations();
@@ -71,6 +72,7 @@ final class Meters {
         unsavedBytes,
         activations,
         leaseExpiries,
+        unfinishedSections,
         saves,
         lockWaits,
         contention.hottest());

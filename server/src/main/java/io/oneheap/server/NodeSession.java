@@ -208,6 +208,12 @@ final class NodeSession implements ToStripe {
   }
 
   @Override
+  public void partlySaved(long lock, String site) {
+    expect(site.length() <= Limits.CALL_SITE_CHARS, "so long a call site");
+    checkedInMember().partlySaved.note(lock, site);
+  }
+
+  @Override
   public void withdraw(long lock) {
     Member waiter = welcomedMember();
     active().locks.withdraw(waiter, lock);

@@ -22,6 +22,11 @@ final class Notices {
     log(Level.WARN, format, arguments);
   }
 
+  /** Keeps a caller's text to one plain line. */
+  static String printable(String text) {
+    return text.replaceAll("[\\p{C}\\p{Zl}\\p{Zp}]", "?");
+  }
+
   void tick(long elapsedNanos) {
     periodNanos += elapsedNanos;
     if (periodNanos >= PERIOD_NANOS) {

@@ -12,6 +12,7 @@ import java.util.List;
  * @param catchUpDoneBytes how much of {@code catchUpTotalBytes} it has
  * @param activations how often this process has become the active
  * @param leaseExpiries how many nodes it has expired for their silence
+ * @param unfinishedSections how many sections their nodes left with only part of the work saved
  * @param saves the time from logging a batch to saving it
  * @param lockWaits the time that a node spent in a lock's queue before its grant
  */
@@ -24,6 +25,7 @@ public record Vitals(
     long unsavedBytes,
     long activations,
     long leaseExpiries,
+    long unfinishedSections,
     Durations saves,
     Durations lockWaits,
     List<Queued> hotLocks) {
@@ -34,7 +36,10 @@ public record Vitals(
   byte[] toFrame() {
     Output out = new Output().writeSized(new Input(status.toFrame())).writeVar(mirrorsInStep);
     out.writeSigned(freeDiskBytes).writeVar(catchUpDoneBytes).writeVar(catchUpTotalBytes);
-    out.writeVar(unsavedBytes).writeVar(activations).writeVar(leaseExpiries);
+    out.writeVar(unsavedBytes)
+        .writeVar(activations)
+        .writeVar(leaseExpiries)
+        .writeVar(unfinishedSections);
     saves.write(out);
     lockWaits.write(out);
     out.writeVar(hotLocks.size());
@@ -50,6 +55,7 @@ public record Vitals(
         ServerStatus.read(in.readSized()),
         in.readVar(),
         in.readSigned(),
+        in.readVar(),
         in.readVar(),
         in.readVar(),
         in.readVar(),

@@ -16,8 +16,8 @@ import org.jspecify.annotations.Nullable;
  * A shared lock as the current thread uses it: a monitor, or what is behind an explicit lock. Not
  * for programs.
  *
- * <p>A read-write lock's writers first take a <i>gate</i>. It keeps other writers out while one
- * downgrades, by releasing the lock itself and taking it again to read.
+ * <p>A read-write lock's writers first take a <i>gate</i>, which tells their write holds from the
+ * read holds that they take on top.
  */
 public final class HeapLock {
   /** One way to ask the node for a lock. */
@@ -118,22 +118,29 @@ public final class HeapLock {
           strand, gate); // First, so that the next writer need not await the save.
       node.release(strand, handle);
     } else {
-      int reads = holds == 1 ? holds(Mode.READ) : 0;
-      boolean[] saved = {false};
-      Runnable lettingGo =
-          () -> {
-            node.releaseAll(strand, Collections.nCopies(reads + 1, handle));
-            saved[0] = true;
-          };
       try {
-        retakeAfter(lettingGo, 0, reads);
-      } catch (HeapException e) {
-        if (!saved[0]) { // Otherwise only the read lock is lost, and unlocking that will say so.
-          throw e;
+        if (holds > 1 || strand.isAtomic()) {
+          node.release(strand, handle);
+        } else {
+          downgrade(strand);
         }
       } finally {
         node.releaseSpent(strand, gate);
       }
+    }
+  }
+
+  /** A program whose unlock throws does not go on to unlock its read lock, so that goes too. */
+  private void downgrade(Strand strand) {
+    int reads = holds(Mode.READ);
+    try {
+      node.downgrade(strand, handle);
+    } catch (HeapException e) {
+      LostHolds.add(handle, reads, e);
+      for (int i = 0; i < reads; i++) {
+        node.releaseSpent(strand, handle);
+      }
+      throw e;
     }
   }
 

@@ -118,6 +118,7 @@ public final class Waiters {
 
   /** Wakes them all once this thread's writes are saved. Needs the lock. */
   public void signal() {
+    node.strand().writes().add(); // Even with no waiter, it orders what came before.
     int entry = find(Shared.read(bucket));
     if (entry != ABSENT) {
       remove(entry);

@@ -74,6 +74,8 @@ final class Metrics {
     counter("lock_grants", "Locks granted to nodes.", counters.grants());
     counter("lock_recalls", "Grants recalled from nodes.", counters.recalls());
     counter("lease_expirations", "Nodes expired for their silence.", vitals.leaseExpiries());
+    counter(
+        "unfinished_sections", "Partly saved when their node ended.", vitals.unfinishedSections());
     counter("to_nodes_bytes", "Sent to nodes.", counters.nodeBytesSent());
     counter("from_nodes_bytes", "Received from nodes.", counters.nodeBytesReceived());
     counter("to_peers_bytes", "Sent to the other servers.", counters.peerBytesSent());
