@@ -5,7 +5,6 @@ import io.oneheap.server.ServerMain;
 import io.oneheap.server.ServerStatus;
 import io.oneheap.server.StatusClient;
 import java.io.IOException;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -84,7 +83,7 @@ public final class LocalServer {
             .withDefaults(JVM_OPTIONS)
             .launcher(Jvm.ownClassPath(), main, arguments())
             .redirectErrorStream(true)
-            .redirectOutput(Redirect.appendTo(log.toFile()));
+            .redirectOutput(Processes.appendTo(log));
     // The user's variables may describe another cluster.
     launcher.environment().keySet().removeIf(name -> name.startsWith("ONEHEAP_"));
     // Lets the store's direct memory lie on huge pages too.

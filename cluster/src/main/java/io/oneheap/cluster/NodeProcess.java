@@ -7,7 +7,6 @@ import java.io.BufferedReader;
 import java.io.File;
 import java.io.IOException;
 import java.io.Writer;
-import java.lang.ProcessBuilder.Redirect;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -60,8 +59,7 @@ public final class NodeProcess implements AutoCloseable {
   private static NodeProcess launch(
       Jvm jvm, String classPath, Path log, Class<?> main, String... arguments) {
     ProcessBuilder launcher =
-        jvm.launcher(classPath, main, List.of(arguments))
-            .redirectError(Redirect.appendTo(log.toFile()));
+        jvm.launcher(classPath, main, List.of(arguments)).redirectError(Processes.appendTo(log));
     NodeProcess node = new NodeProcess(Processes.startTethered(launcher), log);
     Thread reader = new Thread(node::readReplies, "replies-" + node.pid());
     reader.setDaemon(true);

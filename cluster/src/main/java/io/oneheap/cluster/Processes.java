@@ -1,7 +1,9 @@
 package io.oneheap.cluster;
 
+import io.oneheap.replication.disk.PrivateFiles;
 import java.io.IOException;
 import java.io.RandomAccessFile;
+import java.lang.ProcessBuilder.Redirect;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
@@ -61,6 +63,15 @@ final class Processes {
       return log + " ends:\n" + new String(tail, StandardCharsets.UTF_8).strip();
     } catch (IOException e) {
       return log + " cannot be read: " + e;
+    }
+  }
+
+  /** A log may quote an application's data, so it is private. */
+  static Redirect appendTo(Path log) {
+    try {
+      return Redirect.appendTo(PrivateFiles.create(log).toFile());
+    } catch (IOException e) {
+      throw new ClusterException("Could not write " + log, e);
     }
   }
 }

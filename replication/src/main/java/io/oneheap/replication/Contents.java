@@ -101,12 +101,27 @@ record Contents(
     Set<String> used = new HashSet<>(List.of(Identity.FILE, snapshot.name()));
     segments.list().forEach(segment -> used.add(segment.file()));
     directory.forceNames();
+    writeTailAgain(directory);
     for (String file : files) {
       if (used.contains(file)) {
         directory.force(file);
       } else if (isData(file) || FileNames.isDraft(file)) {
         directory.delete(file);
       }
+    }
+  }
+
+  /**
+   * After a force has failed, the host's cache may hold bytes that it will never write, however
+   * often it is asked. Only the last write can be among them, since a failed one is repeated.
+   */
+  private void writeTailAgain(Directory directory) throws IOException {
+    long end = history.end().position();
+    long from = Math.max(snapshot.point().position(), end - Log.MAX_WRITE_BYTES);
+    byte[] tail = segments.read(directory, from, (int) (end - from));
+    segments.writeAndForce(directory, from, ByteBuffer.wrap(tail));
+    if (identity.edition() > 0) {
+      identity.writeSlot(directory);
     }
   }
 

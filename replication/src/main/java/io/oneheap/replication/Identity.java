@@ -64,9 +64,14 @@ record Identity(long edition, long heap, long view, Trust trust, int servers) {
     if (edition == 1) {
       create(directory);
     } else {
-      directory.write(FILE, edition % 2 * SLOT_SPACING_BYTES, ByteBuffer.wrap(slot()));
-      directory.force(FILE);
+      writeSlot(directory);
     }
+  }
+
+  /** Writes this edition's slot of a file that exists. */
+  void writeSlot(Directory directory) throws IOException {
+    directory.write(FILE, edition % 2 * SLOT_SPACING_BYTES, ByteBuffer.wrap(slot()));
+    directory.force(FILE);
   }
 
   private byte[] slot() {

@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * memory.
  */
 final class Log {
-  private static final int MAX_WRITE_BYTES = 4 << 20;
+  static final int MAX_WRITE_BYTES = 4 << 20;
 
   private final DiskQueue disk;
   private final Timing timing;

@@ -8,6 +8,7 @@ import io.oneheap.protocol.ToNode;
 import io.oneheap.store.ObjectStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -40,6 +41,7 @@ final class Active implements SavedState.Observer {
 
   Active(
       long view,
+      Instant now,
       SavedState saved,
       Appender log,
       ServerSettings settings,
@@ -53,7 +55,7 @@ final class Active implements SavedState.Observer {
     this.meters = meters;
     this.notices = notices;
     this.tokens =
-        new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), view, saved.tokenEra());
+        new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), now, saved.tokenEra());
     this.locks = new Locks(tokens::next, counters, meters);
     this.copies = new Copies(saved.store());
     this.moments = new Moments(saved, copies);

@@ -3,6 +3,7 @@ package io.oneheap.server;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.disk.Disk;
 import java.nio.ByteBuffer;
+import java.time.InstantSource;
 import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
@@ -12,6 +13,7 @@ import java.util.random.RandomGenerator;
  *
  * @param network dials the other servers
  * @param clockNanos a monotonic clock
+ * @param calendar the date and time, which may be wrong or jump
  * @param memory gives the store a buffer of so many bytes
  * @param pid the process's id, which only the status shows
  * @param cpuNanos the process's CPU time, which only the status shows
@@ -20,6 +22,7 @@ public record Host(
     Disk disk,
     Network network,
     LongSupplier clockNanos,
+    InstantSource calendar,
     RandomGenerator random,
     IntFunction<ByteBuffer> memory,
     long pid,

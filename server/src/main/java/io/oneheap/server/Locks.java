@@ -297,6 +297,11 @@ final class Locks {
 
   /** Records the write grant of an object that the node has just made. */
   void claimNew(Member member, long lock) {
+    for (int number : holders.numbers(lock)) {
+      if (holder(number).life == Member.Life.EXPIRED) {
+        lower(holder(number), lock, Mode.NONE);
+      }
+    }
     if (isHeldAgainst(member, lock, Mode.WRITE)) {
       throw new MalformedException("it claims a lock that another node has");
     }
@@ -399,8 +404,23 @@ final class Locks {
     if (sole == IdIndex.NONE || sole == member.number) {
       return false;
     }
-    return mode == Mode.WRITE
-        || (sole != IdIndex.SEVERAL && Grant.mode(holder(sole).grants.get(lock)) == Mode.WRITE);
+    if (mode == Mode.WRITE) {
+      return true;
+    }
+    if (sole != IdIndex.SEVERAL) {
+      return writes(sole, lock);
+    }
+    // Several holders need not be readers: a node that rejoins may claim what its old self has.
+    for (int number : holders.numbers(lock)) {
+      if (number != member.number && writes(number, lock)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean writes(int number, long lock) {
+    return Grant.mode(holder(number).grants.get(lock)) == Mode.WRITE;
   }
 
   private void grant(Member member, long lock, Mode mode, List<Want> wants) {

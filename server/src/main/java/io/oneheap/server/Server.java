@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -63,6 +64,7 @@ final class Server {
         disk,
         peers,
         System::nanoTime,
+        InstantSource.system(),
         new SecureRandom(),
         new Arena(),
         ProcessHandle.current().pid(),

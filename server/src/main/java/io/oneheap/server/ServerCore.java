@@ -317,7 +317,16 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
     @Override
     public void activated(long view) {
-      active = new Active(view, saved, new Appender(replica), settings, counters, meters, notices);
+      active =
+          new Active(
+              view,
+              host.calendar().instant(),
+              saved,
+              new Appender(replica),
+              settings,
+              counters,
+              meters,
+              notices);
       meters.activated(saved.lastStamp());
       LOG.info("Serving view {}, with {} nodes to check in", view, active.awaited());
       announceRole();

@@ -117,4 +117,32 @@ class LeasesTest {
     stripe.node().acquire(locks / 2, READ);
     b.hears("recall #" + locks / 2 + " READ");
   }
+
+  @Test
+  void aReaderWaitsForAWriterWhoseEarlierSelfStillHasTheLock() {
+    a.say(s -> s.claim(id(1), WRITE, 0));
+    a.frozen = true;
+    TestNode rejoined = stripe.stranger();
+    rejoined.checkIn(s -> s.claim(id(1), WRITE, 0));
+    b.acquire(1, READ);
+    b.hearsNothing();
+    rejoined.hears("welcome 0", "recall #1 READ");
+
+    stripe.pass(LEASE_MILLIS + 20);
+    b.hearsNothing();
+
+    rejoined.say(s -> s.giveBack(id(1), 0, READ, 0));
+    b.hears("grant #1 READ");
+  }
+
+  @Test
+  void aRejoinedNodeMayClaimALockThatHasYetToBeSweptFromItsEarlierSelf() {
+    TestNode rejoined = stripe.node();
+    a.say(s -> s.claim(id(1), WRITE, 0));
+    a.say(ToStripe::leave);
+    rejoined.say(s -> s.claim(id(1), WRITE, 0));
+    b.acquire(1, READ);
+    b.hearsNothing();
+    rejoined.hears("recall #1 READ");
+  }
 }

@@ -7,6 +7,7 @@ import io.oneheap.replication.disk.Disk;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -36,7 +37,16 @@ final class TestServer implements Disk {
     try {
       core =
           new ServerCore(
-              settings, new Host(this, dialler, clock, random, ByteBuffer::allocate, 1, clock));
+              settings,
+              new Host(
+                  this,
+                  dialler,
+                  clock,
+                  () -> Instant.EPOCH,
+                  random,
+                  ByteBuffer::allocate,
+                  1,
+                  clock));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

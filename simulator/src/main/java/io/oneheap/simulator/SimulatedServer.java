@@ -13,6 +13,7 @@ import io.oneheap.store.ObjectStore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -71,6 +72,7 @@ final class SimulatedServer {
               new WatchedDisk(simulation, this, disk.mount(next)),
               simulation.network.of(next),
               next::clockNanos,
+              () -> Instant.EPOCH,
               world.random().split(),
               ByteBuffer::allocate,
               0,

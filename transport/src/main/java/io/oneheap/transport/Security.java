@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
 import java.security.cert.X509Certificate;
+import java.time.Instant;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
@@ -119,9 +120,8 @@ public final class Security {
   }
 
   /** Returns whether the authority behind an open session is still trusted. This may block. */
-  boolean stillTrusts(SSLSession session) throws SSLPeerUnverifiedException {
-    List<X509Certificate> chain = chainOf(session);
-    return Trust.isNamedIn(tls().keyring.refreshed(), chain.get(chain.size() - 1));
+  boolean stillTrusts(SSLSession session, Instant opened) throws SSLPeerUnverifiedException {
+    return tls().trust.wouldHaveAccepted(chainOf(session), opened);
   }
 
   /** Returns what is wrong with this process's credentials, or soon will be. */

@@ -11,6 +11,7 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.oneheap.protocol.net.Party;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import javax.net.ssl.SSLEngine;
@@ -149,7 +150,7 @@ final class TlsLayer extends ByteToMessageDecoder {
       pauseFor(context, () -> peer = security.peer(engine().getSession()));
     } else if (known != null && !secured) {
       secured = true;
-      recheckLater(context);
+      recheckLater(context, Instant.now());
       owner.secured(known);
     }
   }
@@ -181,17 +182,17 @@ final class TlsLayer extends ByteToMessageDecoder {
   }
 
   /** A link does not outlive the trust in its authority. It does outlive its certificate. */
-  private void recheckLater(ChannelHandlerContext context) {
+  private void recheckLater(ChannelHandlerContext context, Instant opened) {
     Chore check =
         () -> {
-          if (!security.stillTrusts(engine().getSession())) {
+          if (!security.stillTrusts(engine().getSession(), opened)) {
             fail("it connected under an authority that is no longer trusted");
           }
         };
     context
         .executor()
         .schedule(
-            () -> help(context, check, () -> recheckLater(context)),
+            () -> help(context, check, () -> recheckLater(context, opened)),
             RECHECK_SECONDS,
             TimeUnit.SECONDS);
   }

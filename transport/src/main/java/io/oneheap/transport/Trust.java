@@ -1,14 +1,17 @@
 package io.oneheap.transport;
 
 import io.oneheap.protocol.net.Party;
-import java.io.IOException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyStore;
 import java.security.cert.CertificateException;
+import java.security.cert.PKIXBuilderParameters;
+import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
 import java.time.Instant;
+import java.util.Date;
 import java.util.List;
+import java.util.stream.Collectors;
+import javax.net.ssl.CertPathTrustManagerParameters;
 import javax.net.ssl.TrustManagerFactory;
 import javax.net.ssl.X509TrustManager;
 
@@ -70,17 +73,8 @@ final class Trust implements X509TrustManager {
   static void requireSigned(List<X509Certificate> chain, String whose, Credentials own, Path file)
       throws CertificateException {
     try {
-      KeyStore authorities = KeyStore.getInstance("PKCS12");
-      authorities.load(null, null);
-      for (X509Certificate authority : own.authorities()) {
-        authorities.setCertificateEntry(Integer.toString(authorities.size()), authority);
-      }
-      TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
-      factory.init(authorities);
-      // Every role calls servers, so every certificate must be fit for a client.
-      ((X509TrustManager) factory.getTrustManagers()[0])
-          .checkClientTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
-    } catch (GeneralSecurityException | IOException e) {
+      validate(chain, own, Instant.now());
+    } catch (GeneralSecurityException e) {
       X509Certificate last = chain.get(chain.size() - 1);
       throw new CertificateException(
           isNamedIn(own, last)
@@ -90,8 +84,31 @@ final class Trust implements X509TrustManager {
     }
   }
 
+  /** Returns whether today's authorities would have accepted a chain at an earlier time. */
+  boolean wouldHaveAccepted(List<X509Certificate> chain, Instant then) {
+    try {
+      validate(chain, keyring.refreshed(), then);
+      return true;
+    } catch (GeneralSecurityException e) {
+      return false;
+    }
+  }
+
+  private static void validate(List<X509Certificate> chain, Credentials own, Instant at)
+      throws GeneralSecurityException {
+    var anchors = own.authorities().stream().map(one -> new TrustAnchor(one, null));
+    var rules = new PKIXBuilderParameters(anchors.collect(Collectors.toSet()), null);
+    rules.setRevocationEnabled(false);
+    rules.setDate(Date.from(at));
+    TrustManagerFactory factory = TrustManagerFactory.getInstance("PKIX");
+    factory.init(new CertPathTrustManagerParameters(rules));
+    // Every role calls servers, so every certificate must be fit for a client.
+    ((X509TrustManager) factory.getTrustManagers()[0])
+        .checkClientTrusted(chain.toArray(X509Certificate[]::new), "UNKNOWN");
+  }
+
   /** Returns whether a certificate's issuer has the name of a trusted authority. */
-  static boolean isNamedIn(Credentials own, X509Certificate certificate) {
+  private static boolean isNamedIn(Credentials own, X509Certificate certificate) {
     return own.authorities().stream()
         .anyMatch(
             one -> one.getSubjectX500Principal().equals(certificate.getIssuerX500Principal()));

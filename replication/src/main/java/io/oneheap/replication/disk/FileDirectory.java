@@ -1,6 +1,5 @@
 package io.oneheap.replication.disk;
 
-import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
 
@@ -20,6 +19,7 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 
 /** A real directory, locked against other servers until it is closed. Thread-safe. */
 public final class FileDirectory implements Directory, Closeable {
@@ -45,6 +45,7 @@ public final class FileDirectory implements Directory, Closeable {
       throw inUse(path);
     }
     try {
+      restrict(path);
       return new FileDirectory(path, lock(path));
     } catch (IOException e) {
       LOCKED.remove(path);
@@ -62,8 +63,17 @@ public final class FileDirectory implements Directory, Closeable {
     return path;
   }
 
+  /** A directory that holds others may have other users. Its files are private all the same. */
+  private static void restrict(Path path) throws IOException {
+    try (Stream<Path> entries = Files.list(path)) {
+      if (entries.noneMatch(Files::isDirectory)) {
+        PrivateFiles.restrict(path);
+      }
+    }
+  }
+
   private static FileChannel lock(Path path) throws IOException {
-    FileChannel channel = FileChannel.open(path.resolve(LOCK_FILE), CREATE, WRITE);
+    FileChannel channel = FileChannel.open(PrivateFiles.create(path.resolve(LOCK_FILE)), WRITE);
     try {
       if (channel.tryLock() == null) {
         throw inUse(path);
@@ -106,7 +116,7 @@ public final class FileDirectory implements Directory, Closeable {
   @Override
   public void create(String file) throws IOException {
     delete(file);
-    Files.createFile(path.resolve(file));
+    PrivateFiles.create(path.resolve(file));
   }
 
   @Override
@@ -176,6 +186,7 @@ public final class FileDirectory implements Directory, Closeable {
     }
     FileChannel channel = channels.get(file);
     if (channel == null) {
+      PrivateFiles.restrict(path.resolve(file));
       channel = FileChannel.open(path.resolve(file), READ, WRITE);
       channels.put(file, channel);
     }

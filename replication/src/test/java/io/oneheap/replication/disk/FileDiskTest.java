@@ -7,8 +7,10 @@ import io.oneheap.replication.disk.Disk.Lane;
 import java.io.EOFException;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -99,6 +101,23 @@ class FileDiskTest {
 
       assertThat(results).containsExactly(failure);
       assertThatThrownBy(this::runCallback).isInstanceOf(IndexOutOfBoundsException.class);
+    }
+  }
+
+  @Test
+  void newFilesAndThoseOfAnOlderHeapArePrivate() throws IOException {
+    Files.setPosixFilePermissions(path, PosixFilePermissions.fromString("rwxr-xr-x"));
+    Path old = Files.createFile(path.resolve("old"));
+    Files.setPosixFilePermissions(old, PosixFilePermissions.fromString("rw-r--r--"));
+    try (FileDirectory directory = FileDirectory.open(path)) {
+      directory.force("old");
+      directory.create("new");
+    }
+    assertThat(Files.getPosixFilePermissions(path))
+        .isEqualTo(PosixFilePermissions.fromString("rwx------"));
+    for (String file : List.of("old", "new", "lock")) {
+      assertThat(Files.getPosixFilePermissions(path.resolve(file)))
+          .isEqualTo(PosixFilePermissions.fromString("rw-------"));
     }
   }
 

@@ -108,6 +108,9 @@ public final class FakeDirectory implements Directory {
 
   @Override
   public void force(String file) throws IOException {
+    if (changesAllowed == 0) {
+      find(file).failToForce();
+    }
     change();
     find(file).force();
   }

@@ -45,6 +45,11 @@ final class FakeFile {
     durableSize = size;
   }
 
+  /** As on Linux, what a failed force could not write stays in the cache, and passes for clean. */
+  void failToForce() {
+    dirtySectors.clear();
+  }
+
   /** Keeps none, some or all of the sectors that were not forced. */
   void losePower(World world) {
     long keptOfFour = world.between(0, 4);

@@ -8,6 +8,7 @@ import io.oneheap.replication.DataDirectory;
 import io.oneheap.replication.ReplicaStatus.Phase;
 import io.oneheap.replication.Survivor;
 import io.oneheap.simulator.world.FakeProcess.Death;
+import io.oneheap.simulator.world.World;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.Map;
@@ -204,6 +205,28 @@ class RecoveryTest extends Story {
 
     long bytes = a.disk.files().list().values().stream().mapToLong(size -> size).sum();
     assertThat(bytes).isLessThan(4 * SETTINGS.lagBytes());
+  }
+
+  @Test
+  void whatAFailedForceLeftInTheCacheIsWrittenAgainBeforeItCounts() {
+    ToyStripe lone = new ToyStripe(new World(1), 1, SETTINGS, 0);
+    lone.maxAppendsPerTick = 0;
+    ToyServer server = lone.servers.get(0);
+    server.start();
+    lone.await("it serves", SECOND, server::isActive);
+    lone.world.runFor(SECOND);
+    server.disk.files().failAfter(1); // The write works, and its force does not.
+    server.append(200);
+    lone.world.runFor(50 * MILLISECOND);
+    assertThat(lone.ledger.size()).isZero();
+
+    for (Death death : new Death[] {Death.KILL, Death.POWER_LOSS}) {
+      server.stop(death);
+      server.start();
+      lone.await("it serves", SECOND, server::isActive);
+      assertThat(lone.ledger.size()).isOne();
+      assertThat(server.status().applied()).isGreaterThan(200);
+    }
   }
 
   private static void damageSnapshotOf(ToyServer server) throws IOException {

@@ -3,6 +3,7 @@ package io.oneheap.systemtests.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.Heap;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterSpec;
@@ -23,8 +24,10 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -51,11 +54,19 @@ class OperationsIT {
     long before = node.call(heap -> Tally.of(heap, Traffic.TALLY).read());
     Program.Outcome taken = order("backup", "heap.backup", "--json").succeeded();
     long after = traffic.stop();
-
+    for (int views = 0; views < 2; views++) {
+      cluster.servers().awaitServing();
+      order("switchover").succeeded();
+    }
+    long lastToken = node.call(OperationsIT::token);
     Path file = folder.resolve("heap.backup");
     byte[] bytes = Files.readAllBytes(file);
     assertThat(taken.json().get("bytes").getAsLong()).isEqualTo(bytes.length);
     assertThat(taken.err()).containsPattern("Copying +\\[#+] 100%");
+    for (Path own : List.of(file, cluster.servers().server(0).log(), node.process().log())) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(own)))
+          .isEqualTo("rw-------");
+    }
     assertThat(order("backup", "heap.backup").err()).contains("never overwrites");
     assertThat(oneheap("verify", "heap.backup").succeeded().out()).contains("is a sound backup");
     Files.write(folder.resolve("cut.backup"), Arrays.copyOf(bytes, bytes.length / 2));
@@ -77,6 +88,7 @@ class OperationsIT {
               new NodeSpec(TestCluster.jvm(), "io.oneheap.systemtests", restored.addresses()));
       long count = reader.call(heap -> Tally.of(heap, Traffic.TALLY).read());
       assertThat(count).isBetween(before, after);
+      assertThat(reader.<Long>call(OperationsIT::token)).isGreaterThan(lastToken);
       assertThat(reader.<Long>call(heap -> Tally.of(heap, Traffic.TALLY).add(1)))
           .isEqualTo(count + 1);
       reader.run(
@@ -137,6 +149,13 @@ class OperationsIT {
     assertThatThrownBy(holder::leave).isInstanceOf(LeaseExpiredException.class);
     assertThat(stuck.<Long>call(heap -> Tally.of(heap, "held").add(1))).isEqualTo(2);
     assertThat(traffic.stop()).isPositive();
+  }
+
+  private static long token(Heap heap) {
+    Ballast ballast = heap.root("ballast", () -> null);
+    synchronized (ballast) {
+      return heap.fencingToken(ballast);
+    }
   }
 
   private void evictAsAServer(String node) throws IOException {
