@@ -74,8 +74,13 @@ final class ClassWeaver {
     }
     try {
       boolean delegated = !hierarchy.keepsMembers() && DelegationWeaver.check(method);
+      boolean readsOneMoment = CallWeaver.isNeeded(outline, method);
+      PauseWeaver.weaveApplication(method, hierarchy);
       weaveCode(node, method);
       ReflectionWeaver.weave(method);
+      if (readsOneMoment) {
+        CallWeaver.weave(outline, method);
+      }
       if (delegated) {
         DelegationWeaver.weave(node, method);
       }

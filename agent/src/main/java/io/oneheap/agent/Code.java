@@ -88,23 +88,33 @@ final class Code {
 
     /** Returns a variable for any object that every frame knows, and so may live anywhere. */
     static Temporary everywhereIn(MethodNode method) {
-      Temporary variable = in(method, OBJECT);
+      Temporary variable = inEveryFrame(method, OBJECT);
       method.instructions.insert(listOf(new InsnNode(Opcodes.ACONST_NULL), variable.store()));
+      return variable;
+    }
+
+    /** Returns a variable that every frame knows. The method must begin by setting it. */
+    static Temporary inEveryFrame(MethodNode method, Type type) {
+      Temporary variable = in(method, type);
       for (AbstractInsnNode instruction : method.instructions) {
         if (instruction instanceof FrameNode frame) {
-          List<Object> locals = new ArrayList<>(frame.local);
-          int wide = 0;
-          for (Object local : locals) {
-            wide += Opcodes.LONG.equals(local) || Opcodes.DOUBLE.equals(local) ? 1 : 0;
-          }
-          while (locals.size() + wide < variable.index()) {
-            locals.add(Opcodes.TOP);
-          }
-          locals.add(OBJECT.getInternalName());
-          frame.local = locals;
+          variable.addTo(frame);
         }
       }
       return variable;
+    }
+
+    void addTo(FrameNode frame) {
+      List<Object> locals = new ArrayList<>(frame.local);
+      int wide = 0;
+      for (Object local : locals) {
+        wide += Opcodes.LONG.equals(local) || Opcodes.DOUBLE.equals(local) ? 1 : 0;
+      }
+      while (locals.size() + wide < index) {
+        locals.add(Opcodes.TOP);
+      }
+      locals.add(inFrame(type));
+      frame.local = locals;
     }
 
     VarInsnNode load() {

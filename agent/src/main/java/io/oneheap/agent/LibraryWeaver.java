@@ -128,6 +128,7 @@ final class LibraryWeaver {
       weaveArrays(node, method, where);
     }
     if ((need & Survey.HOOKED) != 0) {
+      PauseWeaver.weaveLibrary(method);
       weaveMonitors(method, locksOddly, where);
       ReflectionWeaver.weave(method);
     }

@@ -114,6 +114,7 @@ final class Weaver {
     if (!hierarchy.keepsMembers() && Survey.hasNativeToWrap(reader)) {
       woven = NativeWeaver.weave(woven, hierarchy);
     }
+    woven = RenderingWeaver.weave(reader.getClassName(), woven);
     if (loader == null && woven != classFile) {
       woven = BootHooks.redirect(woven);
     }

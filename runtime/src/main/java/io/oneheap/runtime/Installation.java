@@ -82,6 +82,7 @@ public final class Installation {
     if (joined == null) {
       Node node = Node.connect(NodeSettings.load());
       joined = new ConnectedHeap(node);
+      CallMoments.start(node);
       heap = joined;
       Identities.startSweeping(node);
     }

@@ -14,20 +14,22 @@ final class LateSpliterators {
   /** The size and the elements come from the one version that {@code version} then supplies. */
   static <E extends @Nullable Object> Spliterator<E> sized(
       Supplier<? extends Collection<E>> version, int characteristics) {
-    return StreamSupport.stream(
-            () -> Spliterators.spliterator(version.get(), characteristics),
-            characteristics | Spliterator.SIZED | Spliterator.SUBSIZED,
-            false)
-        .spliterator();
+    return new SharedSpliterator<>(
+        StreamSupport.stream(
+                () -> Spliterators.spliterator(version.get(), characteristics),
+                characteristics | Spliterator.SIZED | Spliterator.SUBSIZED,
+                false)
+            .spliterator());
   }
 
   /** For a source that changes under the walk, and whose size would cost a round trip. */
   static <E extends @Nullable Object> Spliterator<E> unsized(
       Iterable<E> source, int characteristics) {
-    return StreamSupport.stream(
-            () -> Spliterators.spliteratorUnknownSize(source.iterator(), characteristics),
-            characteristics,
-            false)
-        .spliterator();
+    return new SharedSpliterator<>(
+        StreamSupport.stream(
+                () -> Spliterators.spliteratorUnknownSize(source.iterator(), characteristics),
+                characteristics,
+                false)
+            .spliterator());
   }
 }

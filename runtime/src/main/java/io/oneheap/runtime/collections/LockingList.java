@@ -5,7 +5,7 @@ import io.oneheap.node.Node;
 import io.oneheap.node.Slots;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Mode;
-import java.util.AbstractList;
+import io.oneheap.runtime.CallMoments;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -27,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  * its own. Versions are immutable already, so nothing is copied, and a read holds the lock only to
  * pick one. As in the JDK, the lock is not the list's monitor.
  */
-final class LockingList<E extends @Nullable Object> extends AbstractList<E>
+final class LockingList<E extends @Nullable Object> extends OneMomentList<E>
     implements Backing, RandomAccess {
   private final SlotList<E> range;
   private final boolean backwards;
@@ -109,7 +109,7 @@ final class LockingList<E extends @Nullable Object> extends AbstractList<E>
 
   @Override
   public int lastIndexOf(@Nullable Object element) {
-    return now().lastIndexOf(element);
+    return CallMoments.call(() -> now().lastIndexOf(element));
   }
 
   public int indexOf(E element, int from) {
@@ -124,7 +124,7 @@ final class LockingList<E extends @Nullable Object> extends AbstractList<E>
 
   @Override
   public boolean containsAll(Collection<?> wanted) {
-    return now().containsAll(wanted);
+    return CallMoments.call(() -> now().containsAll(wanted));
   }
 
   @Override
@@ -139,7 +139,8 @@ final class LockingList<E extends @Nullable Object> extends AbstractList<E>
 
   @Override
   public Spliterator<E> spliterator() {
-    return Spliterators.spliterator(now(), Spliterator.IMMUTABLE | Spliterator.ORDERED);
+    return new SharedSpliterator<>(
+        Spliterators.spliterator(now(), Spliterator.IMMUTABLE | Spliterator.ORDERED));
   }
 
   @Override

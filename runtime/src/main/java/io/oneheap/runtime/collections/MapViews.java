@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections;
 
+import io.oneheap.runtime.CallMoments;
 import io.oneheap.runtime.collections.SharedMap.Cursor;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
@@ -9,6 +10,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.Spliterator;
+import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -59,7 +61,17 @@ final class MapViews {
 
     @Override
     public boolean containsAll(Collection<?> elements) {
-      return elements.stream().allMatch(of(map.oneVersion())::contains);
+      return CallMoments.call(() -> elements.stream().allMatch(of(map.oneVersion())::contains));
+    }
+
+    @Override
+    public void forEach(Consumer<? super E> action) {
+      CallMoments.run(() -> super.forEach(action));
+    }
+
+    @Override
+    public String toString() {
+      return CallMoments.call(() -> super.toString());
     }
 
     @Override
@@ -119,12 +131,13 @@ final class MapViews {
 
     @Override
     public final boolean equals(@Nullable Object other) {
-      if (!(other instanceof Set<?> set)) {
-        return false;
-      }
+      return other instanceof Set<?> set && CallMoments.call(() -> hasElementsOf(set));
+    }
+
+    private boolean hasElementsOf(Set<?> set) {
       Collection<E> version = of(map.oneVersion());
       try {
-        return other == this || (version.size() == set.size() && version.containsAll(set));
+        return set == this || (version.size() == set.size() && version.containsAll(set));
       } catch (ClassCastException | NullPointerException cannotBeHere) {
         return false;
       }
@@ -132,6 +145,10 @@ final class MapViews {
 
     @Override
     public final int hashCode() {
+      return CallMoments.call(this::sumOfHashes);
+    }
+
+    private int sumOfHashes() {
       int sum = 0;
       for (E element : this) {
         sum += Objects.hashCode(element);
@@ -221,7 +238,7 @@ final class MapViews {
     @Override
     public boolean contains(@Nullable Object element) {
       return element instanceof Map.Entry<?, ?> entry
-          && map.containsEntry(entry.getKey(), entry.getValue());
+          && CallMoments.call(() -> map.containsEntry(entry.getKey(), entry.getValue()));
     }
 
     @Override

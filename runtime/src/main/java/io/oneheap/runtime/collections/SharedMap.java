@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections;
 
+import io.oneheap.runtime.CallMoments;
 import java.util.AbstractMap;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -8,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.Spliterator;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -97,6 +99,10 @@ abstract class SharedMap<K extends @Nullable Object, V extends @Nullable Object>
 
   @Override
   public boolean containsValue(@Nullable Object value) {
+    return CallMoments.call(() -> hasValue(value));
+  }
+
+  private boolean hasValue(@Nullable Object value) {
     for (Cursor<K, V> cursor = cursor(); cursor.hasNext(); ) {
       cursor.advance();
       if (Objects.equals(value, cursor.value())) {
@@ -141,7 +147,7 @@ abstract class SharedMap<K extends @Nullable Object, V extends @Nullable Object>
 
   @Override
   public final boolean equals(@Nullable Object other) {
-    return isBackingOf(other) || oneVersion().hasEntriesOf(other);
+    return isBackingOf(other) || CallMoments.call(() -> oneVersion().hasEntriesOf(other));
   }
 
   private boolean hasEntriesOf(@Nullable Object other) {
@@ -150,6 +156,16 @@ abstract class SharedMap<K extends @Nullable Object, V extends @Nullable Object>
 
   @Override
   public final int hashCode() {
-    return super.hashCode();
+    return CallMoments.call(super::hashCode);
+  }
+
+  @Override
+  public String toString() {
+    return CallMoments.call(() -> super.toString());
+  }
+
+  @Override
+  public void forEach(BiConsumer<? super K, ? super V> action) {
+    CallMoments.run(() -> super.forEach(action));
   }
 }

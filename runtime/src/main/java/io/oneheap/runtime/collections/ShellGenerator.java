@@ -14,6 +14,7 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.V17;
 
+import io.oneheap.runtime.CallMoments;
 import io.oneheap.runtime.Maker;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
@@ -48,7 +49,7 @@ import org.objectweb.asm.commons.GeneratorAdapter;
  *     R result = super.method(args);
  *     if (backing == null) return Early.guard(result);   // or a write throws, and a read goes on
  *   }
- *   return ((SlotList) backing).method(args);   // or throws, if the backing has no such method
+ *   return ((SlotList) backing).method(args);   // in one moment; throws if there is no such method
  * }
  * }</pre>
  */
@@ -62,6 +63,20 @@ final class ShellGenerator {
   private static final String SUBSTITUTE = "substitute";
   private static final String PROXIED = "proxied";
   private static final String UNGUARDED = "unguardedView";
+
+  /** The commonest methods that read the collection once at most, and so need no moment. */
+  private static final Set<String> SINGLE_READS =
+      Set.of(
+          "size",
+          "isEmpty",
+          "get",
+          "getOrDefault",
+          "containsKey",
+          "iterator",
+          "keySet",
+          "values",
+          "entrySet",
+          "stream");
 
   private final Substitute substitute;
   private final Class<?> plainType;
@@ -210,7 +225,36 @@ final class ShellGenerator {
     code.ifNonNull(shared);
     whilePlain(code, method, shared);
     code.mark(shared);
+    if (SINGLE_READS.contains(method.getName())) {
+      onceShared(code, method);
+    } else {
+      inOneMoment(code, method);
+    }
+  }
+
+  /** The handler makes no call, so it cannot overflow the stack. See {@link CallMoments}. */
+  private void inOneMoment(GeneratorAdapter code, Method method) {
+    int cell = code.newLocal(Type.getType(boolean[].class));
+    call(code, INVOKESTATIC, Type.getType(CallMoments.class), "enterSharedCall", "()[Z");
+    code.storeLocal(cell);
+    Label start = code.mark();
     onceShared(code, method);
+    leave(code, cell);
+    code.returnValue();
+    code.catchException(start, code.mark(), null);
+    leave(code, cell);
+    code.throwException();
+  }
+
+  private static void leave(GeneratorAdapter code, int cell) {
+    Label done = new Label();
+    code.loadLocal(cell);
+    code.ifNull(done);
+    code.loadLocal(cell);
+    code.push(0);
+    code.push(false);
+    code.arrayStore(Type.BOOLEAN_TYPE);
+    code.mark(done);
   }
 
   private void whilePlain(GeneratorAdapter code, Method method, Label shared) {

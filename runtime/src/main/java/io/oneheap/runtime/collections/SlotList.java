@@ -1,6 +1,7 @@
 package io.oneheap.runtime.collections;
 
 import io.oneheap.node.Slots;
+import io.oneheap.runtime.CallMoments;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -24,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * A list whose elements are an object's slots. Each call reads one version, and a bulk change does
  * all that can fail before its first write.
  */
-class SlotList<E extends @Nullable Object> extends AbstractList<E>
+class SlotList<E extends @Nullable Object> extends OneMomentList<E>
     implements Backing, RandomAccess {
   /** A splice ships little, but moves every later slot on each machine. One call makes few. */
   private static final int MAX_SPLICES = 128;
@@ -204,12 +205,12 @@ class SlotList<E extends @Nullable Object> extends AbstractList<E>
 
   @Override
   public int lastIndexOf(@Nullable Object element) {
-    return oneVersion().lastIndexOf(element);
+    return CallMoments.call(() -> oneVersion().lastIndexOf(element));
   }
 
   @Override
   public boolean containsAll(Collection<?> elements) {
-    return oneVersion().containsAll(elements);
+    return CallMoments.call(() -> oneVersion().containsAll(elements));
   }
 
   @Override

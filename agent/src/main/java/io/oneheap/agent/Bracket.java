@@ -1,0 +1,101 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
+import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.BASTORE;
+import static org.objectweb.asm.Opcodes.F_NEW;
+import static org.objectweb.asm.Opcodes.ICONST_0;
+import static org.objectweb.asm.Opcodes.IFNULL;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.RETURN;
+
+import io.oneheap.agent.Code.Temporary;
+import io.oneheap.runtime.CallMoments;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Function;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.JumpInsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+
+/**
+ * Makes a method read one moment, in place, so that stack traces stay as they were:
+ *
+ * <pre>
+ * boolean[] cell = enter;
+ * try { body; leave(cell); } catch (Throwable e) { if (cell != null) cell[0] = false; throw e; }
+ * </pre>
+ *
+ * <p>The handler makes no call, so it cannot overflow the stack. See {@link CallMoments}.
+ */
+final class Bracket {
+  static final Type CELL = Type.getType(boolean[].class);
+
+  private Bracket() {}
+
+  /** Returns the methods of these names that have code. */
+  static List<MethodNode> methodsOf(ClassNode node, Set<String> names) {
+    return node.methods.stream()
+        .filter(method -> names.contains(method.name) && (method.access & ACC_ABSTRACT) == 0)
+        .toList();
+  }
+
+  /** Takes code that pushes the cell. */
+  static void weave(MethodNode method, InsnList enter) {
+    weave(
+        method,
+        enter,
+        cell ->
+            Code.listOf(cell.load(), Code.hook(CallMoments.class, "leave", Type.VOID_TYPE, CELL)));
+  }
+
+  /** The JDK cannot see the runtime, so it also leaves by itself. Its frames are computed later. */
+  static void weaveInJdk(MethodNode method, InsnList enter) {
+    weave(method, enter, Bracket::clear);
+  }
+
+  private static void weave(
+      MethodNode method, InsnList enter, Function<Temporary, InsnList> leave) {
+    Temporary cell = Temporary.inEveryFrame(method, CELL);
+    InsnList code = method.instructions;
+    for (AbstractInsnNode instruction : code.toArray()) {
+      if (instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN) {
+        code.insertBefore(instruction, leave.apply(cell));
+      }
+    }
+    LabelNode start = new LabelNode();
+    LabelNode handler = new LabelNode();
+    enter.add(Code.listOf(cell.store(), start));
+    code.insert(enter);
+    code.add(Code.listOf(handler, throwing(cell)));
+    code.add(clear(cell));
+    code.add(Code.listOf(throwing(cell), new InsnNode(ATHROW)));
+    method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, null));
+  }
+
+  private static InsnList clear(Temporary cell) {
+    LabelNode done = new LabelNode();
+    return Code.listOf(
+        cell.load(),
+        new JumpInsnNode(IFNULL, done),
+        cell.load(),
+        new InsnNode(ICONST_0),
+        new InsnNode(ICONST_0),
+        new InsnNode(BASTORE),
+        done);
+  }
+
+  private static FrameNode throwing(Temporary cell) {
+    Object[] stack = {Type.getInternalName(Throwable.class)};
+    FrameNode frame = new FrameNode(F_NEW, 0, new Object[0], stack.length, stack);
+    cell.addTo(frame);
+    return frame;
+  }
+}

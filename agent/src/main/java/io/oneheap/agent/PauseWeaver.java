@@ -1,0 +1,147 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
+import static org.objectweb.asm.Opcodes.ACC_VOLATILE;
+import static org.objectweb.asm.Opcodes.ASTORE;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.MONITORENTER;
+
+import io.oneheap.runtime.CallMoments;
+import java.util.List;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * Starts a new moment where a thread expects to see what others have done: where it pauses, in any
+ * woven class, and where the application itself locks or reads a volatile. A library's own locks,
+ * such as a logger's, leave the moment alone.
+ *
+ * <p>The hook comes first, and the next read opens the moment. So it also serves a wait that
+ * throws.
+ */
+final class PauseWeaver {
+  private static final String THREAD = "java/lang/Thread";
+  private static final String CONCURRENT = "java/util/concurrent/";
+  private static final Set<String> THREAD_PAUSES = Set.of("sleep", "yield", "onSpinWait", "join");
+  private static final Set<String> WAITS = Set.of("()V", "(J)V", "(JI)V");
+
+  /** How the names of the methods that wait begin, in {@code java.util.concurrent}. */
+  private static final List<String> CONCURRENT_PAUSES =
+      List.of(
+          "acquire",
+          "arriveAndAwait",
+          "await",
+          "exchange",
+          "park",
+          "sleep",
+          "take",
+          "timed",
+          "tryAcquire");
+
+  private static final Set<String> JOINS =
+      Set.of("get", "join", "invoke", "invokeAll", "invokeAny");
+  private static final List<String> TASK_ENDINGS =
+      List.of("Future", "Task", "Action", "Executor", "ExecutorService", "Pool");
+
+  private static final Set<String> LOCKINGS = Set.of("lock", "lockInterruptibly", "tryLock");
+
+  private PauseWeaver() {}
+
+  /** Tells whether a call waits, if {@code owner} declares its method. */
+  static boolean pauses(String owner, String name, String descriptor) {
+    if (owner.startsWith(CONCURRENT)) {
+      return CONCURRENT_PAUSES.stream().anyMatch(name::startsWith)
+          || (name.startsWith("poll") && descriptor.contains("TimeUnit"))
+          || joinsTask(owner, name);
+    }
+    return name.equals("wait")
+        ? WAITS.contains(descriptor)
+        : owner.equals(THREAD) && THREAD_PAUSES.contains(name);
+  }
+
+  private static boolean joinsTask(String owner, String name) {
+    return JOINS.contains(name)
+        && owner.startsWith(CONCURRENT)
+        && TASK_ENDINGS.stream().anyMatch(owner::endsWith);
+  }
+
+  /** Precedes the passes that replace calls and fields. */
+  static void weaveLibrary(MethodNode method) {
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction instanceof MethodInsnNode call) {
+        weavePause(method, call, call.owner);
+      }
+    }
+  }
+
+  /** Precedes the passes that replace calls, fields and monitors. */
+  static void weaveApplication(MethodNode method, Hierarchy hierarchy) {
+    if ((method.access & ACC_SYNCHRONIZED) != 0) {
+      method.instructions.insert(renewal());
+    }
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction instanceof MethodInsnNode call) {
+        // A subclass of Thread calls sleep by its own name.
+        boolean mayInherit = THREAD_PAUSES.contains(call.name) || JOINS.contains(call.name);
+        weavePause(
+            method, call, mayInherit ? hierarchy.unwovenDeclarer(call).orElse("") : call.owner);
+      }
+      if (instruction.getOpcode() == MONITORENTER) {
+        method.instructions.insertBefore(startOfLocking(instruction), renewal());
+      } else if (synchronizes(instruction, hierarchy)) {
+        method.instructions.insertBefore(instruction, renewal());
+      }
+    }
+  }
+
+  private static void weavePause(MethodNode method, MethodInsnNode call, String declarer) {
+    if (pauses(declarer, call.name, call.desc)) {
+      method.instructions.insertBefore(call, renewal());
+    }
+    if (joinsTask(declarer, call.name)) {
+      // A thread that joins a task may run others meanwhile, whose reads open a moment.
+      method.instructions.insert(call, renewal());
+    }
+  }
+
+  /** The {@link MonitorWeaver} needs the instructions that lead up to a lock to stay together. */
+  private static AbstractInsnNode startOfLocking(AbstractInsnNode enter) {
+    AbstractInsnNode variable = enter.getPrevious();
+    return variable.getOpcode() == ASTORE && variable.getPrevious().getOpcode() == DUP
+        ? variable.getPrevious()
+        : variable;
+  }
+
+  private static boolean synchronizes(AbstractInsnNode instruction, Hierarchy hierarchy) {
+    if (instruction instanceof MethodInsnNode call) {
+      return call.owner.startsWith(CONCURRENT + "atomic/")
+          ? call.name.equals("get") || call.name.equals("compareAndSet")
+          : call.owner.startsWith(CONCURRENT + "locks/") && LOCKINGS.contains(call.name);
+    }
+    return instruction instanceof FieldInsnNode read
+        && (read.getOpcode() == GETFIELD || read.getOpcode() == GETSTATIC)
+        && !Reach.isNeverWoven(read.owner)
+        && isVolatile(read, hierarchy);
+  }
+
+  private static boolean isVolatile(FieldInsnNode read, Hierarchy hierarchy) {
+    for (Outline outline : hierarchy.lineage(read.owner)) {
+      FieldNode field = outline.field(read.name, read.desc);
+      if (field != null) {
+        return (field.access & ACC_VOLATILE) != 0;
+      }
+    }
+    return false;
+  }
+
+  private static MethodInsnNode renewal() {
+    return Code.hook(CallMoments.class, "renew", Type.VOID_TYPE);
+  }
+}
