@@ -23,6 +23,9 @@ import org.jspecify.annotations.Nullable;
  * cached data never changes thread. One network thread runs it for frames and timers, and does the
  * writing: whatever callers add while it is busy leaves in one frame. On a quiet node, a caller
  * that is about to sleep writes for itself, which saves waking that thread.
+ *
+ * <p>A caller first makes sure of {@link StackRoom}. Any unexpected throw after that is a {@link
+ * Breakdown}.
  */
 final class CoreRunner {
   private static final int SPINS = 200;
@@ -30,15 +33,19 @@ final class CoreRunner {
   private static final long POLL_NANOS = 1_000_000;
   private static final long GATHER_NANOS = 1_000_000;
   private static final long QUIET_NANOS = 1_000_000;
-  private static final System.Logger LOG = System.getLogger(CoreRunner.class.getName());
+  static final System.Logger LOG = System.getLogger(CoreRunner.class.getName());
 
   private final ReentrantLock mutex = new ReentrantLock();
+  private final Breakdown breakdown = new Breakdown();
   private final SocketNetwork sockets;
   private final NodeCore core;
 
   // Filled in order under the mutex, and emptied outside it.
   private final Queue<Runnable> sends = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean sending = new AtomicBoolean();
+
+  private volatile boolean tickScheduled;
+  private volatile boolean closed;
 
   // Guarded by the mutex.
   private List<Thread> woken = new ArrayList<>();
@@ -58,16 +65,65 @@ final class CoreRunner {
     return core;
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // It ends with the network; onLoop logs failures.
+  Breakdown breakdown() {
+    return breakdown;
+  }
+
   void start() {
-    sockets
-        .loop()
-        .scheduleWithFixedDelay(
-            () -> onLoop(core::tick), 0, NodeCore.TICK_NANOS, TimeUnit.NANOSECONDS);
+    startThread("oneheap-clock", this::keepTime);
+  }
+
+  /** Starts a thread that the node cannot do without. */
+  void startThread(String name, Runnable work) {
+    Runnable watched =
+        () -> {
+          try {
+            work.run();
+          } catch (Throwable e) {
+            breakdown.cause(e);
+          }
+        };
+    Thread thread = new Thread(null, watched, name, 0, false);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** This is not left to the network thread, which a lack of memory can end. */
+  private void keepTime() {
+    Runnable tick =
+        () -> {
+          tickScheduled = false;
+          onLoop(core::tick);
+        };
+    while (!closed) {
+      try {
+        if (breakdown.hasHappened()) {
+          close();
+          return;
+        } else if (!tickScheduled) {
+          tickScheduled = true;
+          sockets.loop().execute(tick);
+        }
+      } catch (Throwable e) {
+        breakdown.note(e); // Closing is tried again, until there is memory for it.
+      }
+      Thread.interrupted();
+      LockSupport.parkNanos(NodeCore.TICK_NANOS);
+    }
   }
 
   void close() {
-    run(core::stop);
+    List<Thread> threads =
+        evenIfBroken(
+            () -> {
+              core.stop();
+              return takeWoken();
+            });
+    threads.forEach(Carriers::unpark);
+    if (breakdown.hasHappened()) {
+      breakdown.announce();
+    }
+    closed = true;
     sockets.close();
   }
 
@@ -77,40 +133,72 @@ final class CoreRunner {
   }
 
   <T extends @Nullable Object> T call(Supplier<T> action) {
-    lock();
+    StackRoom.forCore();
+    breakdown.refuseCall();
     try {
-      return action.get();
-    } finally {
-      unlock(false);
+      return inMutex(action, false);
+    } catch (Throwable e) {
+      breakdown.note(e);
+      throw e;
     }
   }
 
   void run(Runnable action) {
+    call(
+        () -> {
+          action.run();
+          return action;
+        });
+  }
+
+  /** Makes a call that relies on nothing in the core being whole. */
+  <T> T evenIfBroken(Supplier<T> action) {
+    StackRoom.forCore();
     lock();
     try {
-      action.run();
+      return action.get();
     } finally {
-      unlock(false);
+      mutex.unlock();
     }
   }
 
   /** Repeats a call, after each wake-up, until it gives a result. */
   <T> T block(Supplier<@Nullable T> attempt) {
-    return block(attempt, () -> false);
+    StackRoom.forCore();
+    return repeat(attempt, () -> false);
   }
 
-  private <T> T block(Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon) {
+  void blockUntil(BooleanSupplier attempt) {
+    block(() -> attempt.getAsBoolean() ? attempt : null);
+  }
+
+  /** Takes a lock. It sleeps only if {@code wokenSoon}, which may spin, saw no wake-up. */
+  void blockUntil(BooleanSupplier attempt, BooleanSupplier wokenSoon) {
+    StackRoom.forLock();
+    repeat(() -> attempt.getAsBoolean() ? attempt : null, wokenSoon);
+  }
+
+  /** Leaves a lock, in the room that taking it made sure of. */
+  void leave(BooleanSupplier attempt) {
+    repeat(() -> attempt.getAsBoolean() ? attempt : null, () -> false);
+  }
+
+  private <T> T repeat(Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon) {
+    breakdown.refuseCall();
     boolean interrupted = false;
     try {
       T result;
-      while ((result = callBeforeSleep(attempt)) == null) {
+      while ((result = inMutex(attempt, true)) == null) {
         if (wokenSoon.getAsBoolean()) {
           continue;
         }
-        Carriers.park(this);
+        breakdown.sleep(() -> Carriers.park(this));
         interrupted |= Thread.interrupted();
       }
       return result;
+    } catch (Throwable e) {
+      breakdown.note(e);
+      throw e;
     } finally {
       if (interrupted) {
         Thread.currentThread().interrupt();
@@ -118,44 +206,46 @@ final class CoreRunner {
     }
   }
 
-  private <T> @Nullable T callBeforeSleep(Supplier<@Nullable T> attempt) {
-    boolean sleeps = false;
-    lock();
-    try {
-      T result = attempt.get();
-      sleeps = result == null;
-      return result;
-    } finally {
-      unlock(sleeps);
-    }
-  }
-
-  void blockUntil(BooleanSupplier attempt) {
-    block(() -> attempt.getAsBoolean() ? attempt : null);
-  }
-
-  /** Sleeps between attempts only if {@code wokenSoon}, which may spin, saw no wake-up. */
-  void blockUntil(BooleanSupplier attempt, BooleanSupplier wokenSoon) {
-    block(() -> attempt.getAsBoolean() ? attempt : null, wokenSoon);
-  }
-
   /** Like {@link #blockUntil}, but an interrupt or the time limit runs {@code cancel} instead. */
   boolean blockUntil(BooleanSupplier attempt, long limitNanos, Runnable cancel)
       throws InterruptedException {
+    StackRoom.forLock();
+    breakdown.refuseCall();
     long start = System.nanoTime();
-    while (!call(attempt::getAsBoolean)) {
-      long leftNanos = limitNanos - (System.nanoTime() - start);
-      if (leftNanos <= 0) {
-        run(cancel);
-        return false;
+    try {
+      while (!inMutex(attempt::getAsBoolean, false)) {
+        long leftNanos = limitNanos - (System.nanoTime() - start);
+        if (leftNanos <= 0) {
+          run(cancel);
+          return false;
+        }
+        breakdown.sleep(() -> Carriers.parkNanos(this, leftNanos));
+        if (Thread.interrupted()) {
+          run(cancel);
+          throw new InterruptedException();
+        }
       }
-      Carriers.parkNanos(this, leftNanos);
-      if (Thread.interrupted()) {
-        run(cancel);
-        throw new InterruptedException();
-      }
+      return true;
+    } catch (RuntimeException | Error e) {
+      breakdown.note(e);
+      throw e;
     }
-    return true;
+  }
+
+  private <T extends @Nullable Object> T inMutex(Supplier<T> action, boolean sleepsOnNull) {
+    boolean sleeps = false;
+    lock();
+    try {
+      breakdown.endCall();
+      T result = action.get();
+      sleeps = sleepsOnNull && result == null;
+      return result;
+    } catch (Throwable e) {
+      breakdown.note(e); // Before another thread gets in.
+      throw e;
+    } finally {
+      unlock(sleeps);
+    }
   }
 
   /** Polls for a state of the whole node, such as having joined. */
@@ -174,14 +264,21 @@ final class CoreRunner {
    * Wakes threads only after letting go, since the first thing that each does is take the mutex.
    */
   private void unlock(boolean sleeps) {
-    boolean due = !flushScheduled && core.isUnflushed() && !core.isStopped();
-    boolean schedule = due && !core.isGathering();
-    boolean scheduleLate = due && !schedule && !lateFlushScheduled;
-    flushScheduled |= schedule;
-    lateFlushScheduled |= scheduleLate;
-    boolean here = schedule && sleeps && System.nanoTime() - sentAtNanos > QUIET_NANOS;
-    List<Thread> threads = takeWoken();
-    mutex.unlock();
+    boolean schedule;
+    boolean scheduleLate;
+    boolean here;
+    List<Thread> threads;
+    try {
+      boolean due = !flushScheduled && core.isUnflushed() && !core.isStopped();
+      schedule = due && !core.isGathering();
+      scheduleLate = due && !schedule && !lateFlushScheduled;
+      flushScheduled |= schedule;
+      lateFlushScheduled |= scheduleLate;
+      here = schedule && sleeps && System.nanoTime() - sentAtNanos > QUIET_NANOS;
+      threads = takeWoken();
+    } finally {
+      mutex.unlock();
+    }
     if (here) {
       flush();
       // That may have parked for the mutex, and used up a wake-up. So the caller looks again.
@@ -195,7 +292,7 @@ final class CoreRunner {
     }
   }
 
-  @SuppressWarnings("FutureReturnValueIgnored") // onLoop logs failures.
+  @SuppressWarnings("FutureReturnValueIgnored") // onLoop notes failures.
   private void flushLate() {
     sockets
         .loop()
@@ -207,31 +304,39 @@ final class CoreRunner {
     onLoop(() -> flushScheduled = false);
   }
 
-  /** A core that threw half-way cannot be trusted, so the node stops and every call fails. */
+  /** Nothing is thrown on purpose here, so whatever is thrown is a breakdown. */
   private void onLoop(Runnable event) {
-    List<Thread> threads;
-    lock();
     try {
-      event.run();
-      core.flush();
-    } catch (RuntimeException | Error e) {
-      LOG.log(System.Logger.Level.ERROR, "The OneHeap node has stopped; restart this process.", e);
-      core.stop();
-    } finally {
-      threads = takeWoken();
-      mutex.unlock();
+      List<Thread> threads = List.of();
+      lock();
+      try {
+        if (!breakdown.hasHappened()) {
+          event.run();
+          core.flush();
+          threads = takeWoken();
+        }
+      } catch (Throwable e) {
+        breakdown.cause(e); // Before another thread gets in.
+      } finally {
+        mutex.unlock();
+      }
+      send();
+      threads.forEach(Carriers::unpark);
+    } catch (Throwable e) {
+      breakdown.cause(e);
     }
-    send();
-    threads.forEach(Carriers::unpark);
   }
 
   /** One thread sends at a time, which keeps the frames in order. */
   private void send() {
-    while (!sends.isEmpty() && sending.compareAndSet(false, true)) {
+    while (!sends.isEmpty() && !breakdown.hasHappened() && sending.compareAndSet(false, true)) {
       try {
         for (Runnable frame; (frame = sends.poll()) != null; ) {
           frame.run();
         }
+      } catch (Throwable e) {
+        breakdown.note(e); // No later frame may follow one that was lost.
+        throw e;
       } finally {
         sending.set(false);
       }

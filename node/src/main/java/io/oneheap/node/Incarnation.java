@@ -119,6 +119,7 @@ final class Incarnation implements ToNode {
     leaving = true;
     stopped = true;
     endLease();
+    copies.hideAll(); // An error may have cut an earlier attempt short.
     link.hangUpAll();
     stalls.wakeAll();
     copies.wakeAllWatchers();

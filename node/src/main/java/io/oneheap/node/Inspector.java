@@ -1,5 +1,6 @@
 package io.oneheap.node;
 
+import io.oneheap.HeapException;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.Occupants.Question;
 import io.oneheap.node.Occupants.Sighting;
@@ -51,12 +52,17 @@ final class Inspector {
     thread.start();
   }
 
+  @SuppressWarnings("EmptyCatch")
   private void work() {
     Strand own = runner.newStrand();
-    while (true) {
-      Question question = runner.block(() -> core.occupants().nextQuestion(own));
-      Input report = report(question.threads()).toInput();
-      runner.run(() -> core.inspected(question.ticket(), report));
+    try {
+      while (true) {
+        Question question = runner.block(() -> core.occupants().nextQuestion(own));
+        Input report = report(question.threads()).toInput();
+        runner.run(() -> core.inspected(question.ticket(), report));
+      }
+    } catch (HeapException brokenDown) {
+      // The node has said why, and no more questions will come.
     }
   }
 

@@ -152,9 +152,15 @@ public final class Node implements AutoCloseable {
 
   /** Drafts a write. The value is a slot's value, with a handle for a reference. */
   public void set(Strand strand, Handle handle, int slot, @Nullable Object value) {
-    if (!strand.setAgain(handle, slot, value)) {
-      runner.blockUntil(() -> core.set(strand, handle, slot, value));
+    StackRoom.forStep();
+    try {
+      if (strand.setAgain(handle, slot, value)) {
+        return;
+      }
+    } catch (Error e) {
+      throw breakDown(e);
     }
+    runner.blockUntil(() -> core.set(strand, handle, slot, value));
   }
 
   /** Drafts replacing {@code removed} slots with {@code inserted} nulls or zeros. */
@@ -192,6 +198,7 @@ public final class Node implements AutoCloseable {
 
   /** See {@link NodeCore#acquireUnlessUsed}. */
   public boolean acquireUnlessUsed(Strand strand, Handle handle, Mode mode) {
+    StackRoom.forLock();
     return runner.block(() -> core.acquireUnlessUsed(strand, handle, mode));
   }
 
@@ -213,23 +220,35 @@ public final class Node implements AutoCloseable {
    */
   public <T extends @Nullable Object> T atomically(
       Strand strand, List<Handle> locks, Supplier<T> body) {
-    List<Handle> held = new ArrayList<>();
+    StackRoom.forOperation();
+    List<Handle> sorted = locks.stream().sorted(Comparator.comparingLong(Handle::id)).toList();
+    int held = 0;
+    boolean begun = false;
+    boolean completed = false;
     try {
-      for (Handle lock : locks.stream().sorted(Comparator.comparingLong(Handle::id)).toList()) {
-        acquire(strand, lock, Mode.WRITE);
-        held.add(lock);
+      for (; held < sorted.size(); held++) {
+        acquire(strand, sorted.get(held), Mode.WRITE);
       }
       runner.run(() -> core.beginAtomic(strand));
-      boolean[] completed = {false};
-      try {
-        T result = body.get();
-        completed[0] = true;
-        return result;
-      } finally {
-        held.addAll(runner.call(() -> core.endAtomic(strand, completed[0])));
-      }
+      begun = true;
+      T result = body.get();
+      completed = true;
+      return result;
     } finally {
-      releaseAll(strand, held);
+      endAtomically(strand, sorted, held, begun, completed);
+    }
+  }
+
+  private void endAtomically(
+      Strand strand, List<Handle> locks, int held, boolean begun, boolean keep) {
+    try {
+      List<Handle> all = new ArrayList<>(locks.subList(0, held));
+      if (begun) {
+        all.addAll(runner.call(() -> core.endAtomic(strand, keep)));
+      }
+      releaseAll(strand, all);
+    } catch (Error e) {
+      throw breakDown(e);
     }
   }
 
@@ -238,19 +257,20 @@ public final class Node implements AutoCloseable {
     if (strand.isInSnapshot()) {
       return body.get();
     }
+    StackRoom.forLock();
     for (int attempt = 0; attempt < SNAPSHOT_ATTEMPTS; attempt++) {
       runner.blockUntil(() -> core.openMoment(strand));
       T result;
       try {
         result = body.get();
-      } catch (RuntimeException | Error e) {
+      } catch (Throwable e) {
         // The body may have wrapped the signal to start again, or failed because of it.
-        if (runner.call(() -> core.closeMoment(strand))) {
+        if (endSnapshot(strand)) {
           throw e;
         }
         continue;
       }
-      if (runner.call(() -> core.closeMoment(strand))) {
+      if (endSnapshot(strand)) {
         return result;
       }
     }
@@ -261,6 +281,23 @@ public final class Node implements AutoCloseable {
             + " changing. Read less in one snapshot.");
   }
 
+  private boolean endSnapshot(Strand strand) {
+    try {
+      return runner.call(() -> core.closeMoment(strand));
+    } catch (Error e) {
+      throw breakDown(e);
+    }
+  }
+
+  /**
+   * Leaves the heap, because an error has cut short work that cannot be taken up again, such as a
+   * release. It needs no memory.
+   */
+  public Error breakDown(Error cause) {
+    runner.breakdown().cause(cause);
+    return cause;
+  }
+
   /**
    * Releases every lock, whatever is thrown. The outcome is that of the release that publishes: a
    * lease that is lost after it must not make saved work look dropped.
@@ -268,7 +305,8 @@ public final class Node implements AutoCloseable {
   public void releaseAll(Strand strand, List<Handle> locks) {
     RuntimeException failure = null;
     boolean saved = false;
-    for (Handle lock : locks) {
+    for (int i = 0; i < locks.size(); i++) { // An iterator would need memory.
+      Handle lock = locks.get(i);
       if (saved) {
         releaseSpent(strand, lock);
         continue;
@@ -311,18 +349,30 @@ public final class Node implements AutoCloseable {
 
   /** See {@link NodeCore#release}. */
   public void release(Strand strand, Handle handle) {
-    PartlySaved.locate(strand, handle);
-    runner.blockUntil(() -> core.release(strand, handle));
+    try {
+      PartlySaved.locate(strand, handle);
+      runner.leave(() -> core.release(strand, handle));
+    } catch (Error e) {
+      throw breakDown(e);
+    }
   }
 
   /** See {@link NodeCore#downgrade}. */
   public void downgrade(Strand strand, Handle handle) {
-    runner.blockUntil(() -> core.downgrade(strand, handle));
+    try {
+      runner.leave(() -> core.downgrade(strand, handle));
+    } catch (Error e) {
+      throw breakDown(e);
+    }
   }
 
   /** See {@link NodeCore#releaseUnchanged}. */
   public void releaseUnchanged(Strand strand, Handle handle) {
-    runner.blockUntil(() -> core.releaseUnchanged(strand, handle));
+    try {
+      runner.leave(() -> core.releaseUnchanged(strand, handle));
+    } catch (Error e) {
+      throw breakDown(e);
+    }
   }
 
   /** See {@link NodeCore#call}. */
@@ -363,14 +413,16 @@ public final class Node implements AutoCloseable {
   }
 
   public NodeStatistics statistics() {
-    return runner.call(core::statistics);
+    return runner.evenIfBroken(core::statistics);
   }
 
   /** Leaves the heap, which frees this node's locks at once. It waits two seconds at most. */
   @Override
   public void close() {
-    runner.run(core::leave);
-    runner.await(NodeCore::isStopped, LEAVE_LIMIT);
-    runner.close();
+    if (!runner.breakdown().hasHappened()) {
+      runner.run(core::leave);
+      runner.await(NodeCore::isStopped, LEAVE_LIMIT);
+      runner.close();
+    }
   }
 }

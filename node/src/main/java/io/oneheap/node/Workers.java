@@ -27,10 +27,7 @@ final class Workers {
   void hire() {
     if (started.get() < MAX_THREADS) {
       spare.incrementAndGet();
-      String name = "oneheap-delegated-" + started.incrementAndGet();
-      Thread thread = new Thread(null, this::work, name, 0, false);
-      thread.setDaemon(true);
-      thread.start();
+      runner.startThread("oneheap-delegated-" + started.incrementAndGet(), this::work);
     }
   }
 
@@ -53,9 +50,9 @@ final class Workers {
       adopt.accept(run.strand());
       run.strand().thread = Thread.currentThread();
       bodies.accept(run);
-    } catch (RuntimeException | Error e) {
-      LOG.log(System.Logger.Level.WARNING, "Delegated calls go back to their callers.", e);
+    } catch (Throwable e) {
       run.undo();
+      LOG.log(System.Logger.Level.WARNING, "Delegated calls go back to their callers.", e);
     } finally {
       run.strand().thread = null;
       Thread.interrupted(); // One body's flag is not the next one's.

@@ -40,6 +40,7 @@ final class HeldMonitors {
   private static final AtomicIntegerFieldUpdater<HeldMonitors> DEPTH =
       AtomicIntegerFieldUpdater.newUpdater(HeldMonitors.class, "depth");
 
+  /** It always has room for one more. */
   private volatile @Nullable Object[] stack = new Object[4];
 
   /** Written after the stack, and before the next read of a handle. */
@@ -89,23 +90,19 @@ final class HeldMonitors {
   }
 
   void entered(Object monitor) {
-    if (depth == stack.length) {
-      stack = Arrays.copyOf(stack, 2 * depth);
-    }
+    stack[depth] = monitor; // First, since exited() follows even if memory runs out below.
+    DEPTH.lazySet(this, depth + 1);
     AtomicBoolean everLocked = EVER_LOCKED.get(monitor.getClass());
     if (!everLocked.get()) {
       synchronized (Sharing.LOCK) {
         everLocked.set(true);
       }
     }
-    stack[depth] = monitor;
-    setDepth(depth + 1, monitor);
-    carryOverIfShared(monitor);
-  }
-
-  private void setDepth(int now, Object monitor) {
-    DEPTH.lazySet(this, now);
     Maker.fenceFor(monitor);
+    carryOverIfShared(monitor);
+    if (depth == stack.length) {
+      stack = Arrays.copyOf(stack, 2 * depth);
+    }
   }
 
   /** Takes the shared lock of a monitor that was shared while this thread waited for it. */
@@ -126,10 +123,11 @@ final class HeldMonitors {
 
   void exited(Object monitor) {
     if (depth == 0 || stack[depth - 1] != monitor) {
-      return; // An error such as a stack overflow cut entered() short.
+      return; // There was no memory for this thread's first entry.
     }
     stack[depth - 1] = null;
-    setDepth(depth - 1, monitor);
+    DEPTH.lazySet(this, depth - 1);
+    Maker.fenceFor(monitor);
     if ((hasCarryovers || Shared.handleOf(monitor) != null) && !contains(monitor)) {
       Carryover carryover = carryoverOf(monitor);
       if (carryover != null) {

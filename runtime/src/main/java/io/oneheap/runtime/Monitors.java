@@ -4,6 +4,7 @@ import io.oneheap.node.Carriers;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Slots;
+import io.oneheap.node.StackRoom;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.coordination.HeapLock;
@@ -37,6 +38,7 @@ public final class Monitors {
   public static @Nullable Object monitorFor(@Nullable Object object) {
     Handle handle = Shared.handleOf(object);
     if (object == null || handle == null || HeldMonitors.current().contains(object)) {
+      StackRoom.forStep(); // So that entered() and exited() both fit.
       return object;
     }
     Node node = Shared.node();
@@ -79,6 +81,7 @@ public final class Monitors {
   }
 
   public static void await(Object object, long millis, int nanos) throws InterruptedException {
+    StackRoom.forOperation();
     Handle handle = Shared.handleOf(object);
     if (handle == null) {
       EarlyWaits.awaitUnshared(object, millis, nanos);
@@ -123,7 +126,9 @@ public final class Monitors {
     Handle handle = Shared.handleOf(object);
     if (handle == null) {
       return false;
-    } else if (HeldMonitors.current().contains(object)) {
+    }
+    StackRoom.forOperation();
+    if (HeldMonitors.current().contains(object)) {
       HeldMonitors.current().requireCarryover(object);
       Waiters.onMonitor(handle).signal();
     } else {

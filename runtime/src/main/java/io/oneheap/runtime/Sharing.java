@@ -4,6 +4,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Slots;
+import io.oneheap.node.StackRoom;
 import io.oneheap.runtime.Graph.Member;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +28,7 @@ final class Sharing {
 
   /** Returns the slot values for {@code roots}. */
   static @Nullable Object[] share(@Nullable Object[] roots, int partition, String where) {
+    StackRoom.forOperation();
     while (true) {
       Graph graph = new Graph(roots, where);
       Node node = Shared.node();

@@ -234,12 +234,12 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   @Override
   public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+    close(); // First, since logging may fail too, and no frame may follow one that was lost.
     boolean peersFault = cause instanceof IOException || cause instanceof DecoderException;
     LOG.log(
         peersFault ? Level.DEBUG : Level.ERROR,
         () -> "Closing the connection with " + context.channel().remoteAddress(),
         cause);
-    close();
   }
 
   private void later(Executor executor, Runnable task) {

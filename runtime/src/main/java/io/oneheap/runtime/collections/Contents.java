@@ -1,8 +1,11 @@
 package io.oneheap.runtime.collections;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Slots;
+import io.oneheap.node.StackRoom;
+import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.Shared;
@@ -10,6 +13,10 @@ import org.jspecify.annotations.Nullable;
 
 /** A shared collection's slots, as the current thread reads and writes them. */
 final class Contents {
+  private static final String OVERFLOWED =
+      "None of the batch was saved. The stack overflowed in a change to a shared collection, which"
+          + " may be half done. Recurse less deeply, or raise -Xss.";
+
   private final Handle handle;
   private final String name;
   private final @Nullable Slots onlyVersion;
@@ -72,18 +79,20 @@ final class Contents {
 
   /** Shares an element, but only if this thread may go on to store it. */
   @Nullable Object encode(@Nullable Object element) {
+    StackRoom.forOperation();
     Shared.writer(name);
     return Shared.encode(element, Ids.partition(handle.id()), name);
   }
 
   /** Shares all of the elements or none. */
   @Nullable Object[] encodeAll(@Nullable Object[] elements) {
+    StackRoom.forOperation();
     Shared.writer(name);
     return Shared.encodeAll(elements, Ids.partition(handle.id()), name);
   }
 
   void set(int slot, @Nullable Object stored) {
-    node().set(Shared.writer(name), handle, slot, stored);
+    node().set(writer(), handle, slot, stored);
     edits = edits.replaced();
   }
 
@@ -93,7 +102,19 @@ final class Contents {
   }
 
   void splice(int slot, int removed, int inserted) {
-    node().splice(Shared.writer(name), handle, slot, removed, inserted);
+    node().splice(writer(), handle, slot, removed, inserted);
     reordered();
+  }
+
+  /** One change may take several writes, so an overflow here must not let the others be saved. */
+  private Strand writer() {
+    Strand strand = Shared.writer(name);
+    try {
+      StackRoom.forWrite();
+    } catch (StackOverflowError e) {
+      node().fail(strand, new BatchRefusedException(OVERFLOWED));
+      throw e;
+    }
+    return strand;
   }
 }
