@@ -2,7 +2,8 @@
 
 A session store usually loads a copy of the session and writes back what `setAttribute` touched. A
 cart that is changed in place is then lost, and two requests overwrite each other. Here the session
-is a shared object and a request holds its lock, which removes both faults and leaves four problems.
+is a shared object and a request holds its lock, which removes both faults and leaves the
+problems below.
 
 ## Spring's own attributes
 
@@ -34,17 +35,58 @@ signature. They have one now.
 ## Saving without giving up the lock
 
 Leaving a lock is what saves, but the response can be committed long before the request ends.
-Unlocking and locking again would let another request in halfway. Since leaving *any* shared lock
-publishes, the store takes and leaves a named lock that only this node knows. Each thread takes one
-from a pool: with a single one, a request that only read would depend on others' unsaved batches.
+Unlocking and locking again would let another request in halfway. So the request takes a second,
+named lock that only this node knows, and saves by leaving it and taking it again. It takes that lock
+together with the session's, because an inner release publishes only if the thread has written since
+it took that lock. Each thread takes one from a pool: with a single one, a request that only read
+would depend on others' unsaved batches.
 
 Spring Session's commit hook fires once, counts characters as bytes, and misses `printf` and the
 newer `sendRedirect` methods, so the store has its own.
 
-The request reaches the store through a repository of its own, not a thread-local. With a
+The request reaches the store through an object of its own, not a thread-local. With a
 thread-local, a request that sends an event to another user's stream would keep that user's lock.
 Sessions that are found through the bean are read with no lock, or two logins that list each other's
 sessions would deadlock.
+
+## A login's new id
+
+The store first used Spring Session's filter, which sends a cookie whenever the session's id differs
+from the requested one. That is safe with a copy for each request. Here all requests see one session,
+so an asynchronous request or an error page that began with the old id was sent the new one, in 14 of
+20 logins. That undoes the defence against session fixation.
+
+| Option | Verdict |
+|---|---|
+| Give each request a fixed id, under Spring Session's filter | Closes this leak. That filter still sends the cookie only at a commit that it sees, and a forward to a JSP commits unseen. It also never calls `valueUnbound` at the end of a session |
+| **A filter and `HttpSession` of the store's own** | Chosen. A request can announce only an id that it made, and does so at once |
+
+Spring Session still supplies the cookie's format, the events and the repository interfaces.
+
+## WebSockets
+
+Tomcat and Spring Session close a user's sockets on the node where the session ends. Other nodes kept
+sending to a user who had logged out. A shared queue of endings would make every node hear of every
+logout. Instead a node looks at its own copy of each session that has a socket, four times a second,
+which sends nothing until that session changes. Logout and expiry then need no separate paths.
+
+Tomcat 11 puts a listener into the session for this. It is about one node's sockets, so it stays on
+that node. Trying to store it was why no socket opened with the default settings.
+
+## Whose clock
+
+With wall clocks, one node that was an hour ahead ended all of 20 sessions in use on another.
+
+| Option | Verdict |
+|---|---|
+| The active's wall clock | One wrong clock still ends every session, and it needs a new message. Not built |
+| The median of the nodes' clocks | No answer with two nodes. Not built |
+| The sweeper times each session on its own monotonic clock | Requests must also judge expiry, and every restart would begin the count again. Not built |
+| **One shared count, advanced by monotonic clocks** | Chosen. One node publishes it each second |
+
+The count starts from the wall clock, so times that 54028c1 stored keep their meaning. Only wall
+clocks can tell how long no node ran. Ignoring that time would revive sessions after a weekend's
+shutdown, so the first node to start adds it. If that node's clock is wrong, sessions end early.
 
 ## Reads that write nothing
 

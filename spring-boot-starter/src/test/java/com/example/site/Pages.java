@@ -2,14 +2,20 @@ package com.example.site;
 
 import com.example.site.Site.Cart;
 import com.example.site.Site.Line;
+import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpSession;
+import jakarta.servlet.http.HttpSessionBindingEvent;
+import jakarta.servlet.http.HttpSessionBindingListener;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.Serializable;
 import java.security.Principal;
+import java.util.Date;
 import java.util.List;
 import java.util.Map;
+import java.util.TimeZone;
 import java.util.stream.Stream;
 import org.springframework.security.core.context.SecurityContextHolder;
 import org.springframework.security.web.WebAttributes;
@@ -90,6 +96,59 @@ class Pages {
     String second = request.getSession().getId();
     cart.increment();
     return first + " " + second + " " + request.changeSessionId();
+  }
+
+  @GetMapping("/forward")
+  void forward(HttpServletRequest request, HttpServletResponse response)
+      throws IOException, ServletException {
+    request.getRequestDispatcher("/increment").forward(request, response);
+  }
+
+  @GetMapping("/get")
+  String get(HttpSession session, String name) {
+    return String.valueOf(session.getAttribute(name));
+  }
+
+  @GetMapping("/set")
+  void set(HttpSession session, String name, String value) {
+    session.setAttribute(name, value);
+  }
+
+  record Hold(String seat) implements HttpSessionBindingListener {
+    @Override
+    public void valueBound(HttpSessionBindingEvent event) {
+      Site.note("bound " + seat);
+    }
+
+    @Override
+    public void valueUnbound(HttpSessionBindingEvent event) {
+      Site.note("unbound " + seat + " " + event.getSession().getId());
+    }
+  }
+
+  @GetMapping("/holdSeat")
+  void holdSeat(HttpSession session, String seat) {
+    session.setAttribute("hold", new Hold(seat));
+  }
+
+  /** A class of the application that can only be copied. */
+  static class Stay implements Serializable {
+    private final Date from = new Date(0);
+    private final TimeZone zone = TimeZone.getTimeZone("Europe/Paris");
+    private transient int reads;
+    private int nights;
+  }
+
+  @GetMapping("/stay")
+  @SuppressWarnings("JavaUtilDate") // As older applications do.
+  String stay(HttpSession session) {
+    if (session.getAttribute("stay") == null) {
+      session.setAttribute("stay", new Stay());
+    }
+    Stay stay = (Stay) session.getAttribute("stay");
+    stay.from.setTime(stay.from.getTime() + 5);
+    return "%d %s %d %d"
+        .formatted(stay.from.getTime(), stay.zone.getID(), ++stay.nights, ++stay.reads);
   }
 
   @GetMapping("/timeout")

@@ -1,5 +1,7 @@
 package com.example.site;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
+
 import com.example.site.Site.Cart;
 import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
@@ -7,18 +9,25 @@ import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.spring.session.OneHeapSessionRepository;
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import jakarta.servlet.http.HttpSession;
 import java.io.IOException;
+import java.io.InputStream;
+import java.net.URI;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.stream.IntStream;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.health.contributor.HealthIndicator;
+import org.springframework.util.LinkedMultiValueMap;
 import org.springframework.util.MultiValueMap;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
@@ -52,6 +61,11 @@ class Probes {
     return heap.statistics().bytesSent();
   }
 
+  @GetMapping("/wallClock")
+  long wallClock() {
+    return System.currentTimeMillis();
+  }
+
   @GetMapping("/meter")
   long meter(String named) {
     return (long) meters.get(named).meter().measure().iterator().next().getValue();
@@ -83,6 +97,11 @@ class Probes {
     return sessions.findById(id) != null;
   }
 
+  @GetMapping("/accessed")
+  String accessed(String id) {
+    return sessions.findById(id).getLastAccessedTime().toString();
+  }
+
   @GetMapping("/delete")
   void delete(String id) {
     sessions.deleteById(id);
@@ -98,7 +117,9 @@ class Probes {
 
   /** Commits the response in one way, and notes whether the last change was saved by then. */
   @GetMapping("/commit")
-  void commit(HttpSession session, HttpServletResponse response, String by) throws IOException {
+  void commit(HttpServletRequest request, HttpServletResponse response, String by)
+      throws IOException {
+    HttpSession session = request.getSession();
     Cart cart = (Cart) session.getAttribute(CART);
     response.setCharacterEncoding("UTF-8");
     cart.increment();
@@ -130,13 +151,21 @@ class Probes {
       }
       default -> response.getWriter().print("Too short to commit");
     }
-    String id = session.getId();
-    int saved = CompletableFuture.supplyAsync(() -> heap.snapshot(() -> countOf(id))).join();
+    int saved = askSavedCount(request, session.getId());
     verdict = "committed " + response.isCommitted() + ", saved " + (saved == cart.count());
   }
 
-  private int countOf(String id) {
-    return sessions.findById(id).<Cart>getAttribute(CART).count();
+  /** Asks over HTTP, since a task of this thread would see its unsaved changes too. */
+  private static int askSavedCount(HttpServletRequest request, String id) throws IOException {
+    URI page = URI.create(request.getRequestURL().toString()).resolve("/savedCount?id=" + id);
+    try (InputStream answer = page.toURL().openStream()) {
+      return Integer.parseInt(new String(answer.readAllBytes(), US_ASCII));
+    }
+  }
+
+  @GetMapping("/savedCount")
+  int savedCount(String id) {
+    return heap.snapshot(() -> sessions.findById(id).<Cart>getAttribute(CART).count());
   }
 
   /** Takes the session's lock, so it waits for the end of the request above. */
@@ -165,6 +194,41 @@ class Probes {
         return seen + " " + sessions.withLock(session.getId(), locked -> cart.increment());
       }
     };
+  }
+
+  /** Waits, and then tells all that it can learn about its session's id. */
+  @GetMapping("/poll")
+  Callable<String> poll(HttpServletRequest request, HttpSession session, String then) {
+    return () -> {
+      Site.note("polling " + session.getId());
+      gate.acquire();
+      return switch (then) {
+        case "fail" -> throw new IllegalStateException("Expected by the test");
+        case "rotate" -> request.changeSessionId();
+        default -> session.getId() + " " + request.getSession(false);
+      };
+    };
+  }
+
+  @GetMapping("/bareAsync")
+  void bareAsync(HttpServletRequest request) throws IOException {
+    AsyncContext async = request.startAsync();
+    HttpSession session = ((HttpServletRequest) async.getRequest()).getSession();
+    async.getResponse().getWriter().print(session.getId());
+    async.complete();
+  }
+
+  /** Stores objects of a class that only this node has, as a shared one and inside a copy. */
+  @GetMapping("/retired")
+  void retired(HttpSession session, String classes) throws Exception {
+    URL[] path = {Path.of(classes).toUri().toURL()};
+    Class<?> type = new URLClassLoader(path).loadClass("com.example.site.Retired");
+    MultiValueMap<String, Object> copied = new LinkedMultiValueMap<>();
+    copied.add("all", type.getConstructor().newInstance());
+    session.setAttribute("tags", copied);
+    for (String name : new String[] {"replaced", "removed", "kept"}) {
+      session.setAttribute(name, type.getConstructor().newInstance());
+    }
   }
 
   @GetMapping("/tagLater")

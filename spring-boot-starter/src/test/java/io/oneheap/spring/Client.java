@@ -1,5 +1,6 @@
 package io.oneheap.spring;
 
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.site.Site;
@@ -10,6 +11,7 @@ import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
+import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
 
 /** One user, whose cookie goes to whichever node a test names. It follows no redirects. */
@@ -18,6 +20,12 @@ final class Client {
       HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
 
   private volatile String cookie = "none=none";
+
+  static Client withSession(String id) {
+    Client client = new Client();
+    client.cookie = "SESSION=" + Base64.getEncoder().encodeToString(id.getBytes(US_ASCII));
+    return client;
+  }
 
   String cookie() {
     return cookie;

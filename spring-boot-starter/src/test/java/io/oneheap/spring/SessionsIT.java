@@ -11,17 +11,20 @@ import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.TreeSet;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.MethodOrderer;
@@ -29,6 +32,7 @@ import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -149,6 +153,118 @@ class SessionsIT {
     assertThat(user.get(a, "/count")).isEqualTo("1");
     assertThat(user.get(a, "/id")).isNotEqualTo(before);
     assertThat(oldCookie.get(a, "/id")).isEqualTo("none");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"tell", "fail", "rotate"})
+  void aLoginsNewIdNeverReachesARequestWithTheOldOne(String then) {
+    String old = user.get(a, "/open?lines=0");
+    Client thief = user.copy();
+    var poll = thief.send(thief.request(a, "/poll?then=" + then), BodyHandlers.ofString());
+    await(() -> a.events("polling " + old) == 1);
+    user.logIn(b, "barbara");
+    String id = user.get(a, "/id");
+    a.get("/release");
+
+    HttpResponse<String> answer = poll.join();
+    assertThat(answer.headers().allValues("Set-Cookie")).isEmpty();
+    assertThat(answer.body()).doesNotContain(id);
+    if (then.equals("tell")) {
+      assertThat(answer.body()).isEqualTo(old + " null");
+    } else {
+      assertThat(answer.statusCode()).isEqualTo(500);
+    }
+    assertThat(user.get(b, "/id")).isEqualTo(id).isNotEqualTo(old);
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"logout", "expiry"})
+  void socketsCloseOnEveryNodeWhenTheirSessionEnds(String by) throws InterruptedException {
+    user.logIn(a, "tim");
+    Client staying = new Client();
+    staying.logIn(a, "tim");
+    EchoSocket kept = new EchoSocket(staying, a);
+    List<EchoSocket> sockets = List.of(new EchoSocket(user, a), new EchoSocket(user, b));
+    List<Iterator<String>> streams = List.of(openSockJs(a, by), openSockJs(b, by));
+    for (EchoSocket socket : sockets) {
+      assertThat(socket.echo("hello")).isEqualTo("hello");
+    }
+    user.logIn(b, "tim"); // The sockets follow the session to its new id.
+
+    if (by.equals("logout")) {
+      user.post(b, "/logout", user.get(b, "/token"), "");
+    } else {
+      user.get(b, "/timeout?seconds=1");
+    }
+    for (EchoSocket socket : sockets) {
+      assertThat(socket.next()).isEqualTo("closed 1008");
+    }
+    streams.forEach(
+        stream -> assertThat(stream).toIterable().last().asString().startsWith("c[1008,"));
+    assertThat(kept.echo("hello")).isEqualTo("hello");
+  }
+
+  private Iterator<String> openSockJs(SiteNode node, String name) {
+    var request =
+        user.request(node, "/stomp/0/" + name + "/xhr_streaming")
+            .header("X-CSRF-TOKEN", user.get(node, "/token"))
+            .POST(BodyPublishers.noBody());
+    Iterator<String> frames = user.send(request, BodyHandlers.ofLines()).join().body().iterator();
+    assertThat(List.of(frames.next(), frames.next())).endsWith("o");
+    return frames;
+  }
+
+  @Test
+  void aBindingListenerHearsOfItsReplacement_aLogout_andExpiry() {
+    String id = user.get(a, "/open?lines=0");
+    user.get(a, "/holdSeat?seat=1A");
+    user.get(b, "/holdSeat?seat=1B");
+    user.post(a, "/logout", user.get(a, "/token"), "");
+    assertThat(List.of("bound 1A", "bound 1B", "unbound 1A " + id, "unbound 1B " + id))
+        .map(SessionsIT::onBoth)
+        .containsOnly(1L);
+
+    String unbound = "unbound 1C " + user.get(a, "/open?lines=0");
+    user.get(a, "/holdSeat?seat=1C");
+    user.get(a, "/timeout?seconds=1");
+    await(() -> onBoth(unbound) == 1);
+  }
+
+  @Test
+  void anAttributeWhoseClassIsGoneReadsAsNull_andCanBeReplaced(@TempDir Path classes)
+      throws IOException {
+    String source = "package com.example.site; public class Retired { int shown; }";
+    Path file = Files.writeString(classes.resolve("Retired.java"), source);
+    assertThat(
+            ToolProvider.getSystemJavaCompiler()
+                .run(null, null, null, "--release=17", "-d", classes.toString(), file.toString()))
+        .isZero();
+    user.get(a, "/retired?classes=" + classes);
+
+    assertThat(user.get(b, "/get?name=kept")).isEqualTo("null");
+    assertThat(user.get(b, "/tag?tag=new")).isEqualTo("[new]");
+    user.get(b, "/set?name=replaced&value=new");
+    user.get(b, "/set?name=removed");
+    assertThat(List.of("replaced", "removed", "kept"))
+        .map(name -> user.get(a, "/get?name=" + name).split("@")[0])
+        .containsExactly("new", "null", "com.example.site.Retired");
+    Client oldCookie = user.copy();
+    user.post(b, "/logout", user.get(b, "/token"), "");
+    assertThat(oldCookie.get(a, "/id")).isEqualTo("none");
+  }
+
+  @Test
+  void aSerializableClassOfTheApplicationIsCopied() {
+    assertThat(user.get(a, "/stay")).isEqualTo("5 Europe/Paris 1 1");
+    assertThat(user.get(b, "/stay")).isEqualTo("10 Europe/Paris 2 1");
+  }
+
+  @Test
+  void aNewSessionsCookieIsSentAfterAForward_andFromAnAsynchronousContext() {
+    user.get(a, "/forward");
+    assertThat(user.get(b, "/forward")).isEqualTo("2");
+    Client other = new Client();
+    assertThat(other.get(a, "/bareAsync")).isEqualTo(other.get(b, "/id"));
   }
 
   @Test
@@ -280,15 +396,32 @@ class SessionsIT {
 
   @Test
   void aSessionLivesWhileAnyNodeUsesIt_andThenExpiresOnce() {
+    String id = keepASessionInUse();
+    await(() -> onBoth("destroyed " + id) > 0);
+    assertThat(user.get(a, "/id")).isEqualTo("none");
+    assertThat(onBoth(EXPIRED + " " + id + " with 0")).isOne();
+  }
+
+  /**
+   * Returns a session of 3 s that has lasted through 5 s of use. One may be lost only if this
+   * machine really left it alone for its whole timeout, and then another is tried.
+   */
+  private String keepASessionInUse() {
+    long lastUse = System.nanoTime();
     String id = user.get(a, "/open?lines=0");
     user.get(a, "/timeout?seconds=3");
     for (int i = 0; i < 20; i++) {
       Await.sleep(Duration.ofMillis(250));
-      assertThat(user.get(b, "/id")).isEqualTo(id);
+      long sent = System.nanoTime();
+      if (!user.get(b, "/id").equals(id)) {
+        assertThat(Duration.ofNanos(System.nanoTime() - lastUse))
+            .as("the longest that the lost session can have been idle")
+            .isGreaterThanOrEqualTo(Duration.ofSeconds(3));
+        return keepASessionInUse();
+      }
+      lastUse = sent;
     }
-    await(() -> onBoth("destroyed " + id) > 0);
-    assertThat(user.get(a, "/id")).isEqualTo("none");
-    assertThat(onBoth(EXPIRED + " " + id + " with 0")).isOne();
+    return id;
   }
 
   @Test

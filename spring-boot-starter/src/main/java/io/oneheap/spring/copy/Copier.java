@@ -142,7 +142,10 @@ public final class Copier {
         objects.set(number, object);
         return object;
       } catch (IllegalArgumentException e) {
-        throw new UnshareableException("Cannot rebuild a copied " + name + ". " + e.getMessage());
+        UnshareableException refusal =
+            new UnshareableException("Cannot rebuild a copied " + name + ". " + e.getMessage());
+        refusal.initCause(e);
+        throw refusal;
       }
     }
 

@@ -54,7 +54,7 @@ final class FieldShapes {
     for (Field field : owner.getDeclaredFields()) {
       String longName = owner.getName() + "#" + field.getName();
       if (Modifier.isTransient(field.getModifiers())) {
-        hasTransients = true;
+        hasTransients |= !field.isSynthetic();
       } else if (!Modifier.isStatic(field.getModifiers()) && !longName.equals(NEVER_STORED)) {
         field.setAccessible(true);
         fields.put(fields.containsKey(field.getName()) ? longName : field.getName(), field);
@@ -62,7 +62,9 @@ final class FieldShapes {
     }
     for (var method : owner.getDeclaredMethods()) {
       String name = method.getName();
-      if (name.equals("readResolve") || (hasTransients && HOOKS.contains(name))) {
+      // The agent adds a synthetic field and hook to each class that it weaves.
+      if (name.equals("readResolve")
+          || (hasTransients && HOOKS.contains(name) && !method.isSynthetic())) {
         throw new IllegalArgumentException(
             "It relies on its method " + name + ", and OneHeap runs no Java serialization.");
       }

@@ -9,11 +9,14 @@ import io.oneheap.spring.stored.StoredCopy.Instance;
 import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
 import java.time.Instant;
+import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import org.apache.commons.logging.Log;
+import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 import org.springframework.session.PrincipalNameIndexResolver;
 import org.springframework.session.Session;
@@ -25,9 +28,13 @@ import org.springframework.web.context.request.DestructionCallbackBindingListene
  * requests can look at each other's sessions. Thread-safe.
  */
 public final class OneHeapSession implements Session {
+  private static final Log LOG = LogFactory.getLog(OneHeapSession.class);
   private static final String SECURITY_CONTEXT = "SPRING_SECURITY_CONTEXT";
   private static final PrincipalNameIndexResolver<Session> PRINCIPALS =
       new PrincipalNameIndexResolver<>();
+
+  /** A time of access that is this near to the wall clock means now. */
+  private static final long NEAR_MILLIS = 1000;
 
   private final Store store;
   private final StoredSession stored;
@@ -50,6 +57,10 @@ public final class OneHeapSession implements Session {
     this.visit = visit;
   }
 
+  Store store() {
+    return store;
+  }
+
   StoredSession stored() {
     return stored;
   }
@@ -61,15 +72,67 @@ public final class OneHeapSession implements Session {
 
   @Override
   public String changeSessionId() {
+    return locked(() -> changeSessionId(stored.id()));
+  }
+
+  /** Refuses a caller who knows only an earlier id. */
+  String changeSessionId(String known) {
     String id = store.ids().generate();
-    change(() -> store.table().changeId(stored, id));
+    change(
+        () -> {
+          if (!stored.id().equals(known)) {
+            throw new IllegalStateException("Another request has changed the session's id.");
+          }
+          store.table().changeId(stored, id);
+        });
     return id;
+  }
+
+  /** Takes the lock on a request's own thread. Its other threads should not wait for this. */
+  boolean livesAt(String id) {
+    if (visit != null) {
+      visit.hold(stored);
+    }
+    return !stored.hasEnded() && stored.id().equals(id);
+  }
+
+  void invalidate() {
+    locked(
+        () -> {
+          write(); // Lists a new session, and listeners read the copies.
+          return store.end(stored, false);
+        });
   }
 
   @Override
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // As the interface has it.
   public <T> @Nullable T getAttribute(String name) {
-    return (T) (visit == null ? attribute(name) : locked(() -> attribute(name)));
+    try {
+      return (T) (visit == null ? attribute(name) : locked(() -> attribute(name)));
+    } catch (UnshareableException e) {
+      if (!isForMissingClass(e)) {
+        throw e;
+      }
+      LOG.warn("The session attribute \"%s\" reads as null. %s".formatted(name, e.getMessage()));
+      return null;
+    }
+  }
+
+  private static boolean isForMissingClass(@Nullable Throwable failure) {
+    return failure instanceof ClassNotFoundException
+        || (failure != null
+            && (isForMissingClass(failure.getCause())
+                || Arrays.stream(failure.getSuppressed())
+                    .anyMatch(OneHeapSession::isForMissingClass)));
+  }
+
+  /** Returns null for an attribute that this node cannot read, which can still be replaced. */
+  @Nullable Object readableAttribute(String name) {
+    try {
+      return attribute(name);
+    } catch (UnshareableException e) {
+      return null;
+    }
   }
 
   private @Nullable Object attribute(String name) {
@@ -100,36 +163,44 @@ public final class OneHeapSession implements Session {
 
   @Override
   public void setAttribute(String name, @Nullable Object value) {
-    change(
+    replaceAttribute(name, value);
+  }
+
+  /** Returns the old value, if this node can read it. */
+  @Nullable Object replaceAttribute(String name, @Nullable Object value) {
+    return locked(
         () -> {
+          requireLive();
+          Object old = readableAttribute(name);
           if (value == null) {
-            attributes.remove(name);
+            attributes.keySet().remove(name);
             lent.remove(name);
           } else if (value instanceof DestructionCallbackBindingListener) {
-            attributes.put(name, true); // It holds parts of the bean factory: see SessionEvents.
-          } else if (!isStored(name, value)) {
+            put(name, true); // It holds parts of the bean factory: see SessionEvents.
+          } else if (!isStored(name, value, old)) {
             store(name, value);
           }
           index(name);
+          return old;
         });
+  }
+
+  /** Unlike {@code Map.put}, this does not load the old value, whose class may be gone. */
+  private void put(String name, Object value) {
+    attributes.putAll(Map.of(name, value));
   }
 
   /** Spring sets each session-scoped bean again after every request. That must send nothing. */
   @SuppressWarnings("ReferenceEquality")
-  private boolean isStored(String name, Object value) {
-    Object present = attributes.get(name);
+  private boolean isStored(String name, Object value, @Nullable Object old) {
     Instance instance = lent.get(name);
-    return present == value
-        || (value instanceof String && value.equals(present))
-        || (instance != null
-            && instance.value() == value
-            && instance.copy() == present
-            && instance.isCurrent());
+    return (old == value && (instance == null || instance.isCurrent()))
+        || (value instanceof String && value.equals(old));
   }
 
   private void store(String name, Object value) {
     try {
-      attributes.put(name, value);
+      put(name, value);
       lent.remove(name);
     } catch (UnshareableException notShared) {
       Instance instance;
@@ -140,7 +211,7 @@ public final class OneHeapSession implements Session {
             "The session attribute \"%s\" can be neither shared nor copied. %s %s"
                 .formatted(name, notShared.getMessage(), notCopied.getMessage()));
       }
-      attributes.put(name, instance.copy());
+      put(name, instance.copy());
       lent.put(name, instance);
     }
   }
@@ -211,14 +282,27 @@ public final class OneHeapSession implements Session {
 
   @Override
   public Instant getLastAccessedTime() {
-    return Instant.ofEpochMilli(stored.accessedMillis());
+    return Instant.ofEpochMilli(stored.accessedWallMillis());
   }
 
   @Override
   public void setLastAccessedTime(Instant time) {
+    long age = System.currentTimeMillis() - time.toEpochMilli();
+    if (Math.abs(age) < NEAR_MILLIS) {
+      access();
+    } else {
+      locked(
+          () -> {
+            stored.setAccess(store.clock().millis() - age, time.toEpochMilli());
+            return true;
+          });
+    }
+  }
+
+  void access() {
     locked(
         () -> {
-          stored.access(time.toEpochMilli());
+          stored.access(store.clock().millis());
           return true;
         });
   }
@@ -236,15 +320,19 @@ public final class OneHeapSession implements Session {
 
   @Override
   public boolean isExpired() {
-    return stored.deadlineMillis() <= System.currentTimeMillis();
+    return store.isDue(stored);
+  }
+
+  void requireLive() {
+    if (stored.hasEnded()) {
+      throw new IllegalStateException("The session has been invalidated, or has expired.");
+    }
   }
 
   private void change(Runnable change) {
     locked(
         () -> {
-          if (stored.hasEnded()) {
-            throw new IllegalStateException("The session has been invalidated, or has expired.");
-          }
+          requireLive();
           change.run();
           return true;
         });

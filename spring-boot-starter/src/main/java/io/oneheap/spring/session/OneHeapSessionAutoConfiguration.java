@@ -6,9 +6,11 @@ import static java.util.Objects.requireNonNullElse;
 import io.oneheap.Heap;
 import io.oneheap.spring.OneHeapAutoConfiguration;
 import io.oneheap.spring.copy.Copier;
-import io.oneheap.spring.stored.SessionTable;
 import jakarta.servlet.DispatcherType;
+import jakarta.servlet.ServletContext;
 import jakarta.servlet.http.HttpSessionListener;
+import java.time.Duration;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
@@ -17,16 +19,18 @@ import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.AutoConfigurationPackages;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnWebApplication;
 import org.springframework.boot.context.properties.EnableConfigurationProperties;
-import org.springframework.boot.session.autoconfigure.SessionAutoConfiguration;
-import org.springframework.boot.session.autoconfigure.SessionProperties;
+import org.springframework.boot.context.properties.bind.Bindable;
+import org.springframework.boot.context.properties.bind.Binder;
+import org.springframework.boot.convert.DurationStyle;
 import org.springframework.boot.session.autoconfigure.SessionTimeout;
-import org.springframework.boot.session.autoconfigure.SessionsEndpointAutoConfiguration;
 import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
+import org.springframework.context.annotation.Configuration;
 import org.springframework.session.MapSession;
 import org.springframework.session.SessionIdGenerator;
 import org.springframework.session.SessionRepository;
@@ -35,11 +39,16 @@ import org.springframework.session.web.http.CookieHttpSessionIdResolver;
 import org.springframework.session.web.http.CookieSerializer;
 import org.springframework.session.web.http.HttpSessionIdResolver;
 import org.springframework.session.web.http.SessionEventHttpSessionListenerAdapter;
+import org.springframework.session.web.http.SessionRepositoryFilter;
 
 /** Keeps a servlet application's sessions in the heap, unless it has another session store. */
 @AutoConfiguration(
     after = OneHeapAutoConfiguration.class,
-    before = {SessionAutoConfiguration.class, SessionsEndpointAutoConfiguration.class})
+    beforeName = {
+      "org.springframework.boot.session.autoconfigure.SessionAutoConfiguration",
+      "org.springframework.boot.session.autoconfigure.SessionsEndpointAutoConfiguration",
+      "org.springframework.boot.autoconfigure.session.SessionAutoConfiguration" // Spring Boot 3
+    })
 @ConditionalOnWebApplication(type = ConditionalOnWebApplication.Type.SERVLET)
 @ConditionalOnBooleanProperty(name = "oneheap.session.enabled", matchIfMissing = true)
 @ConditionalOnBean(Heap.class)
@@ -49,6 +58,7 @@ public final class OneHeapSessionAutoConfiguration {
   private final Heap heap;
   private final OneHeapSessionProperties properties;
   private final ConfigurableApplicationContext context;
+  private final Binder settings;
   private final String namespace;
 
   OneHeapSessionAutoConfiguration(
@@ -56,6 +66,7 @@ public final class OneHeapSessionAutoConfiguration {
     this.heap = heap;
     this.properties = properties;
     this.context = context;
+    this.settings = Binder.get(context.getEnvironment());
     this.namespace =
         requireNonNullElse(
             properties.namespace(),
@@ -63,26 +74,46 @@ public final class OneHeapSessionAutoConfiguration {
   }
 
   @Bean
+  Chores oneHeapSessionChores() {
+    return new Chores("oneheap-sessions");
+  }
+
+  @Bean
   OneHeapSessionRepository sessionRepository(
-      SessionTimeout timeout, ObjectProvider<SessionIdGenerator> ids) {
+      Chores chores,
+      ObjectProvider<SessionTimeout> timeout,
+      ObjectProvider<SessionIdGenerator> ids) {
     List<String> copied = new ArrayList<>(properties.copiedPackages());
     if (AutoConfigurationPackages.has(context)) {
       copied.addAll(AutoConfigurationPackages.get(context));
     }
     return new OneHeapSessionRepository(
-        new Store(
-            new SessionTable(heap, namespace),
-            new SessionLocks(heap, properties.lockTimeout()),
+        Store.open(
+            heap,
+            namespace,
+            chores,
+            properties.lockTimeout(),
             new Copier(copied, requireNonNull(context.getClassLoader())),
             ids.getIfAvailable(UuidSessionIdGenerator::getInstance),
-            new SessionEvents(context),
-            requireNonNullElse(timeout.getTimeout(), MapSession.DEFAULT_MAX_INACTIVE_INTERVAL)));
+            new SessionEvents(context, () -> context.getBean(ServletContext.class)),
+            requireNonNullElse(
+                timeout.getIfAvailable(() -> this::timeoutSetting).getTimeout(),
+                MapSession.DEFAULT_MAX_INACTIVE_INTERVAL)));
+  }
+
+  /** Spring Boot 4 has a bean for this, and Spring Boot 3 has none. */
+  private Duration timeoutSetting() {
+    String timeout =
+        settings
+            .bind("spring.session.timeout", String.class)
+            .orElseGet(
+                () -> settings.bind("server.servlet.session.timeout", String.class).orElse("30m"));
+    return DurationStyle.detectAndParse(requireNonNull(timeout), ChronoUnit.SECONDS);
   }
 
   @Bean
   FilterRegistrationBean<OneHeapSessionFilter> oneHeapSessionFilter(
       OneHeapSessionRepository repository,
-      SessionProperties session,
       ObjectProvider<HttpSessionIdResolver> idResolver,
       ObjectProvider<CookieSerializer> cookies) {
     CookieHttpSessionIdResolver byCookie = new CookieHttpSessionIdResolver();
@@ -91,13 +122,13 @@ public final class OneHeapSessionAutoConfiguration {
         new FilterRegistrationBean<>(
             new OneHeapSessionFilter(
                 repository.store(), idResolver.getIfAvailable(() -> byCookie)));
-    EnumSet<DispatcherType> types = EnumSet.noneOf(DispatcherType.class);
-    session
-        .getServlet()
-        .getFilterDispatcherTypes()
-        .forEach(type -> types.add(DispatcherType.valueOf(type.name())));
-    filter.setDispatcherTypes(types);
-    filter.setOrder(session.getServlet().getFilterOrder());
+    filter.setDispatcherTypes(DispatcherType.REQUEST, DispatcherType.ASYNC, DispatcherType.ERROR);
+    settings
+        .bind(
+            "spring.session.servlet.filter-dispatcher-types", Bindable.setOf(DispatcherType.class))
+        .ifBound(types -> filter.setDispatcherTypes(EnumSet.copyOf(types)));
+    filter.setOrder(SessionRepositoryFilter.DEFAULT_ORDER);
+    settings.bind("spring.session.servlet.filter-order", Integer.class).ifBound(filter::setOrder);
     return filter;
   }
 
@@ -109,6 +140,19 @@ public final class OneHeapSessionAutoConfiguration {
 
   @Bean
   Sweeper oneHeapSessionSweeper(OneHeapSessionRepository repository) {
-    return new Sweeper(repository.store(), heap.lock("web sessions/" + namespace + "/expiry"));
+    return new Sweeper(repository.store());
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(
+      name = {
+        "org.springframework.web.socket.WebSocketSession",
+        "org.springframework.messaging.Message"
+      })
+  static class Stomp {
+    @Bean
+    StompSockets oneHeapStompSockets(OneHeapSessionRepository repository) {
+      return new StompSockets(repository.store());
+    }
   }
 }

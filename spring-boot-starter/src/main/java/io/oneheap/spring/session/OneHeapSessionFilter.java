@@ -11,34 +11,32 @@ import java.io.IOException;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 import org.springframework.session.web.http.HttpSessionIdResolver;
-import org.springframework.session.web.http.SessionRepositoryFilter;
 
-/**
- * Runs Spring Session's filter on a {@link Visit}. That filter is made for each request, because
- * its repository is the only thing that it hands to the threads of an asynchronous one.
- */
+/** Gives each request its session from the heap, and saves its changes. */
 record OneHeapSessionFilter(Store store, HttpSessionIdResolver idResolver) implements Filter {
   private static final Log LOG = LogFactory.getLog(OneHeapSessionFilter.class);
-  private static final String VISIT = Visit.class.getName();
+  private static final String EXCHANGE = Exchange.class.getName();
 
   @Override
   public void doFilter(ServletRequest request, ServletResponse response, FilterChain chain)
       throws IOException, ServletException {
-    Visit visit = request.getAttribute(VISIT) instanceof Visit known ? known : new Visit(store);
-    request.setAttribute(VISIT, visit);
-    SessionRepositoryFilter<OneHeapSession> filter = new SessionRepositoryFilter<>(visit);
-    filter.setHttpSessionIdResolver(idResolver);
+    HttpServletRequest asked = (HttpServletRequest) request;
+    HttpServletResponse http = (HttpServletResponse) response;
+    Exchange exchange =
+        request.getAttribute(EXCHANGE) instanceof Exchange known
+            ? known
+            : new Exchange(store, idResolver, asked, http);
+    request.setAttribute(EXCHANGE, exchange);
+    SavingResponse saving = new SavingResponse(http, exchange::prepareResponse);
+    SessionRequest withSession = new SessionRequest(asked, saving, exchange);
+    Visit visit = exchange.visit();
     if (visit.isDispatching()) {
-      filter.doFilter(request, response, chain); // A forward, an include or a nested error page.
+      chain.doFilter(withSession, saving); // A forward, an include or a nested error page.
       return;
     }
-    HttpServletResponse http = (HttpServletResponse) response;
     visit.beginDispatch();
     try {
-      filter.doFilter(
-          new SavingRequest((HttpServletRequest) request, visit::save),
-          new SavingResponse(http, visit::save),
-          chain);
+      chain.doFilter(withSession, saving);
     } catch (ServletException | RuntimeException e) {
       SessionBusyException busy = visit.busy();
       if (busy == null || http.isCommitted()) {
@@ -53,6 +51,9 @@ record OneHeapSessionFilter(Store store, HttpSessionIdResolver idResolver) imple
       http.getWriter().println("Another request is still using this session. Try again.");
     } finally {
       visit.endDispatch();
+      if (!request.isAsyncStarted()) { // Otherwise the response is another thread's by now.
+        exchange.sendCookie();
+      }
     }
   }
 }

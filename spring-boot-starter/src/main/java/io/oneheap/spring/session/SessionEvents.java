@@ -2,6 +2,9 @@ package io.oneheap.spring.session;
 
 import static org.springframework.web.context.request.ServletRequestAttributes.DESTRUCTION_CALLBACK_NAME_PREFIX;
 
+import jakarta.servlet.ServletContext;
+import jakarta.servlet.http.HttpSessionBindingListener;
+import java.util.function.Supplier;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 import org.springframework.context.ConfigurableApplicationContext;
@@ -9,7 +12,8 @@ import org.springframework.session.Session;
 import org.springframework.session.events.AbstractSessionEvent;
 
 /** Tells the application about sessions. As in a container, its failures are only logged. */
-record SessionEvents(ConfigurableApplicationContext context) {
+record SessionEvents(
+    ConfigurableApplicationContext context, Supplier<ServletContext> servletContext) {
   private static final Log LOG = LogFactory.getLog(SessionEvents.class);
 
   void publish(AbstractSessionEvent event) {
@@ -27,10 +31,20 @@ record SessionEvents(ConfigurableApplicationContext context) {
     }
   }
 
-  private static void logFailure(Runnable listener) {
+  /** Tells the attributes that listen for it that their session is ending. */
+  void unbindAttributes(OneHeapSession session) {
+    for (String name : session.getAttributeNames()) {
+      if (session.readableAttribute(name) instanceof HttpSessionBindingListener listener) {
+        new OneHeapHttpSession(session, session.getId(), false, servletContext.get(), () -> {})
+            .tellUnbound(name, listener);
+      }
+    }
+  }
+
+  static void logFailure(Runnable listener) {
     try {
       listener.run();
-    } catch (RuntimeException e) {
+    } catch (RuntimeException | LinkageError e) {
       LOG.error("A web session's listener failed", e);
     }
   }

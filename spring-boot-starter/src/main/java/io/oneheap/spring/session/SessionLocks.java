@@ -49,16 +49,20 @@ final class SessionLocks {
   }
 
   /**
-   * Returns once this thread's writes are saved, and keeps its locks. Leaving any shared lock does
-   * that, and a spare one costs no message.
+   * Takes a shared lock that nobody else wants, which costs no message. Leaving it saves what the
+   * thread has written since, while the thread keeps its other locks.
    */
-  @SuppressWarnings("LockNotBeforeTry") // Nothing runs under it.
-  void saveWrites() {
+  @SuppressWarnings("LockNotBeforeTry") // The caller leaves it.
+  Lock takeSpare() {
     Lock spare = spares.poll();
     if (spare == null) {
       spare = heap.lock("saving " + UUID.randomUUID());
     }
     spare.lock();
+    return spare;
+  }
+
+  void leaveSpare(Lock spare) {
     spare.unlock();
     spares.push(spare);
   }

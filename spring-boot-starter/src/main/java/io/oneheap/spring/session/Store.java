@@ -2,11 +2,14 @@ package io.oneheap.spring.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.Heap;
 import io.oneheap.spring.copy.Copier;
 import io.oneheap.spring.stored.SessionTable;
+import io.oneheap.spring.stored.StoredClock;
 import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.springframework.session.SessionIdGenerator;
 import org.springframework.session.events.SessionCreatedEvent;
@@ -20,7 +23,39 @@ record Store(
     Copier copier,
     SessionIdGenerator ids,
     SessionEvents events,
+    SessionClock clock,
+    Sockets sockets,
+    Lock expiryLock,
     Duration timeout) {
+
+  /** Opens the sessions of a namespace. The store works until {@code chores} are closed. */
+  static Store open(
+      Heap heap,
+      String namespace,
+      Chores chores,
+      Duration lockTimeout,
+      Copier copier,
+      SessionIdGenerator ids,
+      SessionEvents events,
+      Duration timeout) {
+    String prefix = "web sessions/" + namespace;
+    SessionClock clock =
+        new SessionClock(
+            heap.root(prefix + "/clock", StoredClock::new), heap.lock(prefix + "/clock"));
+    clock.start(chores);
+    Sockets sockets = new Sockets();
+    sockets.start(chores);
+    return new Store(
+        new SessionTable(heap, prefix, clock::millis),
+        new SessionLocks(heap, lockTimeout),
+        copier,
+        ids,
+        events,
+        clock,
+        sockets,
+        heap.lock(prefix + "/expiry"),
+        timeout);
+  }
 
   /** Returns null if the session has ended. */
   @Nullable OneHeapSession view(StoredSession stored, @Nullable Visit visit) {
@@ -33,7 +68,7 @@ record Store(
    * session with its first save. So a new session costs two batches, attributes included.
    */
   OneHeapSession create(@Nullable Visit visit) {
-    StoredSession stored = new StoredSession(ids.generate(), System.currentTimeMillis(), timeout);
+    StoredSession stored = new StoredSession(ids.generate(), clock.millis(), timeout);
     boolean inRequest = visit != null && visit.isDispatching();
     table.timetable().file(stored, inRequest ? () -> requireNonNull(visit).hold(stored) : () -> {});
     OneHeapSession session = requireNonNull(view(stored, visit));
@@ -55,11 +90,15 @@ record Store(
    * time has passed. Needs its lock.
    */
   boolean isLive(StoredSession stored, String id) {
-    if (stored.deadlineMillis() <= System.currentTimeMillis()) {
+    if (isDue(stored)) {
       end(stored, true);
       return false;
     }
     return !stored.hasEnded() && stored.id().equals(id);
+  }
+
+  boolean isDue(StoredSession stored) {
+    return stored.deadlineMillis() <= clock.millis();
   }
 
   void delete(String id) {
@@ -73,7 +112,7 @@ record Store(
    * Needs the lock. Listeners come first: if this node dies in between, another tells them again,
    * which is better than never.
    */
-  private boolean end(StoredSession stored, boolean expired) {
+  boolean end(StoredSession stored, boolean expired) {
     if (!stored.beginEnding()) {
       return false;
     }
@@ -84,6 +123,7 @@ record Store(
               ? new SessionExpiredEvent(this, session)
               : new SessionDeletedEvent(this, session));
       events.destroyBeans(session);
+      events.unbindAttributes(session);
       table.remove(stored);
       return true;
     } finally {

@@ -3,18 +3,17 @@ package io.oneheap.spring.session;
 import io.oneheap.spring.stored.StoredSession;
 import io.oneheap.spring.stored.Timetable;
 import io.oneheap.spring.stored.Timetable.Entry;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.Callable;
-import java.util.concurrent.ExecutorService;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
-import org.apache.commons.logging.Log;
-import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 import org.springframework.context.SmartLifecycle;
-import org.springframework.scheduling.concurrent.CustomizableThreadFactory;
 import org.springframework.util.function.ThrowingSupplier;
 
 /**
@@ -22,7 +21,7 @@ import org.springframework.util.function.ThrowingSupplier;
  * others wait for that lock, which sends nothing, so the work is the same for any number of nodes.
  */
 final class Sweeper implements SmartLifecycle {
-  private static final Log LOG = LogFactory.getLog(Sweeper.class);
+  private static final Duration PAUSE = Duration.ofSeconds(1);
 
   /** Bounds the share of the servers that expiry can take from requests. */
   private static final int WORKERS = 16;
@@ -30,70 +29,58 @@ final class Sweeper implements SmartLifecycle {
   private final Store store;
   private final Timetable timetable;
   private final Lock office;
-  private volatile @Nullable ExecutorService threads;
+  private volatile @Nullable Chores running;
 
-  Sweeper(Store store, Lock office) {
+  Sweeper(Store store) {
     this.store = store;
     this.timetable = store.table().timetable();
-    this.office = office;
+    this.office = store.expiryLock();
   }
 
   @Override
   public void start() {
-    CustomizableThreadFactory factory = new CustomizableThreadFactory("oneheap-session-expiry-");
-    factory.setDaemon(true);
-    ExecutorService pool = Executors.newFixedThreadPool(1 + WORKERS, factory);
-    threads = pool;
-    pool.execute(() -> run(pool));
+    Chores chores = new Chores("oneheap-session-expiry");
+    running = chores;
+    chores.repeat("The expiry of web sessions", PAUSE, () -> sweepInOffice(chores));
   }
 
   @Override
   public void stop() {
-    ExecutorService pool = threads;
-    threads = null;
-    if (pool != null) {
-      pool.shutdownNow();
+    Chores chores = running;
+    running = null;
+    if (chores != null) {
+      chores.close();
     }
   }
 
   @Override
   public boolean isRunning() {
-    return threads != null;
+    return running != null;
   }
 
-  private void run(ExecutorService pool) {
-    try {
-      while (!pool.isShutdown()) {
-        try {
-          sweepInOffice(pool);
-        } catch (RuntimeException e) {
-          if (!pool.isShutdown()) {
-            LOG.warn("The expiry of web sessions failed, and will start again", e);
-          }
-          TimeUnit.SECONDS.sleep(1);
-        }
-      }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
-    }
-  }
-
-  private void sweepInOffice(ExecutorService pool) throws InterruptedException {
+  private void sweepInOffice(Chores chores) throws InterruptedException {
     office.lockInterruptibly();
     try {
-      while (!pool.isShutdown()) {
-        timetable.drainDue(entries -> settleAll(entries, pool));
-        TimeUnit.SECONDS.sleep(1);
+      while (!chores.isClosed()) {
+        timetable.drainDue(entries -> settleAll(entries, chores));
+        Thread.sleep(PAUSE.toMillis());
       }
     } finally {
       office.unlock();
     }
   }
 
-  private void settleAll(List<Entry> entries, ExecutorService pool) {
-    List<Callable<Object>> tasks =
-        entries.stream().map(entry -> Executors.callable(() -> settle(entry))).toList();
-    for (Future<?> task : ThrowingSupplier.of(() -> pool.invokeAll(tasks)).get()) {
+  private void settleAll(List<Entry> entries, Chores chores) {
+    Queue<Entry> left = new ConcurrentLinkedQueue<>(entries);
+    Runnable worker =
+        () -> {
+          for (Entry entry = left.poll(); entry != null; entry = left.poll()) {
+            settle(entry);
+          }
+        };
+    List<Callable<Object>> workers =
+        Collections.nCopies(Math.min(WORKERS, entries.size()), Executors.callable(worker));
+    for (Future<?> task : ThrowingSupplier.of(() -> chores.threads().invokeAll(workers)).get()) {
       ThrowingSupplier.of(task::get).get();
     }
   }
@@ -106,7 +93,7 @@ final class Sweeper implements SmartLifecycle {
   }
 
   private boolean expire(StoredSession session) {
-    if (session.deadlineMillis() > System.currentTimeMillis() || !session.lock().tryLock()) {
+    if (!store.isDue(session) || !session.lock().tryLock()) {
       return false;
     }
     try {

@@ -4,20 +4,23 @@ import io.oneheap.spring.stored.StoredSession;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
-import org.springframework.session.SessionRepository;
 
 /**
  * The store as one request sees it, through all its dispatches. The thread that runs a dispatch
  * keeps a session's lock from its first use to the end. Other threads lock for each call.
  */
-final class Visit implements SessionRepository<OneHeapSession> {
+final class Visit {
   private final Store store;
   private final List<OneHeapSession> sessions = new CopyOnWriteArrayList<>();
   private volatile @Nullable Thread dispatcher;
 
   /** Only the dispatcher uses these. */
   private final List<StoredSession> held = new ArrayList<>(1);
+
+  /** Taken with the first session's lock. Leaving it saves what has been written since. */
+  private @Nullable Lock spare;
 
   private @Nullable SessionBusyException busy;
 
@@ -36,7 +39,7 @@ final class Visit implements SessionRepository<OneHeapSession> {
   /** Saves, and releases the locks. */
   void endDispatch() {
     try {
-      sessions.forEach(OneHeapSession::write);
+      write();
     } finally {
       dispatcher = null;
       releaseAll();
@@ -50,6 +53,16 @@ final class Visit implements SessionRepository<OneHeapSession> {
       } finally {
         releaseAll();
       }
+    } else {
+      leaveSpare();
+    }
+  }
+
+  private void leaveSpare() {
+    Lock taken = spare;
+    spare = null;
+    if (taken != null) {
+      store.locks().leaveSpare(taken);
     }
   }
 
@@ -73,37 +86,36 @@ final class Visit implements SessionRepository<OneHeapSession> {
         throw e;
       }
       held.add(session);
+      if (spare == null) {
+        spare = store.locks().takeSpare();
+      }
     }
     return true;
   }
 
   /** Returns once all that the request has changed is saved. */
   void save() {
-    sessions.forEach(OneHeapSession::write);
+    write();
     if (isDispatching() && !held.isEmpty()) {
-      store.locks().saveWrites();
+      try {
+        leaveSpare();
+      } finally {
+        spare = store.locks().takeSpare();
+      }
     }
   }
 
-  /** Does nothing: {@link SavingResponse} and the end of the dispatch know better when to save. */
-  @Override
-  public void save(OneHeapSession session) {}
+  private void write() {
+    sessions.forEach(OneHeapSession::write);
+  }
 
-  @Override
-  public OneHeapSession createSession() {
+  OneHeapSession createSession() {
     OneHeapSession session = store.create(this);
     sessions.add(session);
     return session;
   }
 
-  @Override
-  public @Nullable OneHeapSession findById(String id) {
-    // Spring Session asks again after each commit, also on threads that should not wait.
-    for (OneHeapSession known : sessions) {
-      if (known.getId().equals(id)) {
-        return known.stored().hasEnded() ? null : known;
-      }
-    }
+  @Nullable OneHeapSession findById(String id) {
     StoredSession stored = store.table().find(id);
     if (stored == null) {
       return null;
@@ -117,11 +129,5 @@ final class Visit implements SessionRepository<OneHeapSession> {
       sessions.add(session);
     }
     return session;
-  }
-
-  @Override
-  public void deleteById(String id) {
-    sessions.forEach(OneHeapSession::write); // Lists a new one, and listeners read the copies.
-    store.delete(id);
   }
 }

@@ -9,6 +9,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,16 +18,17 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SessionTable {
   private final Heap heap;
+  private final LongSupplier clock;
   private final Map<String, StoredSession> byId;
   private final Map<String, Set<StoredSession>> byPrincipal;
   private final Timetable timetable;
 
-  public SessionTable(Heap heap, String namespace) {
-    String prefix = "web sessions/" + namespace;
+  public SessionTable(Heap heap, String prefix, LongSupplier clock) {
+    this.clock = clock;
     this.heap = heap;
     this.byId = heap.root(prefix + "/ids", ConcurrentHashMap::new);
     this.byPrincipal = heap.root(prefix + "/principals", ConcurrentHashMap::new);
-    this.timetable = new Timetable(heap.root(prefix + "/timetable", ConcurrentHashMap::new));
+    this.timetable = new Timetable(heap.root(prefix + "/timetable", ConcurrentHashMap::new), clock);
   }
 
   public Timetable timetable() {
@@ -54,7 +56,7 @@ public final class SessionTable {
 
   public void changeTimeout(StoredSession session, Duration timeout) {
     if (session.timeout().toMillis() != timeout.toMillis()) {
-      session.timeout(timeout, System.currentTimeMillis());
+      session.timeout(timeout, clock.getAsLong());
       timetable.file(session, () -> {});
     }
   }

@@ -8,7 +8,10 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
-/** One web session in the heap. Every change needs its {@link #lock}. */
+/**
+ * One web session in the heap. Every change needs its {@link #lock}. Times are those of the {@link
+ * StoredClock}, except for those that are only shown.
+ */
 public final class StoredSession {
   /** The deadline of a session that does not expire. */
   public static final long NEVER = Long.MAX_VALUE;
@@ -16,10 +19,17 @@ public final class StoredSession {
   private static final long MOST_SLACK_MILLIS = 60_000;
   private static final int SLACKS_IN_A_TIMEOUT = 32;
 
+  /** How far one node's reading of the clock may be behind another's. */
+  private static final long CLOCK_LAG_MILLIS = 200;
+
   private final Lock lock = new ReentrantLock();
-  private final long createdMillis;
+  private final long createdMillis = System.currentTimeMillis();
   private String id;
   private long accessedMillis;
+
+  /** Zero in a session that an earlier release stored, whose times are all wall times. */
+  private long accessedWallMillis = createdMillis;
+
   private long timeoutMillis;
   private @Nullable String principal;
 
@@ -37,7 +47,6 @@ public final class StoredSession {
 
   public StoredSession(String id, long nowMillis, Duration timeout) {
     this.id = id;
-    this.createdMillis = nowMillis;
     this.accessedMillis = nowMillis;
     this.timeoutMillis = timeout.toMillis();
   }
@@ -58,8 +67,8 @@ public final class StoredSession {
     return createdMillis;
   }
 
-  public long accessedMillis() {
-    return accessedMillis;
+  public long accessedWallMillis() {
+    return accessedWallMillis == 0 ? accessedMillis : accessedWallMillis;
   }
 
   /**
@@ -67,9 +76,14 @@ public final class StoredSession {
    * request that only reads send nothing.
    */
   public void access(long millis) {
-    if (millis < accessedMillis || millis - accessedMillis >= slackMillis()) {
-      accessedMillis = millis;
+    if (millis - accessedMillis >= slackMillis()) {
+      setAccess(millis, System.currentTimeMillis());
     }
+  }
+
+  public void setAccess(long millis, long wallMillis) {
+    accessedMillis = millis;
+    accessedWallMillis = wallMillis;
   }
 
   public Duration timeout() {
@@ -78,7 +92,8 @@ public final class StoredSession {
 
   void timeout(Duration timeout, long nowMillis) {
     if (nowMillis - accessedMillis < slackMillis()) {
-      accessedMillis = nowMillis; // The new slack may not cover an access that went unrecorded.
+      // The new slack may not cover an access that went unrecorded.
+      setAccess(nowMillis, System.currentTimeMillis());
     }
     timeoutMillis = timeout.toMillis();
     timeoutChanges++;
@@ -90,7 +105,9 @@ public final class StoredSession {
 
   /** Includes the slack, so that an unrecorded access never makes a session expire early. */
   public long deadlineMillis() {
-    return timeoutMillis <= 0 ? NEVER : accessedMillis + timeoutMillis + slackMillis();
+    return timeoutMillis <= 0
+        ? NEVER
+        : accessedMillis + timeoutMillis + slackMillis() + CLOCK_LAG_MILLIS;
   }
 
   private long slackMillis() {

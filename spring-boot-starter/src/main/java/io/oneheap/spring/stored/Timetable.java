@@ -9,6 +9,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,7 @@ public final class Timetable {
   /** The page that this node is filling for each time. Not shared. */
   private final Map<Long, Page> open = new ConcurrentHashMap<>();
 
+  private final LongSupplier clock;
   private final Lock turning = new ReentrantLock();
 
   static final class Page {
@@ -74,7 +76,8 @@ public final class Timetable {
     }
   }
 
-  Timetable(Map<Long, Page> pages) {
+  Timetable(Map<Long, Page> pages, LongSupplier clock) {
+    this.clock = clock;
     this.pages = pages;
   }
 
@@ -93,7 +96,7 @@ public final class Timetable {
     if (deadline == StoredSession.NEVER) {
       return;
     }
-    long now = System.currentTimeMillis();
+    long now = clock.getAsLong();
     // Later times are coarser, so there are a few hundred at most, whatever the timeouts.
     long wait = Math.max(0, deadline - now);
     long step = Long.highestOneBit(Math.max(FINEST_MILLIS, wait / TIMES_IN_A_WAIT));
@@ -111,7 +114,7 @@ public final class Timetable {
       Page page = open.get(time);
       if (page == null || page.equals(full)) {
         page = requireNonNull(pages.compute(time, (same, older) -> new Page(older)));
-        long now = System.currentTimeMillis();
+        long now = clock.getAsLong();
         open.keySet().removeIf(each -> each < now);
         open.put(time, page);
       }
@@ -126,7 +129,7 @@ public final class Timetable {
    * handler must end, or file again, every entry that counts.
    */
   public void drainDue(Consumer<List<Entry>> handler) {
-    long now = System.currentTimeMillis();
+    long now = clock.getAsLong();
     for (long time : pages.keySet().stream().filter(each -> each <= now).sorted().toList()) {
       Page newest = pages.get(time);
       for (Page page = newest; page != null; page = page.older) {

@@ -1,0 +1,65 @@
+package io.oneheap.spring.session;
+
+import java.time.Duration;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import org.apache.commons.logging.Log;
+import org.apache.commons.logging.LogFactory;
+import org.springframework.scheduling.concurrent.CustomizableThreadFactory;
+
+/** Background work, each piece on a daemon thread of its own. Closing interrupts them. */
+final class Chores implements AutoCloseable {
+  private static final Log LOG = LogFactory.getLog(Chores.class);
+
+  private final ExecutorService threads;
+
+  /** One round of work. */
+  interface Chore {
+    void run() throws InterruptedException;
+  }
+
+  Chores(String threadName) {
+    CustomizableThreadFactory factory = new CustomizableThreadFactory(threadName + "-");
+    factory.setDaemon(true);
+    threads = Executors.newCachedThreadPool(factory);
+  }
+
+  ExecutorService threads() {
+    return threads;
+  }
+
+  boolean isClosed() {
+    return threads.isShutdown();
+  }
+
+  /** Runs a chore again and again, with a pause in between, and logs the first of its failures. */
+  void repeat(String what, Duration pause, Chore chore) {
+    threads.execute(
+        () -> {
+          try {
+            for (boolean failing = false; !isClosed(); Thread.sleep(pause.toMillis())) {
+              failing = fails(what, chore, failing);
+            }
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+          }
+        });
+  }
+
+  private boolean fails(String what, Chore chore, boolean failing) throws InterruptedException {
+    try {
+      chore.run();
+      return false;
+    } catch (RuntimeException | VirtualMachineError e) {
+      if (!failing && !isClosed()) {
+        LOG.warn(what + " failed, and will start again", e);
+      }
+      return true;
+    }
+  }
+
+  @Override
+  public void close() {
+    threads.shutdownNow();
+  }
+}

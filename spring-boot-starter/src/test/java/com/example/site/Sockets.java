@@ -1,0 +1,41 @@
+package com.example.site;
+
+import java.io.IOException;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
+import org.springframework.context.annotation.Configuration;
+import org.springframework.session.Session;
+import org.springframework.session.web.socket.config.annotation.AbstractSessionWebSocketMessageBrokerConfigurer;
+import org.springframework.web.socket.TextMessage;
+import org.springframework.web.socket.WebSocketSession;
+import org.springframework.web.socket.config.annotation.EnableWebSocket;
+import org.springframework.web.socket.config.annotation.EnableWebSocketMessageBroker;
+import org.springframework.web.socket.config.annotation.StompEndpointRegistry;
+import org.springframework.web.socket.config.annotation.WebSocketConfigurer;
+import org.springframework.web.socket.config.annotation.WebSocketHandlerRegistry;
+import org.springframework.web.socket.handler.TextWebSocketHandler;
+
+/** A socket that only Tomcat tracks, and one over SockJS that only Spring Session does. */
+@Configuration
+@EnableWebSocket
+@EnableWebSocketMessageBroker
+@ConditionalOnBooleanProperty(name = "oneheap.enabled", matchIfMissing = true)
+class Sockets extends AbstractSessionWebSocketMessageBrokerConfigurer<Session>
+    implements WebSocketConfigurer {
+  @Override
+  public void registerWebSocketHandlers(WebSocketHandlerRegistry registry) {
+    registry.addHandler(
+        new TextWebSocketHandler() {
+          @Override
+          protected void handleTextMessage(WebSocketSession socket, TextMessage message)
+              throws IOException {
+            socket.sendMessage(message);
+          }
+        },
+        "/echo");
+  }
+
+  @Override
+  protected void configureStompEndpoints(StompEndpointRegistry registry) {
+    registry.addEndpoint("/stomp").withSockJS();
+  }
+}

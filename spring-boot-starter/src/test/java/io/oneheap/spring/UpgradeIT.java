@@ -1,0 +1,54 @@
+package io.oneheap.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.cluster.Await;
+import io.oneheap.cluster.ClusterSpec;
+import io.oneheap.cluster.LocalCluster;
+import io.oneheap.cluster.NodeProcess;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Opens a backup of two sessions that the test site stored with release 54028c1. */
+@Timeout(180)
+class UpgradeIT {
+  private static final Path BACKUP = Path.of("src/test/resources/first-release-sessions.backup");
+
+  /** Logged in, with a cart, a copied attribute and a timeout of 63 years. */
+  private static final String LASTING = "a7064d0c-f798-4ed1-85d0-c996414369f4";
+
+  /** Had 20 s left. */
+  private static final String OVERDUE = "e00e1c08-fdf0-4dad-8301-b932629aa837";
+
+  @Test
+  void storedSessionsOpenWhole_andExpire(@TempDir Path directory) throws IOException {
+    ClusterSpec spec = ClusterSpec.defaults().withJvm(SiteNode.JVM).withSize(1);
+    LocalCluster.restore(directory, spec, BACKUP, (done, total) -> {});
+    try (LocalCluster servers = LocalCluster.start(directory, spec)) {
+      SiteNode node = SiteNode.launch(servers, SiteNode.JVM);
+      try (NodeProcess process = node.process()) {
+        node.awaitServing();
+        assertThat(Instant.parse(node.get("/accessed?id=" + LASTING)))
+            .isBetween("2027-01-05T06:50:00Z", "2027-01-05T06:51:00Z");
+        assertThat(node.get("/sessions?name=ada")).isEqualTo("[" + LASTING + "]");
+
+        Client user = Client.withSession(LASTING);
+        assertThat(user.get(node, "/private/name")).isEqualTo("ada");
+        assertThat(user.get(node, "/increment")).isEqualTo("2");
+        assertThat(user.get(node, "/more?line=1")).isEqualTo("2");
+        assertThat(user.get(node, "/tag?tag=two")).isEqualTo("[one, two]");
+
+        assertThat(
+                Await.within(
+                    Duration.ofSeconds(90), () -> node.events("destroyed " + OVERDUE) == 1))
+            .as("expiry, logged in %s", process.log())
+            .isTrue();
+      }
+    }
+  }
+}
