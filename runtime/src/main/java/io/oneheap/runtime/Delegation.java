@@ -91,7 +91,7 @@ public final class Delegation {
       packOutcome(method, result, null);
       return result;
     } catch (HeapException e) {
-      throw e;
+      throw strand.hasDrafts() ? node.fail(strand, e) : e;
     } catch (Exception e) {
       packOutcome(method, null, e);
       throw e;

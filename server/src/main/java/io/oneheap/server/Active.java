@@ -111,6 +111,7 @@ final class Active implements SavedState.Observer {
       return null;
     }
     member.silence.heard();
+    member.partlySaved.clear();
     locks.beginCheckIn(member);
     return member;
   }
@@ -138,7 +139,7 @@ final class Active implements SavedState.Observer {
 
   private static String printableName(CheckIn checkIn) {
     String name = checkIn.name().substring(0, Math.min(checkIn.name().length(), MAX_NAME_CHARS));
-    return name.replaceAll("[\\p{C}\\p{Zl}\\p{Zp}]", "?");
+    return Notices.printable(name);
   }
 
   private Member add(long incarnation, String name, long lastBatch) {
@@ -312,6 +313,7 @@ final class Active implements SavedState.Observer {
     } else if (member.session != null) {
       member.session.endWith(node -> tellFate(node, incarnation.id));
     }
+    member.partlySaved.report(member, notices, meters);
     calls.expired(incarnation.id);
     locks.reclaim(member);
     stopAwaiting(member);

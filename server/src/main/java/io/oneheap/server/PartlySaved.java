@@ -27,10 +27,10 @@ final class PartlySaved {
     sitesByLock.forEach(
         (lock, site) ->
             notices.warn(
-                "Node {} ended inside the lock of {}, and may have saved only the work up to {}."
+                "Node {} ended inside the lock of @{}, and may have saved only the work up to {}."
                     + " Check that data. heap.atomically keeps such work in one batch.",
                 member,
-                Long.toHexString(lock),
+                lock,
                 Notices.printable(site)));
     meters.unfinishedSections += sitesByLock.size();
   }
