@@ -97,6 +97,7 @@ final class ClassWeaver {
     ArrayWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weaveClones(method, hierarchy);
+    UnwindingWeaver.weave(method);
     if (hierarchy.keepsMembers()) {
       MonitorWeaver.weaveBlocks(method);
     } else {

@@ -13,6 +13,7 @@ import static org.objectweb.asm.Type.VOID_TYPE;
 
 import io.oneheap.agent.Code.Temporary;
 import io.oneheap.runtime.Monitors;
+import io.oneheap.runtime.Unwinding;
 import io.oneheap.runtime.coordination.QueuedThreads;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -67,6 +68,9 @@ final class MonitorWeaver {
   private final InsnList code;
   private final Map<LabelNode, Integer> variablesByHandler = new HashMap<>();
   private final Map<Integer, Temporary> monitors = new HashMap<>();
+
+  /** For each exit in a handler, an instruction that pushes the exception. */
+  private final Map<AbstractInsnNode, AbstractInsnNode> exceptionLoads = new HashMap<>();
 
   private MonitorWeaver(MethodNode method) {
     this.method = method;
@@ -148,7 +152,18 @@ final class MonitorWeaver {
     code.set(exit.getPrevious(), new VarInsnNode(ALOAD, monitor));
     LabelNode start = new LabelNode();
     LabelNode end = new LabelNode();
-    code.insert(exit, between(start, "exited", monitor, end));
+    AbstractInsnNode exception = exceptionLoads.get(exit);
+    code.insert(
+        exit,
+        exception == null
+            ? between(start, "exited", monitor, end)
+            : Code.listOf(
+                start,
+                exception,
+                new VarInsnNode(ALOAD, monitor),
+                Code.hook(
+                    Unwinding.class, "exitedBy", VOID_TYPE, UnwindingWeaver.THROWABLE, OBJECT),
+                end));
     List<TryCatchBlockNode> ranges = new ArrayList<>();
     for (TryCatchBlockNode range : method.tryCatchBlocks) {
       if (unlocks(range, variable) && covers(range, exit)) {
@@ -202,6 +217,11 @@ final class MonitorWeaver {
     }
     if (first instanceof VarInsnNode load && load.getNext().getOpcode() == MONITOREXIT) {
       variablesByHandler.put(handler, load.var);
+      exceptionLoads.put(
+          load.getNext(),
+          Code.firstReal(handler) instanceof VarInsnNode store && store.getOpcode() == ASTORE
+              ? new VarInsnNode(ALOAD, store.var)
+              : new InsnNode(DUP));
     }
   }
 

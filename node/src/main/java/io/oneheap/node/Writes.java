@@ -44,4 +44,12 @@ public final class Writes {
   public void refusal(@Nullable HeapException unwinding) {
     refusal = unwinding;
   }
+
+  /** Ends the cleanup for one refusal, unless another has taken its place. */
+  @SuppressWarnings("ReferenceEquality")
+  public void endRefusal(HeapException ended) {
+    if (refusal == ended) {
+      refusal = null;
+    }
+  }
 }

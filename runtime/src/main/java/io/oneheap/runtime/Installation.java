@@ -49,6 +49,11 @@ public final class Installation {
     return installation;
   }
 
+  static boolean isConnected() {
+    Installation installation = installed;
+    return installation != null && installation.heap != null;
+  }
+
   public Packages packages() {
     return packages;
   }

@@ -143,6 +143,7 @@ public final class Monitors {
     Handle pass = node.create(node.newId(0), 0);
     node.define(pass, Slots.of());
     node.acquire(node.strand(), pass, Mode.WRITE);
+    node.strand().writes().add(); // Its release also saves what was written before it.
     return pass;
   }
 

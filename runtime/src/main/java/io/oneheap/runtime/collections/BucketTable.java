@@ -8,6 +8,7 @@ import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.Unwinding;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -159,11 +160,7 @@ public final class BucketTable {
   /** Runs {@code change} under a bucket's write lock, and publishes what the strand has written. */
   <T extends @Nullable Object> T write(Strand strand, Handle bucket, Function<Slots, T> change) {
     node.acquire(strand, bucket, Mode.WRITE);
-    try {
-      return change.apply(readLocked(strand, bucket));
-    } finally {
-      node.release(strand, bucket);
-    }
+    return Unwinding.releasing(strand, bucket, () -> change.apply(readLocked(strand, bucket)));
   }
 
   /**

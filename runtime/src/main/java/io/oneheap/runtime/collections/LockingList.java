@@ -6,6 +6,7 @@ import io.oneheap.node.Slots;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.CallMoments;
+import io.oneheap.runtime.Unwinding;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -64,11 +65,7 @@ final class LockingList<E extends @Nullable Object> extends OneMomentList<E>
     Strand strand = node.strand();
     Handle lock = node.guardOf(contents().handle());
     node.acquire(strand, lock, mode);
-    try {
-      return call.get();
-    } finally {
-      node.release(strand, lock);
-    }
+    return Unwinding.releasing(strand, lock, call);
   }
 
   private List<E> now() {

@@ -170,13 +170,20 @@ final class LockCore implements Assembly {
       }
       plain.unlock();
     }
-    return requireNonNull(shared).acquire(mode, attempt);
+    HeapLock lock = requireNonNull(shared);
+    boolean taken = lock.acquire(mode, attempt);
+    if (taken) {
+      ExplicitHolds.add(lock, mode);
+    }
+    return taken;
   }
 
   void unlock(Mode mode) {
     HeapLock lock = inUse();
     if (lock != null) {
-      lock.release(mode);
+      if (ExplicitHolds.unlock(lock, mode)) {
+        lock.release(mode);
+      }
       return;
     }
     try {
@@ -203,7 +210,11 @@ final class LockCore implements Assembly {
             unlock(i < reads ? Mode.READ : Mode.WRITE);
           }
         };
-    requireNonNull(shared).retakeAfter(lettingGo, writes, reads);
+    HeapLock lock = requireNonNull(shared);
+    lock.retakeAfter(lettingGo, writes, reads);
+    for (int i = 0; i < writes + reads; i++) {
+      ExplicitHolds.add(lock, i < writes ? Mode.WRITE : Mode.READ);
+    }
   }
 
   /** Counts a thread into or out of a plain condition. Needs the plain write lock. */
