@@ -88,6 +88,20 @@ The count starts from the wall clock, so times that 54028c1 stored keep their me
 clocks can tell how long no node ran. Ignoring that time would revive sessions after a weekend's
 shutdown, so the first node to start adds it. If that node's clock is wrong, sessions end early.
 
+## Spring Boot 3, and no Spring Boot
+
+| Option | Verdict |
+|---|---|
+| A starter for each version of Boot | Two artifacts, for a difference of three classes |
+| A session manager for each container | Would also cover the container's own logins, but needs code for each container's internals, and a jar in its `lib`. Not built |
+| **One jar, with a servlet filter** | Chosen. On Boot 3 it keeps Boot 4's session module out. Without Boot it still needs Spring's core jars, for the cookie and the copier |
+
+The filter first took a list of listeners as a parameter, since the servlet API cannot list them. A
+listener that was left off would have gone silent, as `@WebListener`s did under Boot. Tomcat and Jetty
+both have public methods that list them, so the store asks.
+
+Jetty commits the response at any single write of over a quarter of its buffer, so such a write saves first.
+
 ## Reads that write nothing
 
 Recording each access would turn every request into a save. An access is recorded only when the last

@@ -13,6 +13,7 @@
   <properties>
     <!-- The JDK of the servers and nodes that tests start. -->
     <child.java.home>${java.home}</child.java.home>
+    <boot3.version>3.5.7</boot3.version>
     <maven.compiler.parameters>true</maven.compiler.parameters>
   </properties>
 
@@ -67,6 +68,18 @@
       <artifactId>spring-boot-health</artifactId>
       <optional>true</optional>
     </dependency>
+    <!-- Only to compile the health indicator for Spring Boot 3. -->
+    <dependency>
+      <groupId>org.springframework.boot</groupId>
+      <artifactId>spring-boot-actuator</artifactId>
+      <version>${boot3.version}</version>
+      <scope>provided</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.eclipse.jetty.ee11</groupId>
+      <artifactId>jetty-ee11-servlet</artifactId>
+      <scope>test</scope>
+    </dependency>
     <dependency>
       <groupId>org.springframework.boot</groupId>
       <artifactId>spring-boot-starter-security</artifactId>
@@ -108,8 +121,27 @@
   <build>
     <plugins>
       <plugin>
+        <!-- Fetches the jars of a Spring Boot 3 application, for Boot3IT. -->
+        <artifactId>maven-invoker-plugin</artifactId>
+        <version>3.9.1</version>
+        <executions>
+          <execution>
+            <phase>pre-integration-test</phase>
+            <goals>
+              <goal>run</goal>
+            </goals>
+            <configuration>
+              <cloneProjectsTo>${project.build.directory}/it</cloneProjectsTo>
+              <skipInvocation>${skipTests}</skipInvocation>
+              <streamLogsOnFailures>true</streamLogsOnFailures>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-failsafe-plugin</artifactId>
         <configuration>
+          <classpathDependencyExcludes>org.springframework.boot:spring-boot-actuator</classpathDependencyExcludes>
           <systemPropertyVariables>
             <child.java.home>${child.java.home}</child.java.home>
             <oneheap.agent.jar>${project.basedir}/../agent/target/oneheap-agent.jar</oneheap.agent.jar>

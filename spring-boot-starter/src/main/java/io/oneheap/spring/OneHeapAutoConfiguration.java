@@ -10,11 +10,13 @@ import java.util.Map;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnClass;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnExpression;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnMissingBean;
 import org.springframework.boot.context.properties.bind.Bindable;
 import org.springframework.boot.context.properties.bind.Binder;
 import org.springframework.boot.context.properties.source.ConfigurationPropertyName;
 import org.springframework.boot.health.autoconfigure.contributor.ConditionalOnEnabledHealthIndicator;
+import org.springframework.boot.health.contributor.Health;
 import org.springframework.boot.health.contributor.HealthIndicator;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
@@ -51,12 +53,35 @@ public final class OneHeapAutoConfiguration {
 
   @Configuration(proxyBeanMethods = false)
   @ConditionalOnClass(HealthIndicator.class)
-  static class Health {
+  static class Boot4Health {
     @Bean
     @ConditionalOnMissingBean(name = "oneheapHealthIndicator")
     @ConditionalOnEnabledHealthIndicator("oneheap")
     HealthIndicator oneheapHealthIndicator(Heap heap) {
-      return new OneHeapHealthIndicator(heap);
+      HealthCheck check = new HealthCheck(heap);
+      return () -> {
+        HealthCheck.Result result = check.run();
+        return Health.status(result.status()).withDetails(result.details()).build();
+      };
+    }
+  }
+
+  /** Spring Boot 3 has the same classes in another package. */
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(org.springframework.boot.actuate.health.HealthIndicator.class)
+  static class Boot3Health {
+    @Bean
+    @ConditionalOnMissingBean(name = "oneheapHealthIndicator")
+    @ConditionalOnExpression(
+        "${management.health.oneheap.enabled:${management.health.defaults.enabled:true}}")
+    org.springframework.boot.actuate.health.HealthIndicator oneheapHealthIndicator(Heap heap) {
+      HealthCheck check = new HealthCheck(heap);
+      return () -> {
+        HealthCheck.Result result = check.run();
+        return org.springframework.boot.actuate.health.Health.status(result.status())
+            .withDetails(result.details())
+            .build();
+      };
     }
   }
 

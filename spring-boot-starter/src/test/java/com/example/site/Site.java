@@ -3,6 +3,9 @@ package com.example.site;
 import static org.springframework.security.config.Customizer.withDefaults;
 
 import jakarta.annotation.PreDestroy;
+import jakarta.servlet.http.HttpSessionEvent;
+import jakarta.servlet.http.HttpSessionIdListener;
+import jakarta.servlet.http.HttpSessionListener;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,6 +13,7 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.LongAdder;
 import org.springframework.boot.SpringApplication;
 import org.springframework.boot.autoconfigure.SpringBootApplication;
+import org.springframework.boot.web.servlet.ServletListenerRegistrationBean;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.event.EventListener;
 import org.springframework.security.config.annotation.web.builders.HttpSecurity;
@@ -82,6 +86,22 @@ public class Site {
     if (event.getSession().getAttribute("scopedTarget.cart") instanceof Cart cart) {
       note(kind + " " + event.getSessionId() + " with " + cart.count());
     }
+  }
+
+  @Bean
+  HttpSessionIdListener idListener() {
+    return (event, old) -> note("renamed " + old + " " + event.getSession().getId());
+  }
+
+  @Bean
+  ServletListenerRegistrationBean<HttpSessionListener> endListener() {
+    return new ServletListenerRegistrationBean<>(
+        new HttpSessionListener() {
+          @Override
+          public void sessionDestroyed(HttpSessionEvent event) {
+            note("ended " + event.getSession().getId());
+          }
+        });
   }
 
   @Bean

@@ -316,6 +316,8 @@ class SessionsIT {
     assertThat(List.of(ids))
         .map(id -> b.get("/exists?id=" + id))
         .containsExactly("false", "false", "true");
+    assertThat(a.events("ended " + ids[0])).isOne();
+    assertThat(a.events("renamed " + ids[1] + " " + ids[2])).isOne();
     assertThat(user.get(b, "/count")).isEqualTo("1");
   }
 

@@ -1,5 +1,6 @@
 package io.oneheap.spring;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.site.Site;
@@ -9,6 +10,7 @@ import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.NodeProcess;
 import io.oneheap.cluster.NodeSpec;
 import io.oneheap.cluster.Ports;
+import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -18,14 +20,37 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** The test site in a process of its own. */
-record SiteNode(NodeProcess process, int port) {
+/** A web application in a process of its own. */
+record SiteNode(NodeProcess process, int port) implements AutoCloseable {
+  private static final String CLASS_PATH = "java.class.path";
+  private static final String LIBRARY = ".*/(?!oneheap-)[^/]*\\.jar";
+
   static final Jvm JVM =
       Jvm.current()
           .withJavaHome(Path.of(System.getProperty("child.java.home", "")))
           .plusOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
 
   static SiteNode launch(LocalCluster servers, Jvm jvm, String... settings) {
+    return launch(servers, jvm, Site.class, settings);
+  }
+
+  /** Starts another application, with only these jars and this module's classes. */
+  static SiteNode launch(
+      LocalCluster servers, List<String> jars, Class<?> main, String... settings) {
+    String own = System.getProperty(CLASS_PATH);
+    Stream<String> ours =
+        Stream.of(own.split(File.pathSeparator)).filter(entry -> !entry.matches(LIBRARY));
+    // A child gets the class path that this property shows.
+    System.setProperty(
+        CLASS_PATH, Stream.concat(ours, jars.stream()).collect(joining(File.pathSeparator)));
+    try {
+      return launch(servers, JVM, main, settings);
+    } finally {
+      System.setProperty(CLASS_PATH, own);
+    }
+  }
+
+  private static SiteNode launch(LocalCluster servers, Jvm jvm, Class<?> main, String... settings) {
     int port = Ports.free(1);
     Path log = servers.directory().resolve("site-" + port + ".log");
     Stream<String> own =
@@ -35,14 +60,14 @@ record SiteNode(NodeProcess process, int port) {
             "--logging.console.enabled=false",
             "--logging.file.name=" + log);
     String[] arguments = Stream.concat(own, Stream.of(settings)).toArray(String[]::new);
-    NodeSpec spec = new NodeSpec(jvm, "com.example.site", servers.addresses());
-    return new SiteNode(NodeProcess.start(spec, log, Site.class, arguments), port);
+    NodeSpec spec = new NodeSpec(jvm, main.getPackageName(), servers.addresses());
+    return new SiteNode(NodeProcess.start(spec, log, main, arguments), port);
   }
 
   static ProcessBuilder withoutAgent(Jvm jvm, String... settings) {
     List<String> command = new ArrayList<>(List.of(jvm.java().toString()));
     command.addAll(jvm.options());
-    command.addAll(List.of("-cp", System.getProperty("java.class.path"), Site.class.getName()));
+    command.addAll(List.of("-cp", System.getProperty(CLASS_PATH), Site.class.getName()));
     command.add("--server.address=" + Ports.HOST);
     command.addAll(List.of(settings));
     return new ProcessBuilder(command).redirectErrorStream(true);
@@ -60,6 +85,11 @@ record SiteNode(NodeProcess process, int port) {
     } catch (IOException e) {
       return false;
     }
+  }
+
+  @Override
+  public void close() {
+    process.kill();
   }
 
   /** Gets a page with no session. */

@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.LocalCluster;
-import io.oneheap.cluster.NodeProcess;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,26 +28,22 @@ class UpgradeIT {
   void storedSessionsOpenWhole_andExpire(@TempDir Path directory) throws IOException {
     ClusterSpec spec = ClusterSpec.defaults().withJvm(SiteNode.JVM).withSize(1);
     LocalCluster.restore(directory, spec, BACKUP, (done, total) -> {});
-    try (LocalCluster servers = LocalCluster.start(directory, spec)) {
-      SiteNode node = SiteNode.launch(servers, SiteNode.JVM);
-      try (NodeProcess process = node.process()) {
-        node.awaitServing();
-        assertThat(Instant.parse(node.get("/accessed?id=" + LASTING)))
-            .isBetween("2027-01-05T06:50:00Z", "2027-01-05T06:51:00Z");
-        assertThat(node.get("/sessions?name=ada")).isEqualTo("[" + LASTING + "]");
+    try (LocalCluster servers = LocalCluster.start(directory, spec);
+        SiteNode node = SiteNode.launch(servers, SiteNode.JVM)) {
+      node.awaitServing();
+      assertThat(Instant.parse(node.get("/accessed?id=" + LASTING)))
+          .isBetween("2027-01-05T06:50:00Z", "2027-01-05T06:51:00Z");
+      assertThat(node.get("/sessions?name=ada")).isEqualTo("[" + LASTING + "]");
 
-        Client user = Client.withSession(LASTING);
-        assertThat(user.get(node, "/private/name")).isEqualTo("ada");
-        assertThat(user.get(node, "/increment")).isEqualTo("2");
-        assertThat(user.get(node, "/more?line=1")).isEqualTo("2");
-        assertThat(user.get(node, "/tag?tag=two")).isEqualTo("[one, two]");
+      Client user = Client.withSession(LASTING);
+      assertThat(user.get(node, "/private/name")).isEqualTo("ada");
+      assertThat(user.get(node, "/increment")).isEqualTo("2");
+      assertThat(user.get(node, "/more?line=1")).isEqualTo("2");
+      assertThat(user.get(node, "/tag?tag=two")).isEqualTo("[one, two]");
 
-        assertThat(
-                Await.within(
-                    Duration.ofSeconds(90), () -> node.events("destroyed " + OVERDUE) == 1))
-            .as("expiry, logged in %s", process.log())
-            .isTrue();
-      }
+      assertThat(
+              Await.within(Duration.ofSeconds(90), () -> node.events("destroyed " + OVERDUE) == 1))
+          .isTrue();
     }
   }
 }

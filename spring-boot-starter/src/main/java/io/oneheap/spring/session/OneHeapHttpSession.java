@@ -1,11 +1,7 @@
 package io.oneheap.spring.session;
 
-import static io.oneheap.spring.session.SessionEvents.logFailure;
-
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.http.HttpSession;
-import jakarta.servlet.http.HttpSessionBindingEvent;
-import jakarta.servlet.http.HttpSessionBindingListener;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Enumeration;
@@ -42,7 +38,9 @@ final class OneHeapHttpSession implements HttpSession {
   }
 
   void changeId() {
-    id = session.changeSessionId(id);
+    String old = id;
+    id = session.changeSessionId(old);
+    session.store().events().idChanged(this, old);
   }
 
   /** Closes the WebSockets of this id on this node, once the session has ended on any. */
@@ -98,31 +96,19 @@ final class OneHeapHttpSession implements HttpSession {
   }
 
   @Override
-  @SuppressWarnings("ReferenceEquality") // Setting the same object again tells nobody.
   public void setAttribute(String name, @Nullable Object value) {
     if (TomcatSockets.LISTENER.equals(name) && value != null) {
       socketListener = value;
-      closeAtEnd(() -> tellUnbound(name, value));
+      closeAtEnd(() -> SessionEvents.unbind(this, name, value));
       return;
     }
     Object old = session.replaceAttribute(name, value);
-    if (old != value) {
-      tellUnbound(name, old);
-      if (value instanceof HttpSessionBindingListener listener) {
-        logFailure(() -> listener.valueBound(new HttpSessionBindingEvent(this, name, value)));
-      }
-    }
+    session.store().events().attributeChanged(this, name, old, value);
   }
 
   @Override
   public void removeAttribute(String name) {
     setAttribute(name, null);
-  }
-
-  void tellUnbound(String name, @Nullable Object value) {
-    if (value instanceof HttpSessionBindingListener listener) {
-      logFailure(() -> listener.valueUnbound(new HttpSessionBindingEvent(this, name, value)));
-    }
   }
 
   @Override

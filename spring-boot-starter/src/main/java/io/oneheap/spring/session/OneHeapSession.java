@@ -20,7 +20,6 @@ import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 import org.springframework.session.PrincipalNameIndexResolver;
 import org.springframework.session.Session;
-import org.springframework.web.context.request.DestructionCallbackBindingListener;
 
 /**
  * One user's view of a session in the heap. Changes go straight to the heap, under the session's
@@ -32,6 +31,10 @@ public final class OneHeapSession implements Session {
   private static final String SECURITY_CONTEXT = "SPRING_SECURITY_CONTEXT";
   private static final PrincipalNameIndexResolver<Session> PRINCIPALS =
       new PrincipalNameIndexResolver<>();
+
+  /** By name, since an application without Spring MVC lacks the class. */
+  private static final String BEAN_DESTROYER =
+      "org.springframework.web.context.request.DestructionCallbackBindingListener";
 
   /** A time of access that is this near to the wall clock means now. */
   private static final long NEAR_MILLIS = 1000;
@@ -175,7 +178,7 @@ public final class OneHeapSession implements Session {
           if (value == null) {
             attributes.keySet().remove(name);
             lent.remove(name);
-          } else if (value instanceof DestructionCallbackBindingListener) {
+          } else if (value.getClass().getName().equals(BEAN_DESTROYER)) {
             put(name, true); // It holds parts of the bean factory: see SessionEvents.
           } else if (!isStored(name, value, old)) {
             store(name, value);

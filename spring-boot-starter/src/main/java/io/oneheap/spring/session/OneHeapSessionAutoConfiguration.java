@@ -14,6 +14,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.stream.Stream;
 import org.springframework.beans.factory.ObjectProvider;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.AutoConfigurationPackages;
@@ -38,8 +39,8 @@ import org.springframework.session.UuidSessionIdGenerator;
 import org.springframework.session.web.http.CookieHttpSessionIdResolver;
 import org.springframework.session.web.http.CookieSerializer;
 import org.springframework.session.web.http.HttpSessionIdResolver;
-import org.springframework.session.web.http.SessionEventHttpSessionListenerAdapter;
 import org.springframework.session.web.http.SessionRepositoryFilter;
+import org.springframework.util.function.SingletonSupplier;
 
 /** Keeps a servlet application's sessions in the heap, unless it has another session store. */
 @AutoConfiguration(
@@ -95,10 +96,22 @@ public final class OneHeapSessionAutoConfiguration {
             properties.lockTimeout(),
             new Copier(copied, requireNonNull(context.getClassLoader())),
             ids.getIfAvailable(UuidSessionIdGenerator::getInstance),
-            new SessionEvents(context, () -> context.getBean(ServletContext.class)),
+            new SessionEvents(
+                context,
+                () -> context.getBean(ServletContext.class),
+                SingletonSupplier.of(this::listeners)),
             requireNonNullElse(
                 timeout.getIfAvailable(() -> this::timeoutSetting).getTimeout(),
                 MapSession.DEFAULT_MAX_INACTIVE_INTERVAL)));
+  }
+
+  /** Found at the first event, since a listener may need the repository. */
+  private List<Object> listeners() {
+    return Stream.concat(
+            context.getBeanProvider(HttpSessionListener.class).orderedStream(),
+            ContainerListeners.of(context.getBean(ServletContext.class)).stream())
+        .distinct()
+        .toList();
   }
 
   /** Spring Boot 4 has a bean for this, and Spring Boot 3 has none. */
@@ -130,12 +143,6 @@ public final class OneHeapSessionAutoConfiguration {
     filter.setOrder(SessionRepositoryFilter.DEFAULT_ORDER);
     settings.bind("spring.session.servlet.filter-order", Integer.class).ifBound(filter::setOrder);
     return filter;
-  }
-
-  @Bean
-  SessionEventHttpSessionListenerAdapter sessionEventHttpSessionListenerAdapter(
-      ObjectProvider<HttpSessionListener> listeners) {
-    return new SessionEventHttpSessionListenerAdapter(listeners.orderedStream().toList());
   }
 
   @Bean

@@ -30,7 +30,9 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
   private void beforeWriting(long mostBytes) {
     written += mostBytes;
-    if (written >= contentLength || (written >= getBufferSize() && !isCommitted())) {
+    // Jetty does not buffer a write of over a quarter of its buffer.
+    boolean overflows = written >= getBufferSize() || mostBytes > getBufferSize() / 4;
+    if (written >= contentLength || (overflows && !isCommitted())) {
       save.run();
     }
   }

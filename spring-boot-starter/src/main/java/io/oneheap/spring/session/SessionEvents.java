@@ -3,45 +3,120 @@ package io.oneheap.spring.session;
 import static org.springframework.web.context.request.ServletRequestAttributes.DESTRUCTION_CALLBACK_NAME_PREFIX;
 
 import jakarta.servlet.ServletContext;
+import jakarta.servlet.http.HttpSession;
+import jakarta.servlet.http.HttpSessionAttributeListener;
+import jakarta.servlet.http.HttpSessionBindingEvent;
 import jakarta.servlet.http.HttpSessionBindingListener;
+import jakarta.servlet.http.HttpSessionEvent;
+import jakarta.servlet.http.HttpSessionIdListener;
+import jakarta.servlet.http.HttpSessionListener;
+import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
+import org.jspecify.annotations.Nullable;
 import org.springframework.context.ConfigurableApplicationContext;
-import org.springframework.session.Session;
 import org.springframework.session.events.AbstractSessionEvent;
+import org.springframework.session.events.SessionCreatedEvent;
+import org.springframework.session.events.SessionDeletedEvent;
+import org.springframework.session.events.SessionExpiredEvent;
 
-/** Tells the application about sessions. As in a container, its failures are only logged. */
+/**
+ * Tells the application about sessions. As in a container, its failures are only logged.
+ *
+ * @param spring null in an application without Spring
+ * @param listeners listeners of any kind, of which those to sessions are told
+ */
 record SessionEvents(
-    ConfigurableApplicationContext context, Supplier<ServletContext> servletContext) {
+    @Nullable ConfigurableApplicationContext spring,
+    Supplier<ServletContext> servletContext,
+    Supplier<List<Object>> listeners) {
   private static final Log LOG = LogFactory.getLog(SessionEvents.class);
 
-  void publish(AbstractSessionEvent event) {
-    logFailure(() -> context.publishEvent(event));
+  void created(OneHeapSession session) {
+    publish(new SessionCreatedEvent(this, session));
+    tell(
+        HttpSessionListener.class,
+        listener -> listener.sessionCreated(new HttpSessionEvent(view(session))));
   }
 
-  /** Destroys the session-scoped beans that asked for it, with this node's bean factory. */
-  void destroyBeans(Session session) {
-    for (String attribute : session.getAttributeNames()) {
-      if (attribute.startsWith(DESTRUCTION_CALLBACK_NAME_PREFIX)) {
-        String name = attribute.substring(DESTRUCTION_CALLBACK_NAME_PREFIX.length());
-        logFailure(
-            () -> context.getBeanFactory().destroyBean(name, session.getRequiredAttribute(name)));
-      }
-    }
+  void idChanged(HttpSession session, String oldId) {
+    tell(
+        HttpSessionIdListener.class,
+        listener -> listener.sessionIdChanged(new HttpSessionEvent(session), oldId));
   }
 
-  /** Tells the attributes that listen for it that their session is ending. */
-  void unbindAttributes(OneHeapSession session) {
+  /** The session can still be read. */
+  void ending(OneHeapSession session, boolean expired) {
+    publish(
+        expired ? new SessionExpiredEvent(this, session) : new SessionDeletedEvent(this, session));
+    tell(
+        HttpSessionListener.class,
+        listener -> listener.sessionDestroyed(new HttpSessionEvent(view(session))));
     for (String name : session.getAttributeNames()) {
-      if (session.readableAttribute(name) instanceof HttpSessionBindingListener listener) {
-        new OneHeapHttpSession(session, session.getId(), false, servletContext.get(), () -> {})
-            .tellUnbound(name, listener);
+      if (spring != null && name.startsWith(DESTRUCTION_CALLBACK_NAME_PREFIX)) {
+        ConfigurableApplicationContext context = spring;
+        String bean = name.substring(DESTRUCTION_CALLBACK_NAME_PREFIX.length());
+        logFailure(
+            () -> context.getBeanFactory().destroyBean(bean, session.getRequiredAttribute(bean)));
+      }
+    }
+    for (String name : session.getAttributeNames()) {
+      logFailure(
+          () -> attributeChanged(view(session), name, session.readableAttribute(name), null));
+    }
+  }
+
+  /** A null value means that there was, or is, no such attribute. */
+  @SuppressWarnings("ReferenceEquality") // An object that is set again stays bound.
+  void attributeChanged(
+      HttpSession session, String name, @Nullable Object old, @Nullable Object value) {
+    if (old != value) {
+      unbind(session, name, old);
+      if (value instanceof HttpSessionBindingListener listener) {
+        logFailure(() -> listener.valueBound(new HttpSessionBindingEvent(session, name, value)));
+      }
+    }
+    tell(
+        HttpSessionAttributeListener.class,
+        listener -> {
+          if (old != null && value != null) {
+            listener.attributeReplaced(new HttpSessionBindingEvent(session, name, old));
+          } else if (old != null) {
+            listener.attributeRemoved(new HttpSessionBindingEvent(session, name, old));
+          } else if (value != null) {
+            listener.attributeAdded(new HttpSessionBindingEvent(session, name, value));
+          }
+        });
+  }
+
+  static void unbind(HttpSession session, String name, @Nullable Object value) {
+    if (value instanceof HttpSessionBindingListener listener) {
+      logFailure(() -> listener.valueUnbound(new HttpSessionBindingEvent(session, name, value)));
+    }
+  }
+
+  private HttpSession view(OneHeapSession session) {
+    return new OneHeapHttpSession(session, session.getId(), false, servletContext.get(), () -> {});
+  }
+
+  private void publish(AbstractSessionEvent event) {
+    ConfigurableApplicationContext context = spring;
+    if (context != null) {
+      logFailure(() -> context.publishEvent(event));
+    }
+  }
+
+  private <T> void tell(Class<T> type, Consumer<T> call) {
+    for (Object listener : listeners.get()) {
+      if (type.isInstance(listener)) {
+        logFailure(() -> call.accept(type.cast(listener)));
       }
     }
   }
 
-  static void logFailure(Runnable listener) {
+  private static void logFailure(Runnable listener) {
     try {
       listener.run();
     } catch (RuntimeException | LinkageError e) {

@@ -12,9 +12,6 @@ import java.util.Map;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.springframework.session.SessionIdGenerator;
-import org.springframework.session.events.SessionCreatedEvent;
-import org.springframework.session.events.SessionDeletedEvent;
-import org.springframework.session.events.SessionExpiredEvent;
 
 /** The beginning and end of sessions, and what all their views share. Thread-safe. */
 record Store(
@@ -80,7 +77,7 @@ record Store(
     return locks.under(
         stored,
         () -> {
-          events.publish(new SessionCreatedEvent(this, session));
+          events.created(session);
           return session;
         });
   }
@@ -117,13 +114,7 @@ record Store(
       return false;
     }
     try {
-      OneHeapSession session = requireNonNull(view(stored, null));
-      events.publish(
-          expired
-              ? new SessionExpiredEvent(this, session)
-              : new SessionDeletedEvent(this, session));
-      events.destroyBeans(session);
-      events.unbindAttributes(session);
+      events.ending(requireNonNull(view(stored, null)), expired);
       table.remove(stored);
       return true;
     } finally {

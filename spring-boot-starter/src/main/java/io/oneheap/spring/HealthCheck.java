@@ -1,16 +1,15 @@
 package io.oneheap.spring;
 
 import io.oneheap.Heap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import org.springframework.boot.health.contributor.AbstractHealthIndicator;
-import org.springframework.boot.health.contributor.Health;
 
 /** Up while the active answers this node. An empty snapshot is one round trip to it. */
-final class OneHeapHealthIndicator extends AbstractHealthIndicator {
+final class HealthCheck {
   private static final int LIMIT_SECONDS = 2;
 
   private final Heap heap;
@@ -18,20 +17,29 @@ final class OneHeapHealthIndicator extends AbstractHealthIndicator {
   /** A call stalls during an outage, so it has a thread of its own, and probes share it. */
   private Future<?> question = CompletableFuture.completedFuture(true);
 
-  OneHeapHealthIndicator(Heap heap) {
-    super("The OneHeap health check failed");
+  /** What the health indicators of Spring Boot 3 and 4 both report. */
+  record Result(String status, Map<String, Object> details) {}
+
+  HealthCheck(Heap heap) {
     this.heap = heap;
   }
 
-  @Override
-  protected void doHealthCheck(Health.Builder health)
-      throws InterruptedException, ExecutionException {
+  Result run() {
     try {
       ask().get(LIMIT_SECONDS, TimeUnit.SECONDS);
-      health.up().withDetail("cachedBytes", heap.statistics().cachedBytes());
+      return new Result("UP", Map.of("cachedBytes", heap.statistics().cachedBytes()));
     } catch (TimeoutException e) {
-      health.down().withDetail("error", "No server answered in " + LIMIT_SECONDS + " s.");
+      return down("No server answered in " + LIMIT_SECONDS + " s.");
+    } catch (ExecutionException e) {
+      return down(String.valueOf(e.getCause()));
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return down("The check was interrupted.");
     }
+  }
+
+  private static Result down(String error) {
+    return new Result("DOWN", Map.of("error", error));
   }
 
   private synchronized Future<?> ask() {

@@ -1,0 +1,114 @@
+package io.oneheap.spring.session;
+
+import static java.util.Objects.requireNonNull;
+import static java.util.Objects.requireNonNullElse;
+
+import io.oneheap.Heap;
+import io.oneheap.spring.copy.Copier;
+import jakarta.servlet.FilterChain;
+import jakarta.servlet.GenericFilter;
+import jakarta.servlet.ServletContext;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import jakarta.servlet.SessionCookieConfig;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+import org.springframework.context.ConfigurableApplicationContext;
+import org.springframework.session.UuidSessionIdGenerator;
+import org.springframework.session.web.http.CookieHttpSessionIdResolver;
+import org.springframework.session.web.http.DefaultCookieSerializer;
+import org.springframework.util.StringUtils;
+import org.springframework.util.function.SingletonSupplier;
+
+/**
+ * Keeps the sessions of an application without Spring Boot in the heap. It must come first, support
+ * asynchronous requests, and be mapped to REQUEST, ASYNC and ERROR dispatches.
+ */
+@SuppressWarnings("serial") // No container serializes a filter.
+public final class OneHeapServletFilter extends GenericFilter {
+  private static final String SPRING_CONTEXT =
+      "org.springframework.web.context.WebApplicationContext.ROOT";
+
+  private final Chores chores = new Chores("oneheap-sessions");
+  private @Nullable Sweeper sweeper;
+  private @Nullable OneHeapSessionFilter sessions;
+
+  @Override
+  public void init() throws ServletException {
+    ServletContext context = getServletContext();
+    SessionEvents events =
+        new SessionEvents(
+            context.getAttribute(SPRING_CONTEXT) instanceof ConfigurableApplicationContext spring
+                ? spring
+                : null,
+            () -> context,
+            SingletonSupplier.of(() -> ContainerListeners.of(context)));
+    Store store =
+        Store.open(
+            Heap.connect(),
+            setting("namespace", context.getContextPath()),
+            chores,
+            lockTimeout(),
+            new Copier(copiedPackages(), Thread.currentThread().getContextClassLoader()),
+            UuidSessionIdGenerator.getInstance(),
+            events,
+            Duration.ofMinutes(context.getSessionTimeout()));
+    sessions = new OneHeapSessionFilter(store, cookies(context.getSessionCookieConfig()));
+    sweeper = new Sweeper(store);
+    sweeper.start();
+  }
+
+  @Override
+  public void doFilter(ServletRequest request, ServletResponse response, FilterChain chain)
+      throws IOException, ServletException {
+    requireNonNull(sessions).doFilter(request, response, chain);
+  }
+
+  @Override
+  public void destroy() {
+    if (sweeper != null) {
+      sweeper.stop();
+    }
+    chores.close();
+  }
+
+  private Duration lockTimeout() throws ServletException {
+    String seconds = setting("lock-timeout-seconds", "30");
+    try {
+      return Duration.ofSeconds(Integer.parseUnsignedInt(seconds));
+    } catch (NumberFormatException e) {
+      throw new ServletException(
+          "The parameter \"lock-timeout-seconds\" must be a whole number, not " + seconds + ".", e);
+    }
+  }
+
+  /** The name is not the container's, which may still use its own cookie for its own logins. */
+  private CookieHttpSessionIdResolver cookies(SessionCookieConfig config) {
+    DefaultCookieSerializer format = new DefaultCookieSerializer();
+    format.setCookieName(setting("cookie-name", "SESSION"));
+    Optional.ofNullable(config.getDomain()).ifPresent(format::setDomainName);
+    Optional.ofNullable(config.getPath()).ifPresent(format::setCookiePath);
+    Optional.ofNullable(config.getAttribute("SameSite")).ifPresent(format::setSameSite);
+    if (config.getMaxAge() > 0) {
+      format.setCookieMaxAge(config.getMaxAge());
+    }
+    if (config.isSecure()) { // Otherwise it is secure whenever the request is.
+      format.setUseSecureCookie(true);
+    }
+    CookieHttpSessionIdResolver resolver = new CookieHttpSessionIdResolver();
+    resolver.setCookieSerializer(format);
+    return resolver;
+  }
+
+  private String setting(String name, String otherwise) {
+    return requireNonNullElse(getInitParameter(name), otherwise).strip();
+  }
+
+  private List<String> copiedPackages() {
+    return List.of(StringUtils.tokenizeToStringArray(setting("copied-packages", ""), ", \t\r\n"));
+  }
+}

@@ -1,0 +1,58 @@
+package com.example.plain;
+
+import static jakarta.servlet.DispatcherType.ASYNC;
+import static jakarta.servlet.DispatcherType.ERROR;
+import static jakarta.servlet.DispatcherType.REQUEST;
+
+import io.oneheap.spring.session.OneHeapServletFilter;
+import jakarta.servlet.FilterRegistration;
+import jakarta.servlet.ServletContainerInitializer;
+import jakarta.servlet.ServletContext;
+import java.net.InetSocketAddress;
+import java.util.EnumSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.apache.catalina.startup.Tomcat;
+import org.eclipse.jetty.ee11.servlet.ServletContextHandler;
+import org.eclipse.jetty.server.Server;
+
+/** Runs a servlet in Tomcat or Jetty, with no Spring Boot. */
+public final class PlainSite implements ServletContainerInitializer {
+  public static void main(String[] arguments) throws Exception {
+    Map<String, String> options =
+        Stream.of(arguments)
+            .map(argument -> argument.split("=", 2))
+            .collect(Collectors.toMap(pair -> pair[0], pair -> pair[1]));
+    String host = options.get("--server.address");
+    int port = Integer.parseInt(options.get("--server.port"));
+    if (options.get("--container").equals("jetty")) {
+      ServletContextHandler context = new ServletContextHandler(ServletContextHandler.SESSIONS);
+      context.addServletContainerInitializer(new PlainSite());
+      Server jetty = new Server(new InetSocketAddress(host, port));
+      jetty.setHandler(context);
+      jetty.start();
+    } else {
+      Tomcat tomcat = new Tomcat();
+      tomcat.setBaseDir(options.get("--logging.file.name") + ".tomcat");
+      tomcat.setPort(port);
+      tomcat.getConnector().setProperty("address", host);
+      tomcat.addContext("", null).addServletContainerInitializer(new PlainSite(), null);
+      tomcat.start();
+      tomcat.getServer().await();
+    }
+  }
+
+  /** Does what a web.xml would. */
+  @Override
+  public void onStartup(Set<Class<?>> classes, ServletContext context) {
+    context.setSessionTimeout(10);
+    context.getSessionCookieConfig().setSecure(true);
+    context.addListener(PlainPages.Diary.class);
+    context.addServlet("pages", new PlainPages()).addMapping("/");
+    FilterRegistration.Dynamic filter = context.addFilter("oneheap", OneHeapServletFilter.class);
+    filter.setAsyncSupported(true);
+    filter.addMappingForUrlPatterns(EnumSet.of(REQUEST, ASYNC, ERROR), false, "/*");
+  }
+}

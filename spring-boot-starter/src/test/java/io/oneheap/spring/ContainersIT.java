@@ -1,0 +1,110 @@
+package io.oneheap.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.example.plain.PlainSite;
+import io.oneheap.cluster.Await;
+import io.oneheap.cluster.ClusterSpec;
+import io.oneheap.cluster.LocalCluster;
+import java.io.File;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The servlet filter, on a Tomcat and a Jetty that share sessions. */
+@Timeout(180)
+class ContainersIT {
+  /** The containers, and what the filter needs. Neither Spring Boot nor Spring MVC is there. */
+  private static final String JARS =
+      ".*/(tomcat-embed-core|jakarta.annotation|jetty|slf4j-api|commons-logging"
+          + "|spring-(core|beans|context|expression|session-core))-[^/]*";
+
+  private static LocalCluster servers;
+  private static SiteNode tomcat;
+  private static SiteNode jetty;
+
+  private final Client user = new Client();
+
+  @BeforeAll
+  static void start(@TempDir Path directory) throws IOException {
+    servers =
+        LocalCluster.start(directory, ClusterSpec.defaults().withJvm(SiteNode.JVM).withSize(1));
+    List<String> jars =
+        Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
+            .filter(entry -> entry.matches(JARS))
+            .toList();
+    tomcat = SiteNode.launch(servers, jars, PlainSite.class, "--container=tomcat");
+    jetty = SiteNode.launch(servers, jars, PlainSite.class, "--container=jetty");
+    tomcat.awaitServing();
+    jetty.awaitServing();
+  }
+
+  @AfterAll
+  static void stop() {
+    tomcat.close();
+    jetty.close();
+    servers.killAll();
+  }
+
+  @BeforeEach
+  void forgetEvents() {
+    heard();
+  }
+
+  @Test
+  void aSessionMadeInEitherIsChangedInPlaceInTheOther() {
+    for (SiteNode first : List.of(tomcat, jetty)) {
+      SiteNode second = first == tomcat ? jetty : tomcat;
+      Client shopper = new Client();
+      assertThat(shopper.visit(first, "/add?value=tea").headers().allValues("Set-Cookie"))
+          .singleElement()
+          .asString()
+          .startsWith("SESSION=")
+          .contains("Secure", "HttpOnly");
+      assertThat(shopper.get(second, "/add?value=cake")).isEqualTo("[tea, cake]");
+      assertThat(shopper.get(first, "/items")).isEqualTo("[tea, cake]");
+      assertThat(shopper.get(second, "/timeout")).isEqualTo("600");
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 9000, 40_000})
+  void changesAreSavedByTheTimeTheResponseIsCommitted(int bytesInAWrite) {
+    assertThat(List.of(tomcat, jetty))
+        .map(node -> user.get(node, "/commit?value=" + bytesInAWrite).strip())
+        .containsExactly("0", "0");
+  }
+
+  @Test
+  void listenersHearOfEachChangeOnTheNodeThatMakesIt() {
+    user.get(tomcat, "/seat?value=1A");
+    user.get(jetty, "/seat?value=1B");
+    user.get(tomcat, "/rotate");
+    user.get(jetty, "/logout");
+    assertThat(tomcat.get("/heard")).isEqualTo("created; added 1A; new id; ");
+    assertThat(jetty.get("/heard")).isEqualTo("replaced 1A; destroyed with 1B; removed 1B; ");
+  }
+
+  @Test
+  void aSessionExpires() {
+    user.get(jetty, "/seat?value=2C");
+    user.get(jetty, "/soon");
+    StringBuilder events = new StringBuilder();
+    Await.within(Duration.ofSeconds(90), () -> events.append(heard()).indexOf("removed 2C") >= 0);
+    assertThat(events).containsOnlyOnce("destroyed with 2C");
+  }
+
+  private static String heard() {
+    return tomcat.get("/heard") + jetty.get("/heard");
+  }
+}

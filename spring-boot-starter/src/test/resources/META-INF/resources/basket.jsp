@@ -1,0 +1,1 @@
+<%@ page session="true" %>${pageContext.request.remoteUser} ${sessionScope.basket.items} ${_csrf.token}
