@@ -11,6 +11,7 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -28,6 +29,8 @@ enum Bridge {
   BACKING(Function.class),
   READABLE(Function.class),
   REQUIRE_PLAIN(BiConsumer.class),
+  ENTER_RENDERING(Supplier.class),
+  ENTER_STREAM(Function.class),
   FIND_CLASS(BiFunction.class),
   WEAVE_HIDDEN(Function.class),
   HOOKS(Function.class);

@@ -52,6 +52,9 @@ final class PauseWeaver {
 
   private static final Set<String> LOCKINGS = Set.of("lock", "lockInterruptibly", "tryLock");
 
+  /** Parts of the names of an atomic's methods that read it. */
+  private static final List<String> ATOMIC_READS = List.of("get", "Get", "ompareAnd", "Value");
+
   private PauseWeaver() {}
 
   /** Tells whether a call waits, if {@code owner} declares its method. */
@@ -122,7 +125,7 @@ final class PauseWeaver {
   private static boolean synchronizes(AbstractInsnNode instruction, Hierarchy hierarchy) {
     if (instruction instanceof MethodInsnNode call) {
       return call.owner.startsWith(CONCURRENT + "atomic/")
-          ? call.name.equals("get") || call.name.equals("compareAndSet")
+          ? ATOMIC_READS.stream().anyMatch(call.name::contains)
           : call.owner.startsWith(CONCURRENT + "locks/") && LOCKINGS.contains(call.name);
     }
     return instruction instanceof FieldInsnNode read

@@ -101,6 +101,20 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
   }
 
   @Override
+  public synchronized void watchCalls() {
+    try {
+      connectBridge();
+      change(
+          List.of(Class.forName(JdkCallWeaver.PIPELINE)),
+          classFile -> rewrite(classFile, JdkCallWeaver::weaveStreams));
+    } catch (Throwable e) {
+      throw new HeapSetupException(
+          "The OneHeap agent cannot rewrite serialization and streams on Java %s (%s). Use Java 17, 21 or 25."
+              .formatted(Runtime.version(), e));
+    }
+  }
+
+  @Override
   public synchronized void divert(Class<?> atomic) {
     try {
       connectBridge();
@@ -199,6 +213,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     Bridge.FOR_SERIALIZATION.set((Function<Object, Object>) Diversion::forSerialization);
     Bridge.ARRAY_TO_READ.set(readable);
     Bridge.REFUSE.set(refuse);
+    JdkCallWeaver.connect();
     change(
         List.of(ObjectOutputStream.class),
         classFile ->
@@ -207,6 +222,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
                 node -> {
                   AtomicWeaver.weaveSerialization(methodOf(node, "writeSerialData"));
                   KeeperWeaver.weaveSerialization(methodOf(node, "writeArray"));
+                  JdkCallWeaver.weaveSerialization(node);
                 }));
   }
 

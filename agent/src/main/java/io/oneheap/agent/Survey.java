@@ -51,7 +51,7 @@ final class Survey {
   private static final int ENUM_VALUES_LENGTH = 10;
   private static final int METHOD_HANDLE_TAG = 15;
 
-  /** The method uses a monitor or reflection. */
+  /** The method uses a monitor or reflection, or it pauses. */
   static final int HOOKED = 1;
 
   /** It uses an array, which matters only with {@link #GETS_ARRAY}. */
@@ -338,7 +338,8 @@ final class Survey {
         || name.equals("wait")
         || name.startsWith("notify")) {
       MethodInsnNode virtual = new MethodInsnNode(INVOKEVIRTUAL, owner, name, descriptor);
-      if (ReflectionWeaver.hooks(virtual)
+      if (PauseWeaver.pauses(owner, name, descriptor)
+          || ReflectionWeaver.hooks(virtual)
           || MonitorWeaver.hooks(virtual)
           || MonitorWeaver.hooks(new MethodInsnNode(INVOKESTATIC, owner, name, descriptor))) {
         return HOOKED | arrays;

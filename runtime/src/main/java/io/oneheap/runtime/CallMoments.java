@@ -20,6 +20,7 @@ public final class CallMoments {
   private CallMoments() {}
 
   static void start(Node joined) {
+    Installation.get().rewriter().watchCalls();
     node = joined;
   }
 

@@ -5,6 +5,12 @@ package io.oneheap.runtime;
  * thread-safe, and throws {@link io.oneheap.UnshareableException} if it fails. Not for programs.
  */
 public interface Rewriter {
+  /**
+   * Has serialization, and streams over shared collections, read {@link CallMoments one moment}. A
+   * node cannot do without that, so this one throws {@link io.oneheap.HeapSetupException}.
+   */
+  void watchCalls();
+
   /** Diverts the shared instances of one of the JDK's atomic classes to the runtime. */
   void divert(Class<?> atomic);
 
