@@ -168,7 +168,7 @@ final class Batches {
 
   void onSaved(long number, long stamp) {
     Pending pending = next(number);
-    pending.created().forEach(handle -> copies.created(handle, true, stamp));
+    create(pending, true, stamp);
     settle(pending, stamp, null);
   }
 
@@ -186,7 +186,7 @@ final class Batches {
       Pending pending = unacknowledged.remove();
       Refusal reason = recalledRefusals.get(pending.batch().number);
       if (reason == null) {
-        pending.created().forEach(handle -> copies.created(handle, false, 0));
+        create(pending, false, 0);
       }
       settle(pending, 0, reason == null ? null : Failures.refused(reason));
     }
@@ -197,7 +197,7 @@ final class Batches {
     boolean forgotten = lastBatch == ToNode.FORGOTTEN;
     for (Pending pending; (pending = unacknowledged.poll()) != null; ) {
       if (forgotten) { // Only the stripe can now say whether they exist.
-        pending.created().forEach(handle -> copies.created(handle, false, 0));
+        create(pending, false, 0);
       }
       settle(pending, 0, forgotten ? Failures.FORGOTTEN : Failures.EXPIRED);
     }
@@ -216,10 +216,26 @@ final class Batches {
     return unacknowledged.remove();
   }
 
+  private void create(Pending pending, boolean followed, long stamp) {
+    for (Handle handle : pending.created()) {
+      copies.created(handle, followed, stamp, dependentsOf(pending));
+    }
+  }
+
+  /** Returns the strands that may be reading behind a batch. */
+  private List<Strand> dependentsOf(Pending pending) {
+    return locks.heirs().isEmpty()
+        ? List.of()
+        : locks.heirs().stream()
+            .filter(heir -> heir.dependencies.contains(pending.batch()))
+            .toList();
+  }
+
   private void settle(Pending pending, long stamp, @Nullable Supplier<HeapException> failure) {
     if (failure != null) {
       stopDependents(pending);
     }
+    List<Strand> dependents = dependentsOf(pending);
     for (Handle handle : pending.edited()) {
       Overlays overlays = Objects.requireNonNull(handle.overlays);
       Edit edit = overlays.removeOldest();
@@ -227,7 +243,7 @@ final class Batches {
         handle.overlays = null;
       }
       if (failure == null) {
-        copies.saved(handle, edit, stamp);
+        copies.saved(handle, edit, stamp, dependents);
       }
       unpin(handle);
     }
@@ -251,10 +267,8 @@ final class Batches {
    * empty draft keeps each object off the lock-free path until the thread's section ends.
    */
   private void stopDependents(Pending failed) {
-    for (Strand strand : locks.heirs()) {
-      if (strand.dependencies.contains(failed.batch())) {
-        failed.edited().forEach(handle -> open(strand, handle, Slots.of()));
-      }
+    for (Strand strand : dependentsOf(failed)) {
+      failed.edited().forEach(handle -> open(strand, handle, Slots.of()));
     }
     // A doomed batch's dependents were doomed along with it. Only its own desk depends on a run.
     if (failed.batch().failure() == null && !failed.isRun()) {

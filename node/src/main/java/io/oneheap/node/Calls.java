@@ -91,6 +91,7 @@ final class Calls {
 
   private @Nullable Object @Nullable [] end(Strand strand, Call call) {
     strand.call = null;
+    Moments.restart(strand);
     node.stalls.done(strand);
     if (!call.fate.isSettled()) {
       strand.owed = call.fate;

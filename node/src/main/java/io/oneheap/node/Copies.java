@@ -11,6 +11,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +25,11 @@ final class Copies {
   private final StripeLink link;
   private final Cache cache;
   private final Subscriptions subscriptions;
+  private final Timeline timeline;
   private final Lease lease;
+
+  /** Gives what a strand should read of a copy that has just come, if it suits the strand. */
+  private final BiFunction<Strand, Handle, @Nullable Slots> versionFor;
 
   /** The copies that have been asked for, and the strands that wait for each. */
   private final Map<Handle, List<Strand>> fetches = new LinkedHashMap<>();
@@ -34,14 +39,21 @@ final class Copies {
   /** The strands that wait for each object to change. */
   private final Map<Handle, List<Strand>> watchers = new LinkedHashMap<>();
 
-  private long ceilingStamp = Long.MAX_VALUE;
   private long faults;
 
-  Copies(StripeLink link, Cache cache, Subscriptions subscriptions, Lease lease) {
+  Copies(
+      StripeLink link,
+      Cache cache,
+      Subscriptions subscriptions,
+      Timeline timeline,
+      Lease lease,
+      BiFunction<Strand, Handle, @Nullable Slots> versionFor) {
     this.link = link;
     this.cache = cache;
     this.subscriptions = subscriptions;
+    this.timeline = timeline;
     this.lease = lease;
+    this.versionFor = versionFor;
   }
 
   long faults() {
@@ -59,19 +71,24 @@ final class Copies {
       return withOverlays(strand, handle, copy);
     }
     if (fetched == null) {
-      if (!fetches.containsKey(handle)) {
-        faults++;
-        fetch(Wants.around(handle));
-        if (handle.copy != null) {
-          subscriptions.fetchedAgain(handle.id());
-        }
-      }
-      List<Strand> readers = fetches.get(handle);
-      if (readers != null && !readers.contains(strand)) {
-        readers.add(strand);
-      }
+      fetchFor(strand, handle);
     }
     return fetched;
+  }
+
+  /** Asks for an object that has no good copy. The strand is woken when it comes. */
+  void fetchFor(Strand strand, Handle handle) {
+    if (!fetches.containsKey(handle)) {
+      faults++;
+      fetch(Wants.around(handle));
+      if (handle.copy != null) {
+        subscriptions.fetchedAgain(handle.id());
+      }
+    }
+    List<Strand> readers = fetches.get(handle);
+    if (readers != null && !readers.contains(strand)) {
+      readers.add(strand);
+    }
   }
 
   /** Returns whether {@code seen} may be outdated. If not, the strand is woken when it may be. */
@@ -92,11 +109,6 @@ final class Copies {
 
   void wakeAllWatchers() {
     watchers.values().forEach(strands -> strands.forEach(Strand::wake));
-  }
-
-  /** Keeps newer copies off the lock-free path. None is newer when the stamp is first given. */
-  void hideNewerThan(long stamp) {
-    ceilingStamp = stamp;
   }
 
   void stopWaiting(Strand strand, Handle handle) {
@@ -141,13 +153,13 @@ final class Copies {
       cache.use(handle); // Somebody is about to read it, and need not take the slow path to say so.
     }
     replace(handle, slots, stamp);
-    follow(handle, slots);
+    follow(handle);
   }
 
   void onUnchanged(long id, long stamp) {
     Handle handle = cache.peek(id);
     if (handle != null && handle.copy != null && handle.stamp == stamp) {
-      follow(handle, handle.copy);
+      follow(handle);
     } else {
       decline(id, handle);
     }
@@ -165,7 +177,7 @@ final class Copies {
     Patcher patcher = new Patcher(handle.copy, cache.handles);
     long stamp = reached + Patches.read(changes, patcher);
     replace(handle, patcher.result(), stamp);
-    follow(handle, patcher.result());
+    follow(handle);
     return stamp;
   }
 
@@ -177,9 +189,10 @@ final class Copies {
   }
 
   void onInvalidate(long id) {
+    timeline.invalidated(id);
     Handle handle = cache.peek(id);
     if (handle != null && handle.followed) {
-      handle.followed = false;
+      unfollow(handle);
       handle.changes = true;
       subscriptions.outdated(id);
       refresh(handle);
@@ -189,12 +202,20 @@ final class Copies {
 
   /** Invalidations may have been lost with the old connection, so each copy needs a recheck. */
   void unfollowAll() {
+    timeline.unfollowed();
     cache.forEach(
         handle -> {
-          handle.followed = false;
+          unfollow(handle);
           handle.close();
         });
     wakeAllWatchers();
+  }
+
+  private void unfollow(Handle handle) {
+    if (handle.followed) {
+      handle.followed = false;
+      handle.goodThrough = timeline.through();
+    }
   }
 
   /** Sends every read to the slow path, where it waits for the lease. */
@@ -203,8 +224,11 @@ final class Copies {
   }
 
   /** Notes that the stripe has the object. With {@code followed}, it is the image as created. */
-  void created(Handle handle, boolean followed, long stamp) {
+  void created(Handle handle, boolean followed, long stamp, List<Strand> dependents) {
     if (handle.creation != Handle.Creation.SAVED) {
+      for (Strand strand : dependents) {
+        strand.inherited.created(handle, followed, timeline.through());
+      }
       handle.creation = Handle.Creation.SAVED;
       handle.followed = followed;
       replace(handle, followed ? handle.copy : null, stamp);
@@ -215,7 +239,11 @@ final class Copies {
    * Takes in this node's own saved edit. A followed copy has missed no other change, so with the
    * edit it is exactly the stripe's version. Any other copy stays as it is, and will be replaced.
    */
-  void saved(Handle handle, Edit edit, long stamp) {
+  void saved(Handle handle, Edit edit, long stamp, List<Strand> dependents) {
+    timeline.saved(handle.id());
+    for (Strand strand : dependents) {
+      strand.inherited.edited(handle, edit, timeline.through());
+    }
     if (handle.followed && handle.copy != null) {
       replace(handle, edit.over(handle.copy), stamp);
     }
@@ -223,11 +251,7 @@ final class Copies {
 
   /** Opens or closes the lock-free path. Call it after any change to what a thread would read. */
   void refresh(Handle handle) {
-    boolean same =
-        handle.drafts == 0
-            && handle.copy != Slots.COLLECTED
-            && handle.overlays == null
-            && (ceilingStamp == Long.MAX_VALUE || handle.isAsOldAs(ceilingStamp));
+    boolean same = handle.drafts == 0 && handle.copy != Slots.COLLECTED && handle.overlays == null;
     Slots clean = same && !handle.watched && !lease.isSuspended() ? handle.goodCopy() : null;
     if (clean == null) {
       handle.close();
@@ -264,6 +288,8 @@ final class Copies {
   private void replace(Handle handle, @Nullable Slots copy, long stamp) {
     handle.copy = copy;
     handle.stamp = stamp;
+    handle.since = stamp == 0 ? timeline.through() : stamp;
+    handle.goodThrough = 0;
     cache.reweigh(handle);
     wakeWatchers(handle);
   }
@@ -275,7 +301,7 @@ final class Copies {
   }
 
   /** Hands waiters their version now, or an object that keeps changing could starve them. */
-  private void follow(Handle handle, Slots copy) {
+  private void follow(Handle handle) {
     handle.followed = true;
     handle.awaited = false;
     refresh(handle);
@@ -283,13 +309,13 @@ final class Copies {
     if (readers != null) {
       handle.pins--;
       for (Strand reader : readers) {
-        reader.fetched = withOverlays(reader, handle, copy);
+        reader.fetched = versionFor.apply(reader, handle);
         reader.wake();
       }
     }
   }
 
-  private static Slots withOverlays(Strand strand, Handle handle, Slots copy) {
+  static Slots withOverlays(Strand strand, Handle handle, Slots copy) {
     return handle.overlays == null || copy == Slots.COLLECTED
         ? copy
         : handle.overlays.over(copy, strand.dependencies);

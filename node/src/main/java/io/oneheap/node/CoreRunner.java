@@ -58,7 +58,12 @@ final class CoreRunner {
     core =
         new NodeCore(
             settings,
-            new Environment(Socket::new, System::nanoTime, new SecureRandom(), new JvmCollector()));
+            new Environment(
+                Socket::new,
+                System::nanoTime,
+                System::currentTimeMillis,
+                new SecureRandom(),
+                new JvmCollector()));
   }
 
   NodeCore core() {

@@ -27,7 +27,7 @@ final class Desk {
   private final Incarnation node;
   private final Sections sections;
   private final Desks desks;
-  private final Strand strand = new Strand(this::wake);
+  private final Strand strand;
   private final ArrayDeque<Run.Call> queue = new ArrayDeque<>(2);
   private final ArrayDeque<Unsettled> unsettled = new ArrayDeque<>(2);
 
@@ -50,6 +50,7 @@ final class Desk {
     this.node = node;
     this.sections = sections;
     this.desks = desks;
+    this.strand = new Strand(this::wake, node);
   }
 
   boolean isIdle() {
@@ -84,6 +85,7 @@ final class Desk {
     while (!queue.isEmpty() && calls.size() < RUN_CALLS) {
       calls.add(queue.remove());
     }
+    Moments.restart(strand);
     worker = thread;
     servedSinceEntry = true;
     return new Run(this, strand, lock, calls, desks.clock);

@@ -9,6 +9,11 @@ import java.util.random.RandomGenerator;
  *
  * @param network must call its listeners as it would call the core: one call at a time
  * @param clock monotonic, in nanoseconds
+ * @param wallMillis the time of day, which goes on while the machine is suspended
  */
 public record Environment(
-    Network network, LongSupplier clock, RandomGenerator random, LocalCollector collector) {}
+    Network network,
+    LongSupplier clock,
+    LongSupplier wallMillis,
+    RandomGenerator random,
+    LocalCollector collector) {}

@@ -54,6 +54,12 @@ public final class Handle extends Ref {
 
   long stamp;
 
+  /** The earliest moment that {@link #copy} is known to suit. It is set before the copy opens. */
+  volatile long since;
+
+  /** Once the copy is no longer followed, the latest moment that it is known to suit. */
+  long goodThrough;
+
   /** Whether the stripe will invalidate {@link #copy} when it changes, on this connection. */
   boolean followed;
 
@@ -143,7 +149,7 @@ public final class Handle extends Ref {
     return type;
   }
 
-  /** Returns the version that every thread would read now, or null: then ask {@link Node#read}. */
+  /** Returns the latest version, or null. It is a hint: to read, ask {@link Viewpoint#clean}. */
   public @Nullable Slots clean() {
     return clean;
   }
@@ -151,7 +157,7 @@ public final class Handle extends Ref {
   /**
    * Returns the first slots of {@link #clean}, perhaps none, in an array that nobody may change.
    */
-  public @Nullable Object[] cleanValues() {
+  @Nullable Object[] cleanValues() {
     return cleanValues;
   }
 
@@ -190,11 +196,5 @@ public final class Handle extends Ref {
   /** Returns the copy if it is known to lack no change that this node has heard of. */
   @Nullable Slots goodCopy() {
     return followed || creation != Creation.SAVED ? copy : null;
-  }
-
-  /** Returns whether a good copy was also the object's version at an earlier stamp. */
-  boolean isAsOldAs(long moment) {
-    // Stamp 0 does not say since when a bucket has been empty.
-    return creation != Creation.SAVED || (stamp > 0 && stamp <= moment);
   }
 }

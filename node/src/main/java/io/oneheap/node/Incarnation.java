@@ -7,6 +7,7 @@ import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Role;
 import io.oneheap.protocol.ToNode;
 import io.oneheap.protocol.ToStripe;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The node's membership of a stripe, and the receiver of all that the stripe says. It checks in on
@@ -19,6 +20,7 @@ final class Incarnation implements ToNode {
   private final Environment environment;
   final StripeLink link;
   final Lease lease;
+  final Timeline timeline = new Timeline();
   final Stalls stalls;
   final Cache cache;
   final Copies copies;
@@ -45,16 +47,17 @@ final class Incarnation implements ToNode {
     this.name = settings.name();
     this.environment = environment;
     link = new StripeLink(settings.servers(), environment);
-    lease = new Lease(environment.clock());
+    lease = new Lease(environment.clock(), environment.wallMillis());
     stalls = new Stalls(lease, environment.clock(), settings.timeLimit().toNanos());
     cache = new Cache(settings.cacheBytes(), environment.collector());
-    copies = new Copies(link, cache, new Subscriptions(link, environment.clock()), lease);
+    Subscriptions subscriptions = new Subscriptions(link, environment.clock());
+    copies = new Copies(link, cache, subscriptions, timeline, lease, this::versionFor);
     locks = new Locks(link, cache, environment.clock(), this::servesCalls);
     batches = new Batches(link, cache, copies, locks);
-    scans = new Scans(link, cache);
-    moments = new Moments(link, cache, copies);
     holdings = new Holdings(link, cache, environment.collector(), this::letGo);
     sections = new Sections(this, settings.timeLimit());
+    moments = new Moments(link, cache, copies, timeline, lease, sections::fail);
+    scans = new Scans(link, cache, moments);
     calls = new Calls(this, sections, environment.clock());
     desks = new Desks(this, sections, environment.clock());
     hotLocks = new HotLocks(environment.clock().getAsLong());
@@ -86,6 +89,7 @@ final class Incarnation implements ToNode {
       copies.hideAll();
     }
     stalls.wakeOverdue();
+    moments.tick();
     cache.tick();
     holdings.tick();
     calls.tick();
@@ -156,14 +160,21 @@ final class Incarnation implements ToNode {
   }
 
   @Override
-  public void welcome(long lastBatch, long leaseNanos) {
+  public void welcome(long lastBatch, long leaseNanos, long through) {
     link.expectActive();
     link.onWelcome();
     joined = true;
     welcomed = true;
     lease.length(leaseNanos);
     copies.unfollowAll();
+    through(through);
     batches.settleThrough(lastBatch);
+  }
+
+  @Override
+  public void through(long stamp) {
+    shown(stamp);
+    timeline.advance(stamp);
   }
 
   @Override
@@ -195,7 +206,7 @@ final class Incarnation implements ToNode {
 
   @Override
   public void saved(long number, long stamp) {
-    shown(stamp);
+    through(stamp);
     batches.onSaved(number, stamp);
   }
 
@@ -269,9 +280,9 @@ final class Incarnation implements ToNode {
   }
 
   @Override
-  public void momentOpened(long moment, long stamp) {
-    shown(stamp);
-    moments.onOpened(moment, stamp);
+  public void momentOpened(long moment) {
+    link.expectActive();
+    moments.onOpened(moment);
   }
 
   @Override
@@ -284,6 +295,7 @@ final class Incarnation implements ToNode {
   public void momentLost(long moment) {
     link.expectActive();
     moments.onLost(moment);
+    scans.onLost(moment);
   }
 
   @Override
@@ -322,6 +334,10 @@ final class Incarnation implements ToNode {
     locks.occupants.onQuestion(new Occupants.Question(ticket, threads));
   }
 
+  private @Nullable Slots versionFor(Strand strand, Handle handle) {
+    return moments.known(strand, handle);
+  }
+
   private boolean servesCalls(long lock) {
     return desks.isWarm(lock);
   }
@@ -332,9 +348,9 @@ final class Incarnation implements ToNode {
   }
 
   private void renew() {
-    long now = environment.clock().getAsLong();
-    renewAtNanos = now + RENEW_NANOS;
-    link.sendUpkeep(stripe -> stripe.renew(now));
+    renewAtNanos = lease.nowNanos() + RENEW_NANOS;
+    long sentAt = lease.timeOfSending();
+    link.sendUpkeep(stripe -> stripe.renew(sentAt));
   }
 
   private void endLease() {

@@ -5,24 +5,60 @@ import java.util.function.LongSupplier;
 /**
  * How long this node may rely on its grants and copies. It counts from when a renewal was
  * <i>sent</i>, less a margin for clock drift, so it lapses here before the stripe lets it expire.
+ *
+ * <p>The monotonic clock may stand still while the machine is suspended. So whatever the wall clock
+ * gains on it counts as time that has passed. The wall clock can only shorten a lease.
  */
 final class Lease {
   /** The node's clock may run this much slower than a server's: one part in ten. */
   private static final int DRIFT_SHARE = 10;
 
+  private static final long NANOS_PER_MILLI = 1_000_000;
+
+  /** The clocks are not read at one instant, so a smaller change between them means nothing. */
+  private static final long LEAST_JUMP_NANOS = 10 * NANOS_PER_MILLI;
+
   private final LongSupplier clock;
+  private final LongSupplier wallMillis;
   private long lengthNanos;
   private volatile long endNanos;
+
+  /** How far the wall clock was ahead of the monotonic one, when they were last compared. */
+  private volatile long wallLeadNanos;
+
+  /** All that the wall clock has gained in jumps. */
+  private long missedNanos;
+
+  /** Whether a caller has found the lease invalid, and may be waiting for it. */
+  private volatile boolean isAwaited;
+
   private boolean suspended = true;
 
-  Lease(LongSupplier clock) {
+  Lease(LongSupplier clock, LongSupplier wallMillis) {
     this.clock = clock;
+    this.wallMillis = wallMillis;
     this.endNanos = clock.getAsLong();
+    this.wallLeadNanos = wallNanos() - endNanos;
   }
 
-  /** Any thread may call this. */
+  /** Any thread may call this, and ask whether the lease is valid. */
+  long nowNanos() {
+    return clock.getAsLong();
+  }
+
   boolean isValid() {
-    return clock.getAsLong() - endNanos < 0;
+    return isValidAt(nowNanos());
+  }
+
+  boolean isValidAt(long nowNanos) {
+    long leadNanos = wallLeadNanos; // Before the end, which a jump moves first.
+    long byWallNanos = wallNanos() - leadNanos;
+    long end = endNanos;
+    boolean valid = nowNanos - end < 0 && byWallNanos - end < 0;
+    if (!valid) {
+      isAwaited = true;
+    }
+    return valid;
   }
 
   /** Returns when the lease lapsed or will lapse. */
@@ -30,13 +66,16 @@ final class Lease {
     return endNanos;
   }
 
-  /** Whether a lapse has been noticed. Lock-free reads, which consult no clock, stop on this. */
+  /**
+   * Whether a lapse has been noticed. Reads in an open moment consult no clock, and stop on this.
+   */
   boolean isSuspended() {
     return suspended;
   }
 
   /** Returns true once for each lapse. */
   boolean noticeLapse() {
+    compareClocks();
     boolean lapsed = !suspended && !isValid();
     suspended |= lapsed;
     return lapsed;
@@ -46,20 +85,49 @@ final class Lease {
     lengthNanos = nanos - nanos / DRIFT_SHARE;
   }
 
+  /** Returns the time for a renewal to carry. It includes what the monotonic clock has missed. */
+  long timeOfSending() {
+    return compareClocks() + missedNanos;
+  }
+
   /** Extends the lease, and returns whether that ended a lapse. */
-  boolean renewed(long sentAtNanos) {
-    boolean wasValid = isValid();
-    if (sentAtNanos + lengthNanos - endNanos > 0) {
-      endNanos = sentAtNanos + lengthNanos;
+  boolean renewed(long sentAt) {
+    compareClocks();
+    long newEndNanos = sentAt - missedNanos + lengthNanos;
+    if (newEndNanos - endNanos > 0) {
+      endNanos = newEndNanos;
     }
     boolean valid = isValid();
+    boolean ended = valid && isAwaited;
+    isAwaited = !valid;
     suspended &= !valid;
-    return valid && !wasValid;
+    return ended;
   }
 
   void end() {
-    if (isValid()) {
-      endNanos = clock.getAsLong();
+    long nowNanos = nowNanos();
+    if (nowNanos - endNanos < 0) {
+      endNanos = nowNanos;
     }
+  }
+
+  /** Takes a forward jump of the wall clock off the lease. Returns the monotonic time. */
+  private long compareClocks() {
+    long nowNanos = nowNanos();
+    long leadNanos = wallNanos() - nowNanos;
+    long jumpNanos = leadNanos - wallLeadNanos;
+    if (jumpNanos >= LEAST_JUMP_NANOS) {
+      missedNanos += jumpNanos;
+      long end = endNanos;
+      endNanos = end - Math.max(0, Math.min(jumpNanos, end - nowNanos));
+    }
+    if (Math.abs(jumpNanos) >= LEAST_JUMP_NANOS) {
+      wallLeadNanos = leadNanos;
+    }
+    return nowNanos;
+  }
+
+  private long wallNanos() {
+    return wallMillis.getAsLong() * NANOS_PER_MILLI;
   }
 }

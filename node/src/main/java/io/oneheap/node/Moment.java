@@ -1,36 +1,40 @@
 package io.oneheap.node;
 
 import java.util.HashMap;
-import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.Map;
 import java.util.Set;
 
-/** One saved state of the heap, in which a strand does all its reading for a while. */
+/** What the stripe has been asked, and has said, about one strand's moment. Most never need one. */
 final class Moment {
-  static final long NOT_OPEN = -1;
-
   /** Past this, the old versions are dropped, and fetched again if they are read again. */
   private static final long MAX_BYTES = 64 << 20;
 
   final long number;
   final Strand strand;
-  long stamp = NOT_OPEN;
+
+  /** A snapshot has none until the stripe has answered. */
+  long stamp;
 
   /** The stripe can no longer answer for it. Copies that are old enough still can. */
   boolean lost;
 
-  /** A read has failed because it was lost, so what the strand computed is void. */
-  boolean spoiled;
-
   /** Old versions that were fetched for this moment alone. */
   final Map<Handle, Slots> versions = new HashMap<>();
 
-  final Set<Handle> asked = new HashSet<>();
+  /** The objects that were created after it, which the thread knows from outside the heap. */
+  final Set<Handle> younger = new LinkedHashSet<>();
+
+  /** A read has failed, so what the snapshot computed is void. */
+  boolean spoiled;
+
+  final Set<Handle> asked = new LinkedHashSet<>();
   private long bytes;
 
-  Moment(long number, Strand strand) {
+  Moment(long number, Strand strand, long stamp) {
     this.number = number;
     this.strand = strand;
+    this.stamp = stamp;
   }
 
   void keep(Handle handle, Slots version) {
@@ -40,6 +44,5 @@ final class Moment {
     }
     versions.put(handle, version);
     bytes += Handle.WEIGHT_BYTES + version.weightBytes();
-    asked.remove(handle);
   }
 }

@@ -1,6 +1,6 @@
 package io.oneheap.node;
 
-/** Unwinds a snapshot's body so that it can start again, as after a failover. */
+/** Unwinds a snapshot's body so that it can start again, in a moment that can be read. */
 public final class MomentLostException extends RuntimeException {
   private static final long serialVersionUID = 1;
 

@@ -1,140 +1,303 @@
 package io.oneheap.node;
 
+import static io.oneheap.node.Viewpoint.NOT_OPEN;
+
+import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
+import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The moments that this node's strands read in. A followed copy serves a moment if it is no newer;
- * the stripe supplies the rest. Newer copies are kept off the lock-free path, which cannot tell one
- * thread from another.
+ * Reads in a moment what the lock-free path could not. A followed copy serves if it is no newer
+ * than the moment, or if the moment can move on to it. The stripe supplies any other version, so
+ * the node keeps no old ones in case they are wanted.
  */
 final class Moments {
+  /** A call moves on after this, so a thread that spins on a plain field sees it change. */
+  private static final long MAX_AGE_NANOS = 2_000_000_000L;
+
   private final StripeLink link;
   private final Cache cache;
   private final Copies copies;
+  private final Timeline timeline;
+  private final Lease lease;
+  private final BiFunction<Strand, Supplier<HeapException>, HeapException> fail;
 
-  /** In the order of their opening, and so of their stamps. */
-  private final Map<Long, Moment> all = new LinkedHashMap<>();
+  /** The moments that wait for an answer, by number. */
+  private final Map<Long, Moment> asking = new LinkedHashMap<>();
 
   private long lastNumber;
+  private long tickedAtNanos;
 
-  Moments(StripeLink link, Cache cache, Copies copies) {
+  Moments(
+      StripeLink link,
+      Cache cache,
+      Copies copies,
+      Timeline timeline,
+      Lease lease,
+      BiFunction<Strand, Supplier<HeapException>, HeapException> fail) {
     this.link = link;
     this.cache = cache;
     this.copies = copies;
+    this.timeline = timeline;
+    this.lease = lease;
+    this.fail = fail;
+    tick();
   }
 
-  /** Returns whether the strand's moment is open, after asking for one if need be. */
-  boolean open(Strand strand) {
-    Moment moment = strand.moment;
-    if (moment == null) {
-      moment = new Moment(++lastNumber, strand);
-      strand.moment = moment;
-      all.put(moment.number, moment);
-      askToOpen(moment);
+  static boolean isOld(long ageNanos) {
+    return ageNanos >= MAX_AGE_NANOS;
+  }
+
+  /** Has the next read open a moment that holds all the strand has been ordered after. */
+  static void restart(Strand strand) {
+    if (!strand.isInSnapshot()) {
+      strand.viewpoint().close();
+      strand.inherited.clear();
     }
-    return moment.stamp != Moment.NOT_OPEN;
   }
 
-  void close(Strand strand) {
-    Moment moment = strand.moment;
+  void tick() {
+    tickedAtNanos = lease.nowNanos();
+  }
+
+  /** Returns whether the strand's snapshot is open, after asking for its stamp if need be. */
+  boolean openSnapshot(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    if (!view.inSnapshot) {
+      restart(strand);
+      view.inSnapshot = true;
+      Moment moment = pin(strand);
+      asking.put(moment.number, moment);
+      askAgain(moment);
+    }
+    return view.stamp != NOT_OPEN;
+  }
+
+  /** Returns whether every read in the snapshot succeeded. */
+  boolean closeSnapshot(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    Moment moment = view.inSnapshot ? view.moment : null;
     if (moment != null) {
-      strand.moment = null;
-      all.remove(moment.number);
-      link.send(stripe -> stripe.closeMoment(moment.number));
-      updateCeiling();
+      asking.remove(moment.number);
+      view.inSnapshot = false;
+      restart(strand);
     }
+    return moment != null && !moment.spoiled;
   }
 
-  /** Returns the object as it was, or null after asking for that. */
-  @Nullable Slots read(Moment moment, Handle handle) {
-    cache.use(handle);
-    copies.refresh(handle);
-    Slots version = known(moment, handle);
+  /** Returns the object beneath the strand's draft, or null after asking for it. */
+  @Nullable Slots read(Strand strand, Handle handle) {
+    Viewpoint view = strand.viewpoint();
+    if (!view.isInMoment()) {
+      return copies.read(strand, handle);
+    }
+    Slots version = strand.fetched;
+    strand.fetched = null;
     if (version == null) {
-      spoilIfLost(moment);
-      fetch(moment, List.of(handle));
+      prepare(strand);
+      cache.use(handle);
+      copies.refresh(handle);
+      version = known(strand, handle);
+    }
+    if (version != null) {
+      excuseStall(strand);
+    } else if (!isTooNew(view, handle)) {
+      copies.fetchFor(strand, handle);
+    } else if (cannotAsk(pin(strand), handle)) {
+      return read(strand, handle);
+    } else {
+      fetch(pin(strand), List.of(handle));
     }
     return version;
   }
 
-  void fetch(Moment moment, List<Handle> handles) {
-    long[] ids =
-        handles.stream()
-            .filter(handle -> known(moment, handle) == null && moment.asked.add(handle))
-            .mapToLong(Handle::id)
-            .toArray();
-    link.sendIds(ids, (stripe, part) -> stripe.fetchAt(moment.number, part));
+  /** Asks for the versions that the strand would read. */
+  void prefetch(Strand strand, List<Handle> handles) {
+    copies.fetch(handles);
+    Viewpoint view = strand.viewpoint();
+    if (view.isInMoment() && view.isPinned) {
+      fetch(pin(strand), handles.stream().filter(handle -> isTooNew(view, handle)).toList());
+    }
   }
 
-  static void spoilIfLost(Moment moment) {
-    if (moment.lost) {
+  /** Opens the strand's moment, or a new one if a call's has grown old. */
+  void prepare(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    long untilNanos = strand.stalled ? strand.stalledSinceNanos : tickedAtNanos;
+    if (view.stamp == NOT_OPEN) {
+      view.open(lease.nowNanos());
+    } else if (!view.keepsItsMoment() && isOld(untilNanos - view.openedNanos) && !moveOn(strand)) {
+      restart(strand);
+      view.open(lease.nowNanos());
+    }
+  }
+
+  /** Time spent waiting for the stripe does not age a moment, so a failover does not end it. */
+  void excuseStall(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    if (strand.stalled) {
+      view.openedNanos =
+          lease.nowNanos() - Math.max(0, strand.stalledSinceNanos - view.openedNanos);
+    }
+  }
+
+  /** Moves the strand's moment to the latest stamp, unless it has shown what has changed since. */
+  boolean moveOn(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    view.isPinned =
+        view.isPinned || !timeline.isUnchangedSince(view.stamp, view.shown, strand.inherited);
+    if (!view.isPinned) {
+      view.open(lease.nowNanos());
+    }
+    return !view.isPinned;
+  }
+
+  /** Fixes the strand's moment at its stamp, so that the stripe can be asked about it. */
+  Moment pin(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    view.isPinned = true;
+    if (view.moment == null) {
+      view.moment = new Moment(++lastNumber, strand, view.stamp);
+    }
+    return view.moment;
+  }
+
+  /**
+   * Ends a moment that cannot go on. It throws, unless the thread has merely met an object that is
+   * younger than the moment. Whatever told it of that object has ordered it after the creation.
+   */
+  void giveUp(Moment moment) {
+    Strand strand = moment.strand;
+    if (strand.isInSnapshot()) {
       moment.spoiled = true;
       throw new MomentLostException();
     }
-  }
-
-  /** Moments end with their connection. */
-  void onCheckIn() {
-    for (Moment moment : all.values()) {
-      if (moment.stamp == Moment.NOT_OPEN) {
-        askToOpen(moment);
-      } else {
-        onLost(moment.number);
-      }
+    restart(strand);
+    if (moment.lost) {
+      throw fail.apply(strand, Moments::lost);
     }
   }
 
-  void onOpened(long number, long stamp) {
-    Moment moment = all.get(number);
+  private static HeapException lost() {
+    return new HeapUnavailableException(
+        "The moment that this call or rendering reads is lost: the servers no longer have the"
+            + " shared objects as they were when it began. Repeat it. If this recurs, read less at"
+            + " once, or render into a buffer if the output is slow.");
+  }
+
+  /** Requests die with their connection. Moments do not, since every server has their past. */
+  void onCheckIn() {
+    asking.values().forEach(this::askAgain);
+  }
+
+  void onOpened(long number) {
+    Moment moment = asking.remove(number);
     if (moment != null) {
-      moment.stamp = stamp;
-      updateCeiling();
+      moment.stamp = timeline.through();
+      moment.strand.viewpoint().open(lease.nowNanos());
       moment.strand.wake();
     }
   }
 
   void onPastCopy(long number, long id, long stamp, int type, Input body) {
-    Moment moment = all.get(number);
+    Moment moment = asking.get(number);
     if (moment == null) {
       return;
     }
+    Handle handle = cache.handle(id);
     if (stamp == 0 && !Ids.isBucket(id)) {
-      // It was created since, and the thread knows it from outside the heap. A new moment has it.
-      moment.lost = true;
+      moment.younger.add(handle);
     } else {
-      Handle handle = cache.handle(id);
       handle.type = type;
       moment.keep(handle, Slots.read(body, cache.handles::refer));
+    }
+    moment.asked.remove(handle);
+    if (moment.asked.isEmpty()) {
+      asking.remove(number);
     }
     moment.strand.wake();
   }
 
   void onLost(long number) {
-    Moment moment = all.get(number);
+    Moment moment = asking.remove(number);
     if (moment != null) {
       moment.lost = true;
       moment.strand.wake();
     }
   }
 
-  private static @Nullable Slots known(Moment moment, Handle handle) {
+  /** Returns the object as the strand should see it, if the node has all that this takes. */
+  @Nullable Slots known(Strand strand, Handle handle) {
+    Viewpoint view = strand.viewpoint();
     Slots copy = handle.goodCopy();
-    return copy == Slots.COLLECTED || (copy != null && handle.isAsOldAs(moment.stamp))
-        ? copy
-        : moment.versions.get(handle);
+    if (copy != null && (!view.isInMoment() || suits(strand, handle))) {
+      view.shown |= Timeline.bitOf(handle.id());
+      return Copies.withOverlays(strand, handle, copy);
+    }
+    Slots past = moveOn(strand) ? null : past(strand, handle);
+    return past == null
+        ? null
+        : Copies.withOverlays(strand, handle, strand.inherited.over(past, handle, view.stamp));
   }
 
-  private void askToOpen(Moment moment) {
-    link.send(stripe -> stripe.openMoment(moment.number));
+  private boolean suits(Strand strand, Handle handle) {
+    return handle.copy == Slots.COLLECTED
+        || strand.inherited.since(handle) <= strand.viewpoint().stamp
+        || moveOn(strand);
   }
 
-  private void updateCeiling() {
-    long oldest = all.isEmpty() ? Moment.NOT_OPEN : all.values().iterator().next().stamp;
-    copies.hideNewerThan(oldest == Moment.NOT_OPEN ? Long.MAX_VALUE : oldest);
+  private static @Nullable Slots past(Strand strand, Handle handle) {
+    Viewpoint view = strand.viewpoint();
+    if (handle.copy != null && handle.since <= view.stamp && view.stamp <= handle.goodThrough) {
+      return handle.copy;
+    }
+    Slots fetched = view.moment == null ? null : view.moment.versions.get(handle);
+    return fetched != null ? fetched : strand.inherited.imageOf(handle, view.stamp);
+  }
+
+  /** Returns whether fetching the latest version is sure not to help. */
+  private static boolean isTooNew(Viewpoint view, Handle handle) {
+    return view.isPinned && handle.since > view.stamp;
+  }
+
+  /** Gives up the moment if it is no use asking the stripe for this object. */
+  private boolean cannotAsk(Moment moment, Handle handle) {
+    boolean hopeless = moment.lost || moment.younger.contains(handle);
+    if (hopeless) {
+      giveUp(moment);
+    }
+    return hopeless;
+  }
+
+  private void fetch(Moment moment, List<Handle> handles) {
+    List<Handle> absent =
+        handles.stream()
+            .filter(handle -> !moment.versions.containsKey(handle) && moment.asked.add(handle))
+            .toList();
+    if (!absent.isEmpty()) {
+      asking.put(moment.number, moment);
+      send(moment, absent);
+    }
+  }
+
+  private void askAgain(Moment moment) {
+    if (moment.stamp == NOT_OPEN) {
+      link.send(stripe -> stripe.openMoment(moment.number));
+    } else {
+      send(moment, moment.asked);
+    }
+  }
+
+  private void send(Moment moment, Collection<Handle> handles) {
+    long[] ids = handles.stream().mapToLong(Handle::id).toArray();
+    link.sendIds(ids, (stripe, part) -> stripe.fetchAt(moment.number, moment.stamp, part));
   }
 }

@@ -109,18 +109,27 @@ public final class Node implements AutoCloseable {
 
   /** Returns one version of the object as this strand sees it. */
   public Slots read(Strand strand, Handle handle) {
-    Slots clean = handle.clean();
+    Slots clean = strand.viewpoint().clean(handle);
     return clean != null ? clean : runner.block(() -> core.read(strand, handle));
   }
 
-  /** Returns an object's latest version, as read under its own read lock. */
+  /**
+   * Returns an object's latest version, as read under its own read lock. A snapshot or a rendering
+   * reads its moment instead.
+   */
   public Slots readLocked(Strand strand, long id) {
+    if (strand.viewpoint().isFixed()) {
+      return read(strand, handle(id));
+    }
     Slots quiet = core.readIfQuiet(strand, id, null);
     return quiet != null ? quiet : readLocked(strand, () -> core.handle(id), lock -> lock);
   }
 
-  /** Returns an object's latest version, as read under its guard. */
+  /** Does {@link #readLocked} under an object's guard. */
   public Slots readGuarded(Strand strand, Handle object) {
+    if (strand.viewpoint().isFixed()) {
+      return read(strand, object);
+    }
     Slots quiet = core.readIfQuiet(strand, Ids.guard(object.id()), object);
     return quiet != null ? quiet : readLocked(strand, () -> core.guardOf(object), lock -> object);
   }
@@ -252,7 +261,7 @@ public final class Node implements AutoCloseable {
     }
   }
 
-  /** Runs {@code body} on one saved state of the heap. After a failover it may run again. */
+  /** Runs {@code body} on one saved state of the heap. If that state is lost, it runs again. */
   public <T extends @Nullable Object> T snapshot(Strand strand, Supplier<T> body) {
     if (strand.isInSnapshot()) {
       return body.get();
@@ -277,8 +286,8 @@ public final class Node implements AutoCloseable {
     throw new HeapUnavailableException(
         "A snapshot had to start again "
             + SNAPSHOT_ATTEMPTS
-            + " times, because more changed meanwhile than the stripe keeps, or the active kept"
-            + " changing. Read less in one snapshot.");
+            + " times, because more changed meanwhile than the servers keep."
+            + " Read less in one snapshot.");
   }
 
   private boolean endSnapshot(Strand strand) {

@@ -33,7 +33,7 @@ public final class NodeCore {
   }
 
   public Strand newStrand(Runnable wake) {
-    return new Strand(wake);
+    return new Strand(wake, node);
   }
 
   public Handle handle(long id) {
@@ -119,7 +119,7 @@ public final class NodeCore {
     node.cache.use(object);
     node.copies.refresh(object);
     node.cache.handles.noteQuiet(lock);
-    return object.clean();
+    return strand.viewpoint().latest(object);
   }
 
   /**
@@ -131,8 +131,9 @@ public final class NodeCore {
   public @Nullable Slots readIfQuiet(Strand strand, long lockId, @Nullable Handle object) {
     Handle lock = node.cache.handles.quiet(lockId);
     // In this order: the copy was the latest while the lock was quiet, and can only get newer.
-    boolean good = lock != null && strand.isUntroubled() && node.lease.isValid();
-    return lock == null || !good ? null : (object == null ? lock : object).clean();
+    return lock == null || !strand.isUntroubled()
+        ? null
+        : strand.viewpoint().latest(object == null ? lock : object);
   }
 
   /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */
@@ -206,6 +207,7 @@ public final class NodeCore {
    * since it relies on nothing.
    */
   public boolean awaitChange(Strand strand, Handle handle, Slots seen) {
+    strand.viewpoint().renew();
     return node.isLeaving() || node.copies.hasChanged(strand, handle, seen);
   }
 
@@ -232,6 +234,9 @@ public final class NodeCore {
   public List<Handle> endAtomic(Strand strand, boolean keep) {
     node.batches.unmark(strand, keep);
     strand.writes().unmark(keep);
+    for (Strand.Hold hold : strand.allHolds()) { // It may have been taken after undone writes.
+      hold.writesBefore = Math.min(hold.writesBefore, strand.writes().count());
+    }
     if (strand.isAtomic()) {
       return List.of();
     }
@@ -241,28 +246,22 @@ public final class NodeCore {
   }
 
   /**
-   * Fixes the strand's reads to the heap as it is saved now. Until {@link #closeMoment} its locks
-   * do nothing, it cannot write, and a read may throw {@link MomentLostException}.
+   * Fixes the strand's reads to the heap as it is saved now, beneath its own unsaved changes. Until
+   * {@link #closeMoment} its locks do nothing, it cannot write, and a read may throw {@link
+   * MomentLostException}.
    */
   public boolean openMoment(Strand strand) {
-    if (strand.holdCount() > 0) {
-      throw new UnshareableException(
-          "A snapshot cannot start while the thread holds a shared lock, because it would not show"
-              + " the thread's own writes. Take the snapshot outside the lock.");
-    }
     try {
-      return sections.finish(strand, sections.mayGoOn(strand) && node.moments.open(strand));
+      return sections.finish(strand, sections.mayGoOn(strand) && node.moments.openSnapshot(strand));
     } catch (HeapException e) {
-      node.moments.close(strand);
+      node.moments.closeSnapshot(strand);
       throw e;
     }
   }
 
   /** Returns whether every read in the moment succeeded. */
   public boolean closeMoment(Strand strand) {
-    boolean whole = strand.moment != null && !strand.moment.spoiled;
-    node.moments.close(strand);
-    return whole;
+    return node.moments.closeSnapshot(strand);
   }
 
   /** Returns up to {@code limit} of a concurrent map's buckets, as saved. */
@@ -285,11 +284,7 @@ public final class NodeCore {
 
   /** Prefetches the versions that this strand would read. */
   public void prefetch(Strand strand, List<Handle> handles) {
-    if (strand.moment == null) {
-      prefetch(handles);
-    } else {
-      node.moments.fetch(strand.moment, handles);
-    }
+    node.moments.prefetch(strand, handles);
   }
 
   /** Asks for a grant without waiting for it. */
@@ -387,12 +382,7 @@ public final class NodeCore {
 
   private @Nullable Slots readBeneathDraft(Strand strand, Handle handle) {
     try {
-      Slots version = null;
-      if (sections.mayGoOn(strand)) {
-        Moment moment = strand.moment;
-        version =
-            moment == null ? node.copies.read(strand, handle) : node.moments.read(moment, handle);
-      }
+      Slots version = sections.mayGoOn(strand) ? node.moments.read(strand, handle) : null;
       if (version == Slots.COLLECTED) {
         throw sections.fail(strand, Failures.COLLECTED);
       }
@@ -407,7 +397,7 @@ public final class NodeCore {
   }
 
   private @Nullable Edit draft(Strand strand, Handle handle, long slotsNeeded) {
-    if (!strand.holdsWriteLock()) {
+    if (!strand.holdsWriteLock() || strand.isInSnapshot()) {
       throw new UnlockedWriteException(
           strand.isInSnapshot()
               ? "A shared object was written inside a snapshot, which only reads. Write after it ends."

@@ -17,6 +17,9 @@ final class Scans {
     private final int limit;
     private @Nullable Page page;
 
+    /** The moment that it asks about, or null for the latest state. */
+    private @Nullable Moment moment;
+
     private Scan(long request, Strand strand, long map, long afterBucket, int limit) {
       this.request = request;
       this.strand = strand;
@@ -28,27 +31,36 @@ final class Scans {
 
   private final StripeLink link;
   private final Cache cache;
+  private final Moments moments;
   private final Map<Long, Scan> unanswered = new LinkedHashMap<>();
   private long requests;
 
-  Scans(StripeLink link, Cache cache) {
+  Scans(StripeLink link, Cache cache, Moments moments) {
     this.link = link;
     this.cache = cache;
+    this.moments = moments;
   }
 
   /** Returns the page, or null after asking for it. */
   @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit) {
     Scan scan = strand.scan;
-    if (strand.moment != null && (scan == null || scan.page == null)) {
-      Moments.spoilIfLost(strand.moment);
+    if (scan != null && scan.page == null && scan.moment != null && scan.moment.lost) {
+      stopWaiting(strand);
+      moments.giveUp(scan.moment);
+      scan = null;
     }
     if (scan == null) {
       scan = new Scan(++requests, strand, map.id(), afterBucket, limit);
       strand.scan = scan;
       unanswered.put(scan.request, scan);
+      if (strand.viewpoint().isInMoment()) {
+        moments.prepare(strand);
+        scan.moment = moments.moveOn(strand) ? null : moments.pin(strand);
+      }
       send(scan);
     } else if (scan.page != null) {
       strand.scan = null;
+      moments.excuseStall(strand);
     }
     return scan.page;
   }
@@ -65,21 +77,42 @@ final class Scans {
   }
 
   void onPage(long request, long entries, long[] buckets, boolean more) {
-    Scan scan = unanswered.remove(request);
-    if (scan != null) {
-      scan.page = new Page(entries, Arrays.stream(buckets).mapToObj(cache::handle).toList(), more);
-      scan.strand.wake();
+    Scan scan = unanswered.get(request);
+    if (scan == null) {
+      return;
+    }
+    if (scan.moment == null && scan.strand.viewpoint().isInMoment()) {
+      // Nothing follows a page, so the moment must be this one, and can move no further.
+      boolean suits = moments.moveOn(scan.strand);
+      scan.moment = moments.pin(scan.strand);
+      if (!suits) {
+        send(scan);
+        return;
+      }
+    }
+    unanswered.remove(request);
+    scan.page = new Page(entries, Arrays.stream(buckets).mapToObj(cache::handle).toList(), more);
+    scan.strand.wake();
+  }
+
+  void onLost(long number) {
+    for (Scan scan : unanswered.values()) {
+      if (scan.moment != null && scan.moment.number == number) {
+        scan.moment.lost = true;
+        scan.strand.wake();
+      }
     }
   }
 
   private void send(Scan scan) {
-    Moment moment = scan.strand.moment;
+    Moment moment = scan.moment;
     link.send(
         stripe -> {
           if (moment == null) {
             stripe.scan(scan.request, scan.map, scan.afterBucket, scan.limit);
           } else {
-            stripe.scanAt(moment.number, scan.request, scan.map, scan.afterBucket, scan.limit);
+            stripe.scanAt(
+                moment.number, moment.stamp, scan.request, scan.map, scan.afterBucket, scan.limit);
           }
         });
   }

@@ -24,6 +24,7 @@ final class Sections {
     if (strand.holdCount() == 0) {
       strand.incarnation = node.id();
     }
+    Moments.restart(strand);
     return node.locks.enter(strand, handle, mode);
   }
 
@@ -122,6 +123,9 @@ final class Sections {
       strand.awaitingResult = true;
       return false;
     }
+    if (strand.awaitingResult) {
+      Moments.restart(strand); // It must see what it has waited for.
+    }
     strand.awaitingResult = false;
     node.stalls.done(strand);
     Supplier<HeapException> failure = strand.dependencies.failure();
@@ -151,8 +155,10 @@ final class Sections {
     if (owed != null && !owed.isSettled()) {
       owed.wakeWhenSettled(strand);
       return false;
+    } else if (owed != null) {
+      strand.owed = null;
+      Moments.restart(strand);
     }
-    strand.owed = null;
     return node.lease.isValid();
   }
 

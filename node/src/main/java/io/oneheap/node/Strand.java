@@ -74,8 +74,8 @@ public final class Strand {
   /** The write locks that were left within those stretches, and are released after them. */
   final Set<Handle> keptLocks = new LinkedHashSet<>();
 
-  @Nullable Moment moment;
-  private final Viewpoint viewpoint = new Viewpoint();
+  private final Viewpoint viewpoint;
+  final Inheritance inherited = new Inheritance();
 
   // The state of a call that has to be repeated.
   boolean stalled;
@@ -110,8 +110,9 @@ public final class Strand {
   @Nullable Handle awaited;
   long awaitedSinceNanos;
 
-  Strand(Runnable wake) {
+  Strand(Runnable wake, Incarnation node) {
     this.wake = wake;
+    this.viewpoint = new Viewpoint(node.timeline, node.lease, () -> !holds.isEmpty());
   }
 
   public boolean holdsWriteLock() {
@@ -156,7 +157,7 @@ public final class Strand {
   }
 
   public boolean isInSnapshot() {
-    return moment != null;
+    return viewpoint.inSnapshot;
   }
 
   /** Until {@link #endBody}, taking any other lock throws, naming {@code method}. */
@@ -184,6 +185,7 @@ public final class Strand {
     if (!Objects.equals(handle, lastDrafted)
         || draft == null
         || failure != null
+        || isInSnapshot()
         || !holdsWriteLock()) {
       return false;
     }
@@ -202,7 +204,7 @@ public final class Strand {
 
   /** Returns whether nothing about the strand itself stands in the way of taking a lock. */
   boolean isUntroubled() {
-    return failure == null && owed == null && moment == null && body == null;
+    return failure == null && owed == null && !isInSnapshot() && body == null;
   }
 
   Hold requireHoldOn(Handle handle) {

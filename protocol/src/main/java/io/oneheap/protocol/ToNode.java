@@ -20,8 +20,15 @@ public interface ToNode {
    * The incarnation is live, and its join is saved. No copy is followed yet.
    *
    * @param lastBatch every batch up to this one is saved, unless it was just named as refused
+   * @param through as in {@link #through}
    */
-  void welcome(long lastBatch, long leaseNanos);
+  void welcome(long lastBatch, long leaseNanos, long through);
+
+  /**
+   * Every invalidation and result up to this stamp has come. No copy that is newer comes before
+   * this has been said of its stamp. {@link #saved} says the same of its own.
+   */
+  void through(long stamp);
 
   /**
    * The incarnation has ended, and that is saved. Batches above {@code lastBatch} never take
@@ -101,12 +108,12 @@ public interface ToNode {
   void page(long request, long entries, long[] buckets, boolean more);
 
   /** The moment is the saved state at this point in the stream. */
-  void momentOpened(long moment, long stamp);
+  void momentOpened(long moment);
 
   /** Gives an object as it was at a moment. It is not followed. */
   void pastCopy(long moment, long id, long stamp, int type, Input body);
 
-  /** Answers a request for a moment that the stripe had no more room to keep. */
+  /** Answers a request for a moment that the stripe can no longer show. */
   void momentLost(long moment);
 
   /**

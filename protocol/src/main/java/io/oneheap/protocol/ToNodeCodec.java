@@ -27,6 +27,7 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   private static final int MOMENT_LOST = 18;
   private static final int REPORT = 19;
   private static final int UNREACHABLE = 20;
+  private static final int THROUGH = 29;
   private static final int LENT = 30;
   private static final int PATCH = 31;
   private static final int SERVE = 40;
@@ -45,7 +46,8 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
     switch (tag) {
       case ROLE -> to.role(readRole(in));
       case REJECTED -> to.rejected(in.readText());
-      case WELCOME -> to.welcome(in.readVar(), in.readVar());
+      case WELCOME -> to.welcome(in.readVar(), in.readVar(), in.readVar());
+      case THROUGH -> to.through(in.readVar());
       case EXPIRED -> to.expired(in.readSigned());
       case RENEWED -> to.renewed(in.readFixed());
       case SAVED -> to.saved(in.readVar(), in.readVar());
@@ -61,7 +63,7 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
       case PAGE -> to.page(in.readVar(), in.readVar(), Ids.readAll(in), in.readBoolean());
       case PROBE -> to.probe(Ids.read(in), in.readVar());
       case BUSY -> to.busy(Ids.read(in), in.readInt(Integer.MAX_VALUE));
-      case MOMENT_OPENED -> to.momentOpened(in.readVar(), in.readVar());
+      case MOMENT_OPENED -> to.momentOpened(in.readVar());
       case PAST_COPY ->
           to.pastCopy(
               in.readVar(),
@@ -109,8 +111,13 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   }
 
   @Override
-  public void welcome(long lastBatch, long leaseNanos) {
-    begin(WELCOME).writeVar(lastBatch).writeVar(leaseNanos);
+  public void welcome(long lastBatch, long leaseNanos, long through) {
+    begin(WELCOME).writeVar(lastBatch).writeVar(leaseNanos).writeVar(through);
+  }
+
+  @Override
+  public void through(long stamp) {
+    begin(THROUGH).writeVar(stamp);
   }
 
   @Override
@@ -184,8 +191,8 @@ public final class ToNodeCodec extends FrameWriter implements ToNode {
   }
 
   @Override
-  public void momentOpened(long moment, long stamp) {
-    begin(MOMENT_OPENED).writeVar(moment).writeVar(stamp);
+  public void momentOpened(long moment) {
+    begin(MOMENT_OPENED).writeVar(moment);
   }
 
   @Override

@@ -111,18 +111,14 @@ public interface ToStripe {
   /** Asks for up to {@code limit} of a map's buckets, in id order, above {@code afterBucket}. */
   void scan(long request, long map, long afterBucket, int limit);
 
-  /**
-   * Asks the stripe to keep the heap readable as it is now, for as long as this connection lasts.
-   */
+  /** Asks how far the saved state has come. The stripe keeps nothing for the moment. */
   void openMoment(long moment);
 
-  /** Asks for objects as they were at a moment. */
-  void fetchAt(long moment, long[] ids);
+  /** Asks for objects as they were at a stamp. The answers carry the moment's number. */
+  void fetchAt(long moment, long stamp, long[] ids);
 
-  /** A {@link #scan} as of a moment. Entries are counted only if the limit is 0. */
-  void scanAt(long moment, long request, long map, long afterBucket, int limit);
-
-  void closeMoment(long moment);
+  /** A {@link #scan} as of a stamp. */
+  void scanAt(long moment, long stamp, long request, long map, long afterBucket, int limit);
 
   /** Gives a piece of a {@link ToNode#report}. The next waits for {@link ToNode#unreachable}. */
   void holds(long[] ids, boolean more);

@@ -25,7 +25,6 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   private static final int OPEN_MOMENT = 15;
   private static final int FETCH_AT = 16;
   private static final int SCAN_AT = 17;
-  private static final int CLOSE_MOMENT = 18;
   private static final int HOLDS = 19;
   private static final int LEND = 30;
   private static final int SUBSCRIBE = 31;
@@ -75,15 +74,15 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
       case PROBE -> to.probe(Ids.read(in), in.readInt(Integer.MAX_VALUE));
       case BUSY -> to.busy(Ids.read(in), in.readVar());
       case OPEN_MOMENT -> to.openMoment(in.readVar());
-      case FETCH_AT -> to.fetchAt(in.readVar(), Ids.readAll(in));
+      case FETCH_AT -> to.fetchAt(in.readVar(), in.readVar(), Ids.readAll(in));
       case SCAN_AT ->
           to.scanAt(
+              in.readVar(),
               in.readVar(),
               in.readVar(),
               Ids.read(in),
               in.readVar(),
               in.readInt(Limits.IDS_PER_MESSAGE));
-      case CLOSE_MOMENT -> to.closeMoment(in.readVar());
       case HOLDS -> to.holds(Ids.readAll(in), in.readBoolean());
       case CALL -> to.call(Ids.read(in), in.readVar(), in.readSized());
       case DECLINE -> to.decline(in.readFixed(), in.readVar());
@@ -204,23 +203,19 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   }
 
   @Override
-  public void fetchAt(long moment, long[] ids) {
-    Ids.writeAll(begin(FETCH_AT).writeVar(moment), ids);
+  public void fetchAt(long moment, long stamp, long[] ids) {
+    Ids.writeAll(begin(FETCH_AT).writeVar(moment).writeVar(stamp), ids);
   }
 
   @Override
-  public void scanAt(long moment, long request, long map, long afterBucket, int limit) {
+  public void scanAt(long moment, long stamp, long request, long map, long afterBucket, int limit) {
     begin(SCAN_AT)
         .writeVar(moment)
+        .writeVar(stamp)
         .writeVar(request)
         .writeVar(map)
         .writeVar(afterBucket)
         .writeVar(limit);
-  }
-
-  @Override
-  public void closeMoment(long moment) {
-    begin(CLOSE_MOMENT).writeVar(moment);
   }
 
   @Override

@@ -117,9 +117,8 @@ final class Samples {
     to.probe(ID, Integer.MAX_VALUE);
     to.busy(ID, 16);
     to.openMoment(17);
-    to.fetchAt(18, new long[] {19, 20});
-    to.scanAt(21, 22, ID, Ids.bucket(23), 24);
-    to.closeMoment(25);
+    to.fetchAt(18, 25, new long[] {19, 20});
+    to.scanAt(21, 25, 22, ID, Ids.bucket(23), 24);
     to.holds(new long[] {26, 27}, true);
     to.call(ID, 28, new Input(encode("argument")));
     to.decline(-29, 30);
@@ -130,7 +129,8 @@ final class Samples {
   static void messages(ToNode to) {
     to.role(new Role(-1, 2, true, 1, Address.parseAll("a:1,[::1]:2,127.0.0.1:65535")));
     to.rejected("no");
-    to.welcome(3, 3_000_000_000L);
+    to.welcome(3, 3_000_000_000L, 18);
+    to.through(18);
     to.expired(ToNode.FORGOTTEN);
     to.renewed(-4);
     to.saved(5, 6);
@@ -147,7 +147,7 @@ final class Samples {
     to.page(11, 12, new long[] {13, 14}, true);
     to.probe(ID, 15);
     to.busy(ID, 16);
-    to.momentOpened(17, 18);
+    to.momentOpened(17);
     to.pastCopy(19, ID, 20, 21, new Input(body()));
     to.momentLost(22);
     to.report(23, 24);

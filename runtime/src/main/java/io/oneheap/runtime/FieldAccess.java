@@ -102,7 +102,7 @@ public final class FieldAccess {
   /** The compiler copies this into every read of a field, so each instruction counts many times. */
   private static @Nullable Object box(Handle handle, int number) {
     int[] slots = handle.fieldSlots();
-    @Nullable Object[] values = handle.cleanValues();
+    @Nullable Object[] values = Shared.node().strand().viewpoint().cleanValues(handle);
     int slot = number < slots.length ? slots[number] : Integer.MAX_VALUE;
     return slot < values.length ? values[slot] : SlowRead.of(handle, number);
   }

@@ -43,8 +43,7 @@ public final class Shared {
 
   /** Returns one version of an object. It may wait for a copy. */
   public static Slots read(Handle handle) {
-    Slots clean = handle.clean();
-    return clean != null ? clean : node().read(node().strand(), handle);
+    return node().read(node().strand(), handle);
   }
 
   /** Returns the Java value in a slot, fit for any caller. */

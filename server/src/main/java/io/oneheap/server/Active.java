@@ -57,9 +57,9 @@ final class Active implements SavedState.Observer {
     this.tokens =
         new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), now, saved.tokenEra());
     this.locks = new Locks(tokens::next, counters, meters);
-    this.copies = new Copies(saved.store());
+    this.copies = new Copies(saved);
     this.moments = new Moments(saved, copies);
-    this.collector = new Collector(saved, log, moments, members.values(), settings, counters);
+    this.collector = new Collector(saved, log, members.values(), settings, counters);
     this.calls = new Calls(saved, log, locks, members, settings.garbage().graceNanos());
     this.canvass = new Canvass(view, members.values(), locks);
     this.lastLoggedStamp = saved.lastStamp();
@@ -164,7 +164,7 @@ final class Active implements SavedState.Observer {
     Incarnation incarnation = saved.roster().live(member.incarnation);
     ToNode node = session.outbox().now();
     incarnation.tellRefusals(node);
-    node.welcome(incarnation.lastBatch(), ServerSettings.LEASE_NANOS);
+    node.welcome(incarnation.lastBatch(), ServerSettings.LEASE_NANOS, saved.lastStamp());
     member.feed = copies.open(session.outbox());
     locks.endCheckIn(member);
     stopAwaiting(member);
@@ -187,7 +187,6 @@ final class Active implements SavedState.Observer {
     member.feed = null;
     if (feed != null) {
       copies.close(feed);
-      moments.closeAll(feed);
       calls.lost(member, feed);
     }
     locks.forgetRequests(member);
@@ -216,11 +215,6 @@ final class Active implements SavedState.Observer {
     copies.foresee(ids);
   }
 
-  @Override
-  public void beforeBatch(Records.Batch batch) {
-    moments.beforeBatch(batch);
-  }
-
   /** The order matters: invalidations, then the result, then any grant that waited for it. */
   @Override
   public void resultSaved(Records.Batch batch, ObjectStore.Outcome outcome) {
@@ -229,6 +223,7 @@ final class Active implements SavedState.Observer {
     Refusal refusal = outcome.refusal();
     copies.changed(batch.changes(), outcome, feed);
     if (feed != null && refusal == null) {
+      feed.through = batch.stamp();
       feed.outbox.now().saved(batch.number(), batch.stamp());
     } else if (feed != null && refusal != null) {
       feed.outbox.now().refused(batch.number(), refusal);

@@ -74,7 +74,7 @@ final class Calls {
       throw new MalformedException("it has more than " + Answers.OPEN_CALLS + " open calls");
     }
     open.put(number, new Forward(holder, nowNanos));
-    holder.outbox.now().serve(lock, caller.incarnation, number, parcel);
+    holder.afterThrough().serve(lock, caller.incarnation, number, parcel);
   }
 
   /** Only the first caller fetches a free lock. If all did, it would visit every one of them. */
@@ -109,7 +109,7 @@ final class Calls {
     Answers.checkParcel(parcel, keep);
     Feed feed = members.get(caller).feed;
     if (feed != null) {
-      feed.outbox.now().answered(number, parcel);
+      feed.afterThrough().answered(number, parcel);
     }
   }
 

@@ -39,7 +39,6 @@ final class Collector {
   private final Marking marking;
   private final Verdict verdict;
   private final Appender log;
-  private final Moments moments;
   private final Counters counters;
   private final Pace pace;
   private final Grace grace;
@@ -60,7 +59,6 @@ final class Collector {
   Collector(
       SavedState saved,
       Appender log,
-      Moments moments,
       Collection<Member> members,
       ServerSettings settings,
       Counters counters) {
@@ -69,7 +67,6 @@ final class Collector {
     this.marking = store.marking();
     this.verdict = store.verdict();
     this.log = log;
-    this.moments = moments;
     this.counters = counters;
     this.steps = settings.garbage().stepsPerSlice();
     this.pace = new Pace(settings.garbage(), settings.capacityBytes(), store.usedBytes());
@@ -83,6 +80,7 @@ final class Collector {
   /** Counts only time in which the log could save, since no node can rejoin otherwise. */
   void tick(long elapsedNanos) {
     grace.tick(elapsedNanos);
+    pace.tick(elapsedNanos, saved.lastStamp());
     while (proceed()) {} // What a quiet stripe has left of the last tick's slices.
     if (phase == Phase.RESTING) {
       rest(elapsedNanos);
@@ -128,7 +126,6 @@ final class Collector {
     if (pace.isDueAfter(elapsedNanos, store.usedBytes(), marking.isOutdated())) {
       pace.began(store.usedBytes());
       marking.begin();
-      moments.forEachPast(marking::keepReferencesOf);
       saved.answers().forEachReference(marking::keep);
       phase = Phase.MARKING_ROOTED;
     }
@@ -145,7 +142,7 @@ final class Collector {
   private boolean markHeld() {
     if (reports.takePiece() || !marking.advance(steps)) {
       return true;
-    } else if (!haveAllReported()) {
+    } else if (pace.awaitsMoments(store.usedBytes()) || !haveAllReported()) {
       return false;
     }
     markedBeforeDoubting = marking.marked();

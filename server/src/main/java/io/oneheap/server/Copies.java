@@ -28,6 +28,7 @@ final class Copies {
   /** A steady reader's copy that the present batch has outdated. */
   private record Push(Feed feed, long id, long stamp, int left) {}
 
+  private final SavedState saved;
   private final ObjectStore store;
   private final Neighbours neighbours;
   private final Histories histories;
@@ -35,13 +36,18 @@ final class Copies {
   private final Int2ObjectOpenHashMap<Feed> feeds = new Int2ObjectOpenHashMap<>();
   private final Set<Feed> behind = new LinkedHashSet<>();
   private final List<Push> due = new ArrayList<>();
+
+  /** The feeds that have had an invalidation in this pass, and not yet the stamp that covers it. */
+  private final List<Feed> untold = new ArrayList<>();
+
   private int lastFeedNumber;
 
   /** How many of the entries in {@link #followers} belong to open connections. */
   private long followed;
 
-  Copies(ObjectStore store) {
-    this.store = store;
+  Copies(SavedState saved) {
+    this.saved = saved;
+    this.store = saved.store();
     this.neighbours = new Neighbours(store);
     this.histories = new Histories(store);
   }
@@ -49,6 +55,7 @@ final class Copies {
   Feed open(Outbox outbox) {
     lastFeedNumber = Math.incrementExact(lastFeedNumber);
     Feed feed = new Feed(lastFeedNumber, outbox, this);
+    feed.through = saved.lastStamp(); // The welcome has said so.
     feeds.put(feed.number, feed);
     return feed;
   }
@@ -56,6 +63,7 @@ final class Copies {
   void close(Feed feed) {
     feeds.remove(feed.number);
     behind.remove(feed);
+    untold.remove(feed);
     followed -= feed.followed;
   }
 
@@ -63,8 +71,21 @@ final class Copies {
     behind.add(feed);
   }
 
-  /** Makes those answers that have been waiting for room, and now have it. */
+  /** Says how far the feed's stream is complete, if that is news. It rides on the next frame. */
+  void tellThrough(Feed feed) {
+    if (feed.through < saved.lastStamp()) {
+      feed.through = saved.lastStamp();
+      feed.outbox.soon().through(feed.through);
+    }
+  }
+
+  /** Ends a pass. Makes those answers that have been waiting for room, and now have it. */
   void catchUp() {
+    for (Feed feed : untold) {
+      feed.isUntold = false;
+      tellThrough(feed);
+    }
+    untold.clear();
     behind.removeIf(Feed::catchUp);
   }
 
@@ -114,7 +135,13 @@ final class Copies {
   }
 
   void page(Feed feed, long request, long map, long afterBucket, int limit) {
-    long[] buckets = store.buckets(map, afterBucket, limit + 1);
+    page(feed, request, store.entries(map), store.buckets(map, afterBucket, limit + 1), limit);
+  }
+
+  /**
+   * Sends a page that starts with the first of {@code buckets}, after the copies of its buckets.
+   */
+  void page(Feed feed, long request, long entries, long[] buckets, int limit) {
     int count = 0;
     for (long bytes = 0; count < Math.min(limit, buckets.length) && bytes < PAGE_BYTES; count++) {
       if (follow(feed, buckets[count])) {
@@ -124,7 +151,7 @@ final class Copies {
       }
     }
     boolean more = count < buckets.length;
-    feed.outbox.now().page(request, store.entries(map), Arrays.copyOf(buckets, count), more);
+    feed.outbox.now().page(request, entries, Arrays.copyOf(buckets, count), more);
   }
 
   void subscribe(Feed feed, long id, int changes) {
@@ -197,6 +224,7 @@ final class Copies {
     if (!feed.isKeepingUp()) {
       return;
     }
+    tellThrough(feed);
     if (!patch(feed.outbox.soon(), push.id, push.stamp)) {
       if (store.bodyBytes(push.id) > Neighbours.MAX_OBJECT_BYTES) {
         return;
@@ -224,6 +252,10 @@ final class Copies {
     feed.followed--;
     followed--;
     (feed.awaited.remove(id) ? feed.outbox.now() : feed.outbox.soon()).invalidate(id);
+    if (!feed.isUntold) {
+      feed.isUntold = true;
+      untold.add(feed);
+    }
     return feed.pushes.remove(id);
   }
 

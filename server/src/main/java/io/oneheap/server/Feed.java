@@ -2,6 +2,7 @@ package io.oneheap.server;
 
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.ToNode;
 import io.oneheap.protocol.Want;
 import io.oneheap.server.Outboxes.Outbox;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -25,6 +26,12 @@ final class Feed {
 
   /** How many copies are followed for this connection. */
   long followed;
+
+  /** The stamp up to which the node knows that it has had every invalidation and result. */
+  long through;
+
+  /** Whether {@link Copies} will bring {@link #through} up to date at the end of this pass. */
+  boolean isUntold;
 
   /** For followed objects that the node reads steadily: how many more changes to push. */
   final Long2IntOpenHashMap pushes = new Long2IntOpenHashMap(0);
@@ -90,7 +97,7 @@ final class Feed {
   boolean catchUp() {
     long enough = outbox.bytesSent() + Outboxes.ROOM_BYTES;
     while (!backlog.isEmpty() && outbox.hasRoom() && outbox.bytesSent() < enough) {
-      backlog.removeFirst().run();
+      answer(backlog.removeFirst());
     }
     return backlog.isEmpty();
   }
@@ -99,11 +106,22 @@ final class Feed {
   void submit(Runnable answer) {
     if (backlog.isEmpty()) {
       if (outbox.hasRoom()) {
-        answer.run();
+        answer(answer);
         return;
       }
       copies.fellBehind(this);
     }
     backlog.add(answer);
+  }
+
+  /** Takes a message after which the node's next moment must be as late as the saved state. */
+  ToNode afterThrough() {
+    copies.tellThrough(this);
+    return outbox.now();
+  }
+
+  private void answer(Runnable answer) {
+    copies.tellThrough(this);
+    answer.run();
   }
 }

@@ -9,10 +9,13 @@ import io.oneheap.protocol.Limits;
  * @param restNanos the time between cycles when nothing presses, before {@code restPerWork}
  * @param restPerWork the further rest, as a multiple of the time that the last cycle was at work
  * @param graceNanos how long an expired node has to rejoin and report what it still holds
+ * @param momentNanos how long garbage stays readable, for moments from before it became garbage
  */
-public record GarbageSettings(int stepsPerTick, long restNanos, int restPerWork, long graceNanos) {
+public record GarbageSettings(
+    int stepsPerTick, long restNanos, int restPerWork, long graceNanos, long momentNanos) {
   public static final GarbageSettings DEFAULTS =
-      new GarbageSettings(Limits.IDS_PER_MESSAGE, 2_000_000_000L, 20, 30_000_000_000L);
+      new GarbageSettings(
+          Limits.IDS_PER_MESSAGE, 2_000_000_000L, 20, 30_000_000_000L, 5_000_000_000L);
 
   /** Takes about 0.1 ms, which is the longest that a request should wait for the collector. */
   private static final int SLICE_STEPS = 512;

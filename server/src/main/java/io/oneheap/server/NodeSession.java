@@ -293,32 +293,25 @@ final class NodeSession implements ToStripe {
 
   @Override
   public void openMoment(long moment) {
-    Feed feed = feed();
-    active().moments.open(feed, moment);
+    feed().afterThrough().momentOpened(moment);
   }
 
   @Override
-  public void fetchAt(long moment, long[] ids) {
+  public void fetchAt(long moment, long stamp, long[] ids) {
     Feed feed = feed();
     feed.checkBacklog();
     Moments moments = active().moments;
     for (long id : ids) {
-      feed.submit(() -> moments.answer(feed, moment, id));
+      feed.submit(() -> moments.answer(feed, moment, stamp, id));
     }
   }
 
   @Override
-  public void scanAt(long moment, long request, long map, long afterBucket, int limit) {
+  public void scanAt(long moment, long stamp, long request, long map, long afterBucket, int limit) {
     Feed feed = feed();
     feed.checkBacklog();
     Moments moments = active().moments;
-    feed.submit(() -> moments.page(feed, moment, request, map, afterBucket, limit));
-  }
-
-  @Override
-  public void closeMoment(long moment) {
-    Feed feed = feed();
-    active().moments.close(feed, moment);
+    feed.submit(() -> moments.page(feed, moment, stamp, request, map, afterBucket, limit));
   }
 
   @Override
@@ -349,7 +342,7 @@ final class NodeSession implements ToStripe {
     if (phase != Phase.WELCOMED) {
       return;
     }
-    feed.outbox.now().renewed(sentAt);
+    feed.afterThrough().renewed(sentAt);
     renewing = false;
     Long next = nextRenewal;
     nextRenewal = null;

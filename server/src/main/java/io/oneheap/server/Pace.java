@@ -16,6 +16,14 @@ final class Pace {
   private long restedNanos;
   private long workNanos;
   private long stampAtLastTick;
+  private long lastStamp;
+
+  /** How much longer a moment from before the last batch must be served. */
+  private long momentsLeftNanos;
+
+  /** The same, for the last batch before this cycle began. */
+  private long waitLeftNanos;
+
   private long bytesAtStart;
   private long grownBytes;
   private long bytesAtEnd;
@@ -32,6 +40,20 @@ final class Pace {
     this.capacityBytes = capacityBytes;
     this.bytesAtStart = usedBytes;
     this.bytesAtEnd = usedBytes;
+  }
+
+  void tick(long elapsedNanos, long stamp) {
+    momentsLeftNanos =
+        stamp == lastStamp ? momentsLeftNanos - elapsedNanos : settings.momentNanos();
+    lastStamp = stamp;
+    waitLeftNanos -= elapsedNanos;
+  }
+
+  /**
+   * Returns whether a moment may still reach what this cycle has left unmarked. Room comes first.
+   */
+  boolean awaitsMoments(long usedBytes) {
+    return waitLeftNanos > 0 && !isNearlyFull(usedBytes);
   }
 
   /** Counts a tick of rest, and returns whether that is enough. */
@@ -59,6 +81,7 @@ final class Pace {
   }
 
   void began(long usedBytes) {
+    waitLeftNanos = momentsLeftNanos;
     bytesAtStart = usedBytes;
     grownBytes = 0;
     workNanos = 0;

@@ -35,9 +35,6 @@ final class SavedState implements Records.Visitor {
     /** A hint that these objects will change next. */
     void foresee(LongList ids);
 
-    /** The exception: this comes while the store still has what the batch will replace. */
-    void beforeBatch(Records.Batch batch);
-
     void resultSaved(Records.Batch batch, ObjectStore.Outcome outcome);
 
     void expired(Incarnation incarnation);
@@ -121,9 +118,6 @@ final class SavedState implements Records.Visitor {
     Invariants.check(batch.number() == sender.lastBatch() + 1, "batches are logged once, in order");
     Invariants.check(batch.stamp() > lastStamp, "stamps rise");
     lastStamp = batch.stamp();
-    if (observer != null) {
-      observer.beforeBatch(batch);
-    }
     sender.advance(batch.confirmed());
     boolean isRun = Answers.isRun(batch.changes());
     ObjectStore.Outcome outcome =

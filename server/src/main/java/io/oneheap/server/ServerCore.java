@@ -75,7 +75,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   public ServerCore(ServerSettings settings, Host host) throws IOException {
     this.settings = settings;
     this.host = host;
-    this.saved = new SavedState(new ObjectStore(host.memory()), counters);
+    this.saved = new SavedState(new ObjectStore(host.memory(), settings.pastBytes()), counters);
     this.meters = new Meters(host.clockNanos());
     this.operators = new Operators(saved, this::vitals);
     this.replica =

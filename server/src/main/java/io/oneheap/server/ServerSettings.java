@@ -23,6 +23,8 @@ public record ServerSettings(
   /** Every view gives the same lease, so a new active knows how long its predecessor's can last. */
   public static final long LEASE_NANOS = 3_000_000_000L;
 
+  private static final long MAX_PAST_BYTES = 128 << 20;
+
   public ServerSettings {
     servers = List.copyOf(servers);
     if (servers.size() != 1 && servers.size() != 3) {
@@ -39,5 +41,10 @@ public record ServerSettings(
     if (capacityBytes <= 0) {
       throw new IllegalArgumentException("The capacity must be positive.");
     }
+  }
+
+  /** Returns the room for what recent batches replaced, from which moments are read. */
+  long pastBytes() {
+    return Math.min(capacityBytes / 4, MAX_PAST_BYTES);
   }
 }

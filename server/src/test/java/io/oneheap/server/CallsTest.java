@@ -25,7 +25,7 @@ class CallsTest {
           3,
           1 << 30,
           ReplicaSettings.DEFAULTS,
-          new GarbageSettings(4096, 20_000_000, 0, GRACE_MILLIS * 1_000_000L));
+          new GarbageSettings(4096, 20_000_000, 0, GRACE_MILLIS * 1_000_000L, 0));
   private final TestNode holder = stripe.node();
   private final TestNode caller = stripe.node();
 

@@ -23,7 +23,7 @@ class GarbageTest {
   private static final int ONLY_THE_ROOT = 1;
 
   /** So slow that a story can stop a cycle between any two steps. */
-  private static final GarbageSettings STEPWISE = new GarbageSettings(1, 20_000_000, 0, 0);
+  private static final GarbageSettings STEPWISE = new GarbageSettings(1, 20_000_000, 0, 0, 0);
 
   private static final int GRACE_MILLIS = 10_000;
 
@@ -150,14 +150,19 @@ class GarbageTest {
   }
 
   @Test
-  void whatAnOpenMomentCanReadStays() {
-    node.say(s -> s.openMoment(1));
-    node.hears("opened 1");
+  void whatARecentMomentCanReadStays() {
+    start(1, new GarbageSettings(1, 20_000_000, 0, 0, GarbageSettings.DEFAULTS.momentNanos()));
+    stripe.pass(7_000);
+    long moment = node.through;
     unlink();
-    assertThat(objectsAfterCycles()).isEqualTo(WHOLE);
+    stripe.pass(4_900);
+    assertThat(stripe.status().contents().objects()).isEqualTo(WHOLE);
 
-    node.say(s -> s.closeMoment(1));
+    stripe.pass(7_000);
     assertThat(objectsAfterCycles()).isEqualTo(ONLY_THE_ROOT);
+    node.heard();
+    node.say(s -> s.fetchAt(1, moment, new long[] {id(ROOT)}));
+    node.hears("lost 1");
   }
 
   @Test
@@ -284,7 +289,7 @@ class GarbageTest {
   }
 
   private void startWithGrace(int servers) {
-    start(servers, new GarbageSettings(1, 20_000_000, 0, GRACE_MILLIS * 1_000_000L));
+    start(servers, new GarbageSettings(1, 20_000_000, 0, GRACE_MILLIS * 1_000_000L, 0));
   }
 
   private void start(int servers, GarbageSettings settings) {

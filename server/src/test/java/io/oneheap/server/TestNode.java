@@ -44,6 +44,7 @@ final class TestNode implements Connection.Listener, ToNode {
   Pipe pipe;
   long connections;
   long highestStamp;
+  long through;
   long lastBatch;
   long lastTicket;
   int frames;
@@ -185,9 +186,15 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
-  public void welcome(long last, long leaseNanos) {
+  public void welcome(long last, long leaseNanos, long stamp) {
     joined = true;
+    through = stamp;
     heard.add("welcome " + last);
+  }
+
+  @Override
+  public void through(long stamp) {
+    through = stamp;
   }
 
   @Override
@@ -202,6 +209,7 @@ final class TestNode implements Connection.Listener, ToNode {
 
   @Override
   public void saved(long number, long stamp) {
+    through = stamp;
     highestStamp = stamp;
     heard.add("saved " + number);
   }
@@ -285,7 +293,7 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
-  public void momentOpened(long moment, long stamp) {
+  public void momentOpened(long moment) {
     heard.add("opened " + moment);
   }
 

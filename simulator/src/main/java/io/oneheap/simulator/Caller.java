@@ -25,10 +25,12 @@ final class Caller {
   /** A lock that the thread holds, perhaps several times over. */
   private static final class Held {
     final Claims.Hold hold;
+    long writesBefore;
     int depth = 1;
 
-    Held(Claims.Hold hold) {
+    Held(Claims.Hold hold, long writesBefore) {
       this.hold = hold;
+      this.writesBefore = writesBefore;
     }
   }
 
@@ -147,7 +149,7 @@ final class Caller {
       incarnation = node.incarnation();
     }
     Claims.Hold hold = new Claims.Hold(name, node, incarnation, lock, mode);
-    held.add(new Held(hold));
+    held.add(new Held(hold, viewpoint.writes()));
     simulation.claims.enter(hold);
     viewpoint.acquired(lock, node.behindLocks.getOrDefault(lock, List.of()));
     if (mode == Mode.WRITE) {
@@ -245,7 +247,7 @@ final class Caller {
     if (lockFree && !repeatingRead && QuietReads.check(node.core, lockHandle(cell.lock), handle)) {
       simulation.trace.note(name, "thread could read under a quiet lock", cell);
     }
-    Slots clean = lockFree && !repeatingRead ? handle.clean() : null;
+    Slots clean = lockFree && !repeatingRead ? strand.viewpoint().clean(handle) : null;
     repeatingRead = false;
     Slots slots = clean != null ? clean : node.core.read(strand, handle);
     if (slots == null) {
@@ -279,6 +281,15 @@ final class Caller {
       discover(slots.get(cell.slot + 1));
     }
     return true;
+  }
+
+  /** Returns what undoes the writes from now on. */
+  Runnable markDraft() {
+    Runnable undo = viewpoint.markDraft();
+    return () -> {
+      undo.run();
+      held.forEach(each -> each.writesBefore = Math.min(each.writesBefore, viewpoint.writes()));
+    };
   }
 
   void wrote(Cell.Version base, List<@Nullable Object> content) {
@@ -336,16 +347,17 @@ final class Caller {
   private void letGo(Held mine, boolean unchanged) {
     leaving = mine.hold;
     simulation.trace.note(name, "thread lets go", mine.hold.lock());
-    if (mine.hold.mode() == Mode.WRITE && unchanged) {
+    List<Long> writeLocks = new ArrayList<>(held.size());
+    for (Held each : held) {
+      if (each.hold.mode() == Mode.WRITE) {
+        writeLocks.add(each.hold.lock());
+      }
+    }
+    boolean innerAndUnwritten = writeLocks.size() > 1 && viewpoint.writes() == mine.writesBefore;
+    if (mine.hold.mode() == Mode.WRITE && (unchanged || innerAndUnwritten)) {
       simulation.trace.note(name, "thread leaves a lock unchanged");
       node.behindLocks.put(mine.hold.lock(), viewpoint.unsavedAhead());
     } else if (mine.hold.mode() == Mode.WRITE) {
-      List<Long> writeLocks = new ArrayList<>(held.size());
-      for (Held each : held) {
-        if (each.hold.mode() == Mode.WRITE) {
-          writeLocks.add(each.hold.lock());
-        }
-      }
       node.behindLocks.put(mine.hold.lock(), viewpoint.published(writeLocks));
     }
     held.remove(mine);

@@ -67,6 +67,8 @@ final class RandomRun {
   private static GarbageSettings drawBriskCollection(World world) {
     long restNanos = world.pick(List.of(5, 30, 100)) * World.MILLISECOND;
     long graceNanos = world.pick(List.of(0, 0, 1, 4)) * World.SECOND;
-    return new GarbageSettings(world.pick(List.of(4, 32, 4096)), restNanos, 0, graceNanos);
+    long momentNanos = world.pick(List.of(0, 100, 500)) * World.MILLISECOND;
+    return new GarbageSettings(
+        world.pick(List.of(4, 32, 4096)), restNanos, 0, graceNanos, momentNanos);
   }
 }

@@ -9,6 +9,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.simulator.world.FakeProcess;
+import io.oneheap.simulator.world.World;
 import io.oneheap.transport.Security;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -74,7 +75,11 @@ final class SimulatedNode {
             new NodeSettings(
                 Simulation.ADDRESSES, cacheBytes, limit, limit, host, Security.LOOPBACK),
             new Environment(
-                tapped, process::clockNanos, simulation.world.random().split(), collector));
+                tapped,
+                process::clockNanos,
+                () -> Math.floorDiv(process.clockNanos(), World.MILLISECOND),
+                simulation.world.random().split(),
+                collector));
     collector.addRoot(core);
     process.afterEachPass(core::flush);
     process.execute(core::tick);

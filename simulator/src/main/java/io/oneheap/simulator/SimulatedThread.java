@@ -92,7 +92,7 @@ final class SimulatedThread {
     return expand(
         () -> {
           node.core.beginAtomic(caller.strand);
-          Runnable undo = caller.viewpoint.markDraft();
+          Runnable undo = caller.markDraft();
           body.run();
           expand(
               () -> {

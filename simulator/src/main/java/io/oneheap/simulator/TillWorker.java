@@ -62,7 +62,7 @@ abstract class TillWorker {
     boolean[] first = {true};
     await(
         () -> {
-          Slots clean = first[0] ? node.handle(id).clean() : null;
+          Slots clean = first[0] ? reader.viewpoint().clean(node.handle(id)) : null;
           first[0] = false;
           return clean != null ? clean : core.read(reader, node.handle(id));
         },

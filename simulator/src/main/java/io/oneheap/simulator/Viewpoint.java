@@ -40,6 +40,7 @@ final class Viewpoint {
 
   private @Nullable Batch draft;
   private @Nullable Batch awaited;
+  private long writes;
 
   Viewpoint(History history, String thread) {
     this.history = history;
@@ -136,7 +137,13 @@ final class Viewpoint {
         bucket.mayBe(!listed, firmFloor.of(bucket)), "%s scanned %s wrongly", thread, bucket);
   }
 
+  /** Returns how many writes the thread has made and not undone. */
+  long writes() {
+    return writes;
+  }
+
   void wrote(Cell.Version base, List<@Nullable Object> content) {
+    writes++;
     if (base.batch == draft) {
       base.content = content;
     } else {
@@ -148,7 +155,9 @@ final class Viewpoint {
   Runnable markDraft() {
     Map<Cell.Version, List<@Nullable Object>> contents = new LinkedHashMap<>();
     draft().versions.forEach(version -> contents.put(version, version.content));
+    long writesBefore = writes;
     return () -> {
+      writes = writesBefore;
       draft().versions.retainAll(contents.keySet());
       contents.forEach((version, content) -> version.content = content);
     };

@@ -16,8 +16,7 @@ class GarbageSabotageTest {
 
   @Test
   void withoutKeepingWhatMomentsReadASnapshotLosesItsObjects() throws Exception {
-    assertBreaks(
-        Promise.KEEPS_LIVE_OBJECTS, "server.Collector", "rest", "forEachPast", Sabotage.NOTHING);
+    assertBreaks(Promise.KEEPS_LIVE_OBJECTS, "server.Moments", "lambda$at$0", "isMortal", false);
   }
 
   @Test

@@ -36,6 +36,7 @@ public final class ObjectStore {
   private final Verdict verdict;
   private final Marking marking;
   private final Mentions mentions;
+  private final Past past;
   private final MapIndex maps = new MapIndex();
   private final Landmarks landmarks = new Landmarks();
   private final Output readBuffer = new Output();
@@ -62,8 +63,9 @@ public final class ObjectStore {
    * Makes an empty store, which asks for no memory until it needs some.
    *
    * @param allocator gives a buffer of so many bytes, such as {@code ByteBuffer::allocateDirect}
+   * @param pastBytes the room for the {@link Past}, which has a megabyte at least
    */
-  public ObjectStore(IntFunction<ByteBuffer> allocator) {
+  public ObjectStore(IntFunction<ByteBuffer> allocator, long pastBytes) {
     Slabs slabs = new Slabs(allocator);
     cells = new Cells(slabs);
     snapshot = new Snapshot(cells, slabs);
@@ -72,6 +74,16 @@ public final class ObjectStore {
     verdict = new Verdict(cells, snapshot, this::remove);
     marking = new Marking(cells, maps, slabs);
     mentions = new Mentions(cells, verdict);
+    past = new Past(cells, slabs, pastBytes);
+  }
+
+  /** Makes an empty store with the least room for its past. */
+  public ObjectStore(IntFunction<ByteBuffer> allocator) {
+    this(allocator, 0);
+  }
+
+  public Past past() {
+    return past;
   }
 
   /** Returns the saved part of garbage collection, which every server changes alike. */
@@ -105,6 +117,7 @@ public final class ObjectStore {
    * @param full whether to refuse the batch if it would add to {@link #usedBytes}
    */
   public Outcome apply(Input changes, long stamp, boolean full) {
+    past.beginBatch(stamp);
     if (overwrites.plan(changes)) {
       marking.keepMentioned(changes);
       return overwrite(stamp);
@@ -128,6 +141,7 @@ public final class ObjectStore {
     List<Cell> targets = overwrites.targets();
     LongList changed = new LongArrayList(targets.size());
     LongList previousStamps = new LongArrayList(targets.size());
+    overwrites.noteIn(past);
     for (Cell cell : targets) {
       changed.add(cell.id());
       previousStamps.add(cell.stamp());
@@ -147,6 +161,7 @@ public final class ObjectStore {
     outcome.previousStamps.add(old == null ? 0 : old.stamp());
     if (old != null) {
       snapshot.preserve(old);
+      rewrite.noteIn(past, old);
       marking.beforeChange(old, rewrite);
       // A cell that changes its size can slip behind the walk that would have cleared it.
       verdict.setDoubt(old, false);
@@ -163,7 +178,9 @@ public final class ObjectStore {
         marking.added(now);
       }
     }
-    maps.update(id, mapsBefore, mapsOf(id, now));
+    LongList mapsAfter = mapsOf(id, now);
+    past.entriesChanged(id, mapsBefore, mapsAfter);
+    maps.update(id, mapsBefore, mapsAfter);
     outcome.changed.add(id);
     if (old == null && !Ids.isBucket(id)) {
       outcome.created.add(id);
@@ -254,11 +271,6 @@ public final class ObjectStore {
     found.forEach(to);
   }
 
-  /** Returns the map of each entry in a bucket's body, which it consumes. */
-  public static LongList mapsIn(Input bucketBody) {
-    return MapIndex.mapsOf(bucketBody);
-  }
-
   /** Returns how many entries a map has in all its buckets. */
   public long entries(long map) {
     return maps.entries(map);
@@ -334,5 +346,6 @@ public final class ObjectStore {
     landmarks.clear();
     verdict.clear();
     marking.clear();
+    past.clear();
   }
 }

@@ -62,6 +62,18 @@ final class Overwrites implements Changes.Visitor {
     return targets;
   }
 
+  /** Notes what {@link #write} will replace. */
+  void noteIn(Past past) {
+    for (int target = 0, i = 0; target < targets.size(); target++) {
+      Cell cell = targets.get(target);
+      past.begin(cell);
+      for (; i < writes.size() && writes.getInt(i) == target; i += 3) {
+        past.replacing(cell, writes.getInt(i + 1), writes.getInt(i + 2), writes.getInt(i + 2));
+      }
+      past.end(cell);
+    }
+  }
+
   void write() {
     for (int i = 0, taken = 0; i < writes.size(); i += 3) {
       int bytes = writes.getInt(i + 2);

@@ -147,6 +147,24 @@ final class Rewrite {
     }
   }
 
+  /** Notes the parts of {@code old} that the new body does not keep. */
+  void noteIn(Past past, Cell old) {
+    if (vanishes()) {
+      past.removing(old);
+      return;
+    }
+    past.begin(old);
+    int from = 0;
+    int freshTaken = 0;
+    for (int i = 0; i < runs.size(); i += 3) {
+      past.replacing(old, from, runs.getInt(i + 1) - from, runs.getInt(i) - freshTaken);
+      freshTaken = runs.getInt(i);
+      from = runs.getInt(i + 1) + runs.getInt(i + 2);
+    }
+    past.replacing(old, from, oldSize - from, fresh.size() - freshTaken);
+    past.end(old);
+  }
+
   /**
    * Stores the new body. A run that keeps its offset is not copied, and what comes before it is
    * written at once, since every run still to be read lies beyond.
