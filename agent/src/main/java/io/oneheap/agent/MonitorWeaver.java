@@ -75,7 +75,10 @@ final class MonitorWeaver {
   private MonitorWeaver(MethodNode method) {
     this.method = method;
     this.code = method.instructions;
-    method.tryCatchBlocks.forEach(range -> noteHandler(range.handler));
+    // An empty catch clause at the end of a block looks the same, but it names a type.
+    method.tryCatchBlocks.stream()
+        .filter(range -> range.type == null)
+        .forEach(range -> noteHandler(range.handler));
   }
 
   static void weave(MethodNode method) {
