@@ -29,6 +29,7 @@ public final class Agent {
       Retransformer retransformer = new Retransformer(instrumentation);
       Installation installation = Installation.install(packages, insider, retransformer);
       Bridge.define();
+      Definitions.connect();
       installation.leaveAtExit();
       retransformer.start(new Transformer(installation, instrumentation, weaver));
     } catch (HeapSetupException e) {

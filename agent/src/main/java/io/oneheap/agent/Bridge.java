@@ -9,6 +9,7 @@ import static org.objectweb.asm.Opcodes.V17;
 import io.oneheap.runtime.JdkInternals;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -33,6 +34,8 @@ enum Bridge {
   ENTER_STREAM(Function.class),
   FIND_CLASS(BiFunction.class),
   WEAVE_HIDDEN(Function.class),
+  DEFINING(Consumer.class),
+  DEFINED(Consumer.class),
   HOOKS(Function.class);
 
   private static final String CLASS = "java/lang/OneHeapBridge";

@@ -34,6 +34,7 @@ final class HiddenClasses implements Function<Object[], Object> {
   public Object apply(Object[] arguments) {
     Class<?> host = (Class<?>) arguments[HOST];
     byte[] classFile = (byte[]) arguments[CLASS_FILE];
+    Definitions.requireRoomFor(host.getName());
     return ((Integer) arguments[FLAGS] & HIDDEN_FLAG) == 0
             || Reach.isNeverWoven(host.getName().replace('.', '/'))
         ? classFile

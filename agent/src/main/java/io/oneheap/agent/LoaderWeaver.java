@@ -36,6 +36,7 @@ final class LoaderWeaver implements BiFunction<Object, @Nullable String, @Nullab
   /** Returns null to let the loader decide. It uses only classes that the JVM has at its start. */
   @Override
   public @Nullable Class<?> apply(Object loader, @Nullable String name) {
+    Definitions.requireRoomFor(name); // A class from an archive loads without defineClass.
     if (name == null || !isNamedByWovenCode(name) || !(loader instanceof ClassLoader)) {
       return null;
     }

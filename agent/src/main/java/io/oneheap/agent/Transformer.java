@@ -18,6 +18,12 @@ import org.objectweb.asm.Type;
 final class Transformer implements ClassFileTransformer {
   private static final Module RUNTIME = Installation.class.getModule();
 
+  /**
+   * The JVM ignores a transformer's exception and loads the class as it was, free to touch the dead
+   * fields of shared objects. A class file that it rejects is the only way to refuse.
+   */
+  private static final byte[] REFUSAL = new byte[Long.BYTES];
+
   private final Installation installation;
   private final Instrumentation instrumentation;
   private final Weaver weaver;
@@ -50,6 +56,20 @@ final class Transformer implements ClassFileTransformer {
     } else if (redefined != null && early.contains(redefined)) {
       return null; // The retransformer comes next, and weaves it.
     }
+    Definitions definitions = Definitions.current();
+    definitions.beginTransform();
+    try {
+      byte[] woven = weave(module, loader, given, classFile);
+      definitions.endTransform(null);
+      return woven;
+    } catch (Error e) {
+      definitions.endTransform(e);
+      return REFUSAL;
+    }
+  }
+
+  private byte @Nullable [] weave(
+      Module module, @Nullable ClassLoader loader, @Nullable String given, byte[] classFile) {
     String name = given;
     try {
       name = given != null ? given : new ClassReader(classFile).getClassName();
@@ -62,19 +82,17 @@ final class Transformer implements ClassFileTransformer {
         openToRuntime(module, name);
       }
       return weaver.weave(loader, name, classFile);
-    } catch (RuntimeException | LinkageError | StackOverflowError e) {
-      // The JVM ignores a transformer's exception and loads the class as it was, free to touch the
-      // dead fields of shared objects. A class file that it rejects is the only way to refuse.
+    } catch (RuntimeException | LinkageError e) {
       System.err.printf(
           "OneHeap cannot weave %s, so loading it fails with a ClassFormatError: %s%n",
           String.valueOf(name).replace('/', '.'), e);
-      return new byte[Long.BYTES];
+      return REFUSAL;
     }
   }
 
   private static byte @Nullable [] weaveJdk(Class<?> redefined, byte[] classFile) {
     if (redefined == ClassLoader.class) {
-      return LoaderWeaver.weave(classFile);
+      return Definitions.weave(LoaderWeaver.weave(classFile));
     }
     return redefined == JdkInternals.DEFINER_OF_HIDDEN_CLASSES
         ? HiddenClasses.weaveDefiner(classFile)

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Slots;
+import io.oneheap.node.StackRoom;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
@@ -68,6 +69,7 @@ final class AdderKind extends AtomicKind<LongAdder> {
   }
 
   private void add(Handle adder, long amount) {
+    StackRoom.forOperation(); // Claiming a cell, after the write, may take another lock.
     // An atomic body keeps its locks. If two kept a cell each and then summed, they would deadlock.
     boolean mayUseCell = !Shared.node().strand().isAtomic();
     Handle cell = mayUseCell ? ownCell(Shared.read(adder)) : null;
