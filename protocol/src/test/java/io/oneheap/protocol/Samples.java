@@ -113,6 +113,7 @@ final class Samples {
     to.drop(new long[] {13, Long.MAX_VALUE});
     to.scan(14, ID, Ids.bucket(15), Limits.IDS_PER_MESSAGE);
     to.renew(Long.MIN_VALUE);
+    to.partlySaved(1L << 20, "Ledger.pay(Ledger.java:7)");
     to.leave();
     to.probe(ID, Integer.MAX_VALUE);
     to.busy(ID, 16);
