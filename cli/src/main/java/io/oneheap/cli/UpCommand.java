@@ -114,6 +114,6 @@ final class UpCommand extends Subcommand {
     // A server gives objects at most half of its direct memory, and keeps the rest for buffers.
     long directBytes = Math.max(2 * bytes, MIN_DIRECT_BYTES);
     return spec.withJvm(spec.jvm().plusOptions("-XX:MaxDirectMemorySize=" + directBytes))
-        .withArguments(index -> List.of("--capacity=" + bytes));
+        .withArguments(index -> List.of("--capacity=" + bytes + "b"));
   }
 }

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 public final class Units {
   private static final Pattern QUANTITY = Pattern.compile("(\\d+(?:\\.\\d+)?)\\s*([a-z]*)");
   private static final Map<String, Long> BYTES =
-      Map.of("", 1L, "k", 1L << 10, "m", 1L << 20, "g", 1L << 30, "t", 1L << 40);
+      Map.of("b", 1L, "k", 1L << 10, "m", 1L << 20, "g", 1L << 30, "t", 1L << 40);
   private static final Map<String, Long> MILLIS =
       Map.of("ms", 1L, "s", 1000L, "m", 60_000L, "h", 3_600_000L, "d", 86_400_000L);
 
@@ -22,7 +22,9 @@ public final class Units {
   /** Parses a size such as 256m, 1.5G or 64 MiB. Units are powers of 1024, as for the JVM. */
   public static long parseBytes(String text) {
     return parse(
-        text, unit -> BYTES.get(unit.replaceFirst("i?b$", "")), "a size, such as 256m or 2g");
+        text,
+        unit -> BYTES.get(unit.replaceFirst("(?<=^[kmgt])i?b$", "")),
+        "a size with a unit, such as 256m or 2g");
   }
 
   public static Duration parseDuration(String text) {

@@ -2,6 +2,7 @@ package io.oneheap.replication;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.replication.Message.Follow;
+import io.oneheap.replication.Message.Invite;
 import io.oneheap.replication.Message.Offer;
 import io.oneheap.replication.Message.Progress;
 import java.util.ArrayList;
@@ -80,14 +81,14 @@ final class Active {
   }
 
   /** Stops serving in favour of the best acceptable mirror that is ready, and returns its index. */
-  OptionalInt handOver(IntPredicate acceptable, boolean hasNodes) {
+  OptionalInt handOver(IntPredicate acceptable, boolean hasNodes, boolean slow) {
     for (Feed feed : feeds) {
       Link link = feed.link();
       boolean ready = link.isUp() && isInStep(feed) && link.stance().fit();
       if (ready && (link.stance().hasNodes() || !hasNodes) && acceptable.test(link.peer())) {
         seal();
         serving = false;
-        switchover = new Switchover(context.timing(), feed, view, log.end());
+        switchover = new Switchover(context.timing(), feed, new Invite(view, slow), log.end());
         return OptionalInt.of(link.peer());
       }
     }
@@ -184,7 +185,7 @@ final class Active {
   }
 
   private void offer(Link link) {
-    if (feeds.stream().noneMatch(feed -> feed.link().equals(link))) {
+    if (link.isTold() && feeds.stream().noneMatch(feed -> feed.link().equals(link))) {
       feeds.add(new Feed(context, storage, link, view));
       link.send(new Offer(view, storage.identity.heap(), log.end(), unanimous));
     }

@@ -34,9 +34,18 @@ final class DiskQueue {
           }
         },
         e -> {
-          troubles.report("disk", "The disk failed: " + e + ". Free some space, or repair it.");
+          troubles.report("disk", describe(e));
           setbacks.add(new Setback(timing.nowNanos(), failed));
         });
+  }
+
+  // Java has no exception of its own for EMFILE and ENFILE.
+  private static String describe(IOException e) {
+    return e.toString().contains("Too many open files")
+        ? "The server has run out of file descriptors: "
+            + e
+            + ". Raise its limit on open files, or find what holds so many connections to it."
+        : "The disk failed: " + e + ". Free some space, or repair it.";
   }
 
   void change(Disk.Lane lane, Change change, Runnable done, Runnable failed) {

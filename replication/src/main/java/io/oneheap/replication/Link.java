@@ -6,6 +6,8 @@ import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.Message.Busy;
 import io.oneheap.replication.Message.Hello;
+import io.oneheap.replication.Message.Ping;
+import io.oneheap.replication.Message.Pong;
 import io.oneheap.replication.Message.State;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -24,6 +26,8 @@ final class Link implements Connection.Listener {
     void receivedBlock(Link link, byte[] frame);
   }
 
+  final Pings pings;
+
   private final Context context;
   private final Peers peers;
   private final Handler handler;
@@ -40,6 +44,7 @@ final class Link implements Connection.Listener {
     this.context = context;
     this.peers = peers;
     this.handler = handler;
+    this.pings = new Pings(context.timing());
     this.heardNanos = context.timing().nowNanos();
   }
 
@@ -66,6 +71,11 @@ final class Link implements Connection.Listener {
 
   boolean isUp() {
     return state != null && !closed;
+  }
+
+  /** Returns whether the peer has been sent a state, before which it takes no other message. */
+  boolean isTold() {
+    return told != null;
   }
 
   /** Returns what the peer last said of itself. The link must have been up. */
@@ -173,7 +183,14 @@ final class Link implements Connection.Listener {
     if (!isUp() || message instanceof Hello) {
       throw new MalformedException("a message came out of turn");
     }
-    handler.received(this, message);
+    if (message instanceof Ping ping) {
+      pings.received(ping);
+      send(new Pong());
+    } else if (message instanceof Pong) {
+      pings.answered();
+    } else {
+      handler.received(this, message);
+    }
   }
 
   private void greet(Hello hello) {

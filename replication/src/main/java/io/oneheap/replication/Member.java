@@ -8,6 +8,7 @@ import io.oneheap.replication.Message.Offer;
 import io.oneheap.replication.Message.State;
 import io.oneheap.replication.Message.Vote;
 import io.oneheap.replication.ReplicaStatus.Phase;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalInt;
 import java.util.function.BooleanSupplier;
@@ -41,6 +42,7 @@ final class Member implements Link.Handler {
   private final Peers peers;
   private final Standing standing = new Standing();
   private final Succession succession;
+  private final Slowness slowness;
   private final BooleanSupplier hasNodes;
   private @Nullable Candidacy candidacy;
   private @Nullable Active active;
@@ -59,6 +61,7 @@ final class Member implements Link.Handler {
     this.identity = storage.identity;
     this.peers = new Peers(context, identity::heap, this);
     this.succession = new Succession(context);
+    this.slowness = new Slowness(context.timing());
   }
 
   /** Returns the role of active, if this server has it and serves. */
@@ -89,7 +92,12 @@ final class Member implements Link.Handler {
       active.received(link, message);
     } else if (mirror != null && mirror.link().equals(link)) {
       mirror.received(message);
-      invited |= message instanceof Invite invite && invite.view() == identity.view();
+      if (message instanceof Invite invite && invite.view() == identity.view()) {
+        invited = true;
+        if (invite.slow()) {
+          slowness.beginTrial();
+        }
+      }
     }
   }
 
@@ -100,10 +108,12 @@ final class Member implements Link.Handler {
     }
   }
 
-  OptionalInt handOver(IntPredicate acceptable) {
+  OptionalInt handOver(IntPredicate acceptable, boolean slow) {
     Active leader = serving();
     OptionalInt successor =
-        leader == null ? OptionalInt.empty() : leader.handOver(acceptable, hasNodes.getAsBoolean());
+        leader == null
+            ? OptionalInt.empty()
+            : leader.handOver(acceptable, hasNodes.getAsBoolean(), slow);
     if (successor.isPresent()) {
       LOG.info(
           "{} hands over to {}", context.address(), context.servers().get(successor.getAsInt()));
@@ -112,9 +122,10 @@ final class Member implements Link.Handler {
     return successor;
   }
 
-  void tick() {
+  void tick(boolean saturated) {
     peers.tick();
     storage.tick();
+    handOverIfSlow(saturated);
     Timing timing = context.timing();
     String reason = active == null ? null : active.tick(hasNodes.getAsBoolean());
     if (reason != null) {
@@ -124,6 +135,16 @@ final class Member implements Link.Handler {
     } else if (candidacy != null && timing.since(candidacy.startNanos()) > timing.patienceNanos()) {
       timing.strike();
       resign();
+    }
+  }
+
+  private void handOverIfSlow(boolean saturated) {
+    List<Link> links = peers.up();
+    links.removeIf(link -> !link.isTold());
+    slowness.measure(storage.log, links);
+    String reason = serving() == null ? null : slowness.judge(links, saturated);
+    if (reason != null && handOver(any -> true, true).isPresent()) {
+      context.troubles().report("slow", "This server gave up the role of active: " + reason + ".");
     }
   }
 
@@ -195,6 +216,9 @@ final class Member implements Link.Handler {
       doneBytes = mirror.catchUpDoneBytes();
       totalBytes = mirror.catchUpTotalBytes();
     }
+    List<Link> links = peers.up();
+    List<String> troubles = new ArrayList<>(context.troubles().recent());
+    succession.awaited(state(links).stance(), links).ifPresent(troubles::add);
     return new ReplicaStatus(
         phase(),
         identity.heap(),
@@ -209,7 +233,7 @@ final class Member implements Link.Handler {
         active == null ? 0 : active.mirrorsInStep(),
         storage.freeBytes(),
         storage.isLow(),
-        context.troubles().recent());
+        List.copyOf(troubles));
   }
 
   private Phase phase() {
@@ -293,6 +317,7 @@ final class Member implements Link.Handler {
         standing.votedWithAll();
       }
       resign();
+      slowness.forget();
       mirror = new Mirror(storage, standing, link, offer);
       LOG.info("{} follows {} in view {}", context.address(), link.address(), offer.view());
     }

@@ -41,8 +41,20 @@ sealed interface Message {
   /** Blocks follow: the log's after {@code point}, or if there are snapshot bytes, a snapshot's. */
   record Start(long view, Point point, long snapshotBytes) implements Message {}
 
-  /** The active of {@code view} has sent its whole log, and asks this mirror to stand now. */
-  record Invite(long view) implements Message {}
+  /**
+   * The active of {@code view} has sent its whole log, and asks this mirror to stand now.
+   *
+   * @param slow whether that is because the active is slow
+   */
+  record Invite(long view, boolean slow) implements Message {}
+
+  /**
+   * Asks for a {@link Pong}, and gives the {@link Delay}s that the sender sees: of its own disk, of
+   * the receiver, and of the third server.
+   */
+  record Ping(long diskNanos, long receiverNanos, long otherNanos) implements Message {}
+
+  record Pong() implements Message {}
 
   /** The sender is in one long pass. It says nothing else, and may come at any time. */
   record Busy() implements Message {}

@@ -9,6 +9,8 @@ import io.oneheap.replication.Message.Follow;
 import io.oneheap.replication.Message.Hello;
 import io.oneheap.replication.Message.Invite;
 import io.oneheap.replication.Message.Offer;
+import io.oneheap.replication.Message.Ping;
+import io.oneheap.replication.Message.Pong;
 import io.oneheap.replication.Message.Progress;
 import io.oneheap.replication.Message.Start;
 import io.oneheap.replication.Message.State;
@@ -27,6 +29,8 @@ final class MessageCodec {
   private static final int START = 22;
   private static final int PROGRESS = 23;
   private static final int BUSY = 24;
+  private static final int PING = 25;
+  private static final int PONG = 26;
   private static final int INVITE = 60;
 
   private static final int MAX_SERVERS = 3;
@@ -59,7 +63,12 @@ final class MessageCodec {
     } else if (message instanceof Start m) {
       write(out.writeByte(START).writeVar(m.view()), m.point()).writeVar(m.snapshotBytes());
     } else if (message instanceof Invite m) {
-      out.writeByte(INVITE).writeVar(m.view());
+      out.writeByte(INVITE).writeVar(m.view()).writeBoolean(m.slow());
+    } else if (message instanceof Ping m) {
+      out.writeByte(PING).writeVar(m.diskNanos());
+      out.writeVar(m.receiverNanos()).writeVar(m.otherNanos());
+    } else if (message instanceof Pong) {
+      out.writeByte(PONG);
     } else if (message instanceof Busy) {
       out.writeByte(BUSY);
     }
@@ -78,7 +87,9 @@ final class MessageCodec {
           case FOLLOW -> new Follow(number(in), points(in));
           case START -> new Start(number(in), point(in), number(in));
           case PROGRESS -> new Progress(number(in), number(in), in.readBoolean());
-          case INVITE -> new Invite(number(in));
+          case INVITE -> new Invite(number(in), in.readBoolean());
+          case PING -> new Ping(number(in), number(in), number(in));
+          case PONG -> new Pong();
           case BUSY -> new Busy();
           default -> throw new MalformedException("unknown kind of message");
         };

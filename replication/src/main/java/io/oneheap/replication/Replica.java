@@ -31,6 +31,7 @@ public final class Replica {
   private final Context context;
   private Member member;
   private boolean hasNodes;
+  private boolean saturated;
   private boolean closed;
 
   /**
@@ -121,7 +122,7 @@ public final class Replica {
    * returns its index. With no such mirror, or if this server is not active, nothing changes.
    */
   public OptionalInt handOver(IntPredicate acceptable) {
-    return member.handOver(acceptable);
+    return member.handOver(acceptable, false);
   }
 
   /** Begins to hand out a snapshot that reaches {@code position}. The caller closes it. */
@@ -147,7 +148,7 @@ public final class Replica {
   public void tick() {
     if (!closed) {
       context.timing().advance();
-      member.tick();
+      member.tick(saturated);
     }
   }
 
@@ -188,6 +189,11 @@ public final class Replica {
   /** Says how many nodes this server hears from, checked in or not. */
   public void reachableNodes(int count) {
     hasNodes = count > 0;
+  }
+
+  /** Says whether the owner's thread has all the work that it can do. */
+  public void setSaturated(boolean saturated) {
+    this.saturated = saturated;
   }
 
   /** Returns whether {@link #append} may be called. */

@@ -4,6 +4,7 @@ import io.oneheap.replication.Message.State;
 import io.oneheap.replication.Message.Vote;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * Decides when to stand for a view; safety does not rest on it. A server stands only if enough
@@ -53,6 +54,23 @@ final class Succession {
     boolean best =
         willing.size() == links.size() && willing.stream().noneMatch(link -> outranks(link, own));
     return best || timing.nowNanos() >= standNanos;
+  }
+
+  /** Says which server this one cannot go on without, if there is one. */
+  Optional<String> awaited(Stance own, List<Link> links) {
+    if (!own.adrift() || links.size() != 1) {
+      return Optional.empty();
+    }
+    Stance other = links.get(0).stance();
+    if (!other.adrift() || (own.good() && other.good())) {
+      return Optional.empty();
+    }
+    int missing = 3 - context.self() - links.get(0).peer(); // The three indexes add up to 3.
+    return Optional.of(
+        ("Waiting for server %s. A server that has just started cannot know that its disk is"
+                + " current until all three meet. Start the missing one, with an empty directory if"
+                + " its disk is lost.")
+            .formatted(context.servers().get(missing)));
   }
 
   private boolean outranks(Link link, State own) {

@@ -15,10 +15,10 @@ final class Switchover {
   private final long startNanos;
   private boolean invited;
 
-  Switchover(Timing timing, Feed successor, long view, long logEnd) {
+  Switchover(Timing timing, Feed successor, Invite invite, long logEnd) {
     this.timing = timing;
     this.successor = successor;
-    this.invite = new Invite(view);
+    this.invite = invite;
     this.logEnd = logEnd;
     this.startNanos = timing.nowNanos();
   }

@@ -39,6 +39,11 @@ final class Timing {
     return nowNanos;
   }
 
+  /** Returns the clock as last read, with this replica's pauses left in. */
+  long clockNanos() {
+    return lastReadNanos;
+  }
+
   long since(long earlierNanos) {
     return nowNanos - earlierNanos;
   }

@@ -26,6 +26,7 @@ final class Loop implements Executor, AutoCloseable {
   private final Security security;
   private final LinkFailures failures = new LinkFailures();
   private final Pulse pulse = new Pulse();
+  private final Saturation saturation = new Saturation();
 
   /** Null except while it runs and is sound. */
   private @Nullable ServerCore core;
@@ -101,6 +102,7 @@ final class Loop implements Executor, AutoCloseable {
     passing = false;
     long nowNanos = System.nanoTime();
     if (nowNanos - tickAtNanos >= 0) {
+      driven.setSaturated(saturation.test(nowNanos));
       driven.tick();
       tickAtNanos = nowNanos + ServerCore.TICK_NANOS;
     }

@@ -192,6 +192,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     return meters.vitals(status(), replica.status(), active == null ? 0 : replica.unsavedBytes());
   }
 
+  /** Says whether the owner's thread has all the work that it can do. */
+  void setSaturated(boolean saturated) {
+    replica.setSaturated(saturated);
+  }
+
   /** Adds to the status what only the owner knows. */
   void alsoWarnOf(Supplier<List<String>> warnings) {
     otherWarnings = warnings;

@@ -89,6 +89,7 @@ class ConfigurationTest {
           servers = a              | "a" is not an address
           servers =                | It has no value
           capacity = lots          | "lots" is not a size
+          capacity = 30            | "30" is not a size with a unit
           timeout = 30             | "30" is not a duration
           allow.plaintext = maybe  | neither true nor false
           INDEX = 1                | also set in

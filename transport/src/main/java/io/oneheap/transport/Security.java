@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.UnknownHostException;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
 import java.security.cert.CertificateException;
@@ -156,9 +157,35 @@ public final class Security {
     return new InetSocketAddress(address.host(), address.port());
   }
 
-  /** Opens a blocking socket to a server. Pass what it throws later to {@link #explain}. */
+  /** Returns every address of a name, or the name alone if it does not resolve. */
+  static List<InetSocketAddress> resolveAll(Address address) {
+    try {
+      return Arrays.stream(InetAddress.getAllByName(address.host()))
+          .map(one -> new InetSocketAddress(one, address.port()))
+          .toList();
+    } catch (UnknownHostException e) {
+      return List.of(InetSocketAddress.createUnresolved(address.host(), address.port()));
+    }
+  }
+
+  /**
+   * Opens a blocking socket to the first of a server's addresses that answers. Pass what it throws
+   * later to {@link #explain}.
+   */
   public Socket connect(Address server, int timeoutMillis) throws IOException {
-    InetSocketAddress address = resolve(server);
+    List<InetSocketAddress> addresses = resolveAll(server);
+    for (int i = 0; ; i++) {
+      try {
+        return connect(addresses.get(i), timeoutMillis);
+      } catch (IOException e) {
+        if (i == addresses.size() - 1 || e instanceof SSLException) {
+          throw e;
+        }
+      }
+    }
+  }
+
+  private Socket connect(InetSocketAddress address, int timeoutMillis) throws IOException {
     String refusal = refusal(address);
     if (refusal != null) {
       throw new IOException(refusal);

@@ -3,7 +3,6 @@ package io.oneheap.transport;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
-import io.netty.channel.ChannelException;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -18,6 +17,7 @@ import io.oneheap.protocol.net.Party;
 import java.io.IOException;
 import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
+import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
@@ -31,7 +31,6 @@ import org.jspecify.annotations.Nullable;
 final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     implements Connection, TlsLayer.Owner {
   private static final System.Logger LOG = System.getLogger(SocketConnection.class.getName());
-  private static final int CONNECT_MILLIS = 2_000;
   private static final int LINGER_MILLIS = 2_000;
 
   private final EventLoop loop;
@@ -46,6 +45,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   private @Nullable TlsLayer tls;
   private volatile @Nullable Sender sender;
   private @Nullable NioSocketChannel channel;
+  private @Nullable Dialler dialler;
   private boolean ended;
 
   /** The socket is written by tasks given to {@code writer}, on any thread. */
@@ -70,7 +70,6 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   private void attach(NioSocketChannel socket, boolean dialled) {
     channel = socket;
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
-    socket.config().setConnectTimeoutMillis(CONNECT_MILLIS);
     socket
         .config()
         .setRecvByteBufAllocator(
@@ -93,37 +92,26 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     host = address.toString();
     Runnable lookUp =
         () -> {
-          InetSocketAddress resolved = Security.resolve(address);
+          List<InetSocketAddress> resolved = Security.resolveAll(address);
           later(loop, () -> connect(resolved));
         };
     later(resolver, lookUp);
   }
 
-  private void connect(InetSocketAddress address) {
-    String refusal =
-        address.isUnresolved() ? "its name does not resolve" : security.refusal(address);
-    if (refusal != null) {
-      fail(refusal);
+  private void connect(List<InetSocketAddress> addresses) {
+    InetSocketAddress first = addresses.get(0);
+    List<InetSocketAddress> allowed =
+        addresses.stream().filter(address -> security.refusal(address) == null).toList();
+    if (first.isUnresolved()) {
+      fail("its name does not resolve");
+    } else if (allowed.isEmpty()) {
+      fail(Objects.requireNonNull(security.refusal(first)));
     }
     if (closing) {
       end();
-      return;
-    }
-    try {
-      NioSocketChannel socket = new NioSocketChannel();
-      attach(socket, true);
-      loop.register(socket);
-      socket
-          .connect(address)
-          .addListener(
-              connected -> {
-                if (!connected.isSuccess()) {
-                  close();
-                }
-              });
-    } catch (ChannelException e) {
-      LOG.log(Level.WARNING, "Cannot open a socket", e);
-      end();
+    } else {
+      dialler = new Dialler(loop, allowed, socket -> attach(socket, true), this::close);
+      dialler.tryNext();
     }
   }
 
@@ -190,6 +178,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     }
     ended = true;
     closing = true;
+    if (dialler != null) {
+      dialler.stop();
+    }
     NioSocketChannel socket = channel;
     Sender open = sender;
     if (open != null) {

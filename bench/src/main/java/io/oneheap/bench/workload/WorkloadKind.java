@@ -40,7 +40,9 @@ public enum WorkloadKind {
 
   /** The JVM options that the workload needs on its nodes. */
   public List<String> nodeOptions(Scale scale) {
-    return this == SPILL ? List.of("-Doneheap.cache.size=" + Spill.cacheBytes(scale)) : List.of();
+    return this == SPILL
+        ? List.of("-Doneheap.cache.size=" + Spill.cacheBytes(scale) + "b")
+        : List.of();
   }
 
   public Workload open(Heap heap, Scale scale) {

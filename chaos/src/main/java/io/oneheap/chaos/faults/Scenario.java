@@ -2,6 +2,7 @@ package io.oneheap.chaos.faults;
 
 import io.oneheap.chaos.faults.Strike.Direction;
 import io.oneheap.cluster.LocalServer;
+import java.time.Duration;
 import java.util.List;
 
 /**
@@ -12,6 +13,8 @@ public enum Scenario {
   ACTIVE_KILLED,
   ACTIVE_FROZEN,
   ACTIVE_ISOLATED,
+  ACTIVE_STARVED,
+  ACTIVE_LINKS_STALL,
   MIRROR_LOST,
   SERVER_RESTARTED,
   SERVERS_CUT,
@@ -33,6 +36,7 @@ public enum Scenario {
   STORM;
 
   private static final int PAST_LEASE_MILLIS = 4500;
+  private static final Duration PAST_HAND_OVER = Duration.ofSeconds(6);
 
   void play(Strike strike) {
     switch (this) {
@@ -45,18 +49,15 @@ public enum Scenario {
         strike.pause(300, PAST_LEASE_MILLIS);
       }
       case ACTIVE_ISOLATED -> isolateActive(strike);
+      case ACTIVE_STARVED -> strike.starve(strike.active, PAST_HAND_OVER);
+      case ACTIVE_LINKS_STALL -> strike.stallLinks(strike.active, PAST_HAND_OVER);
       case MIRROR_LOST -> {
         killOrFreeze(strike, strike.mirror);
         strike.pause(300, 2000);
       }
       case SERVER_RESTARTED -> strike.stop(strike.anyOf(strike.servers()));
       case SERVERS_CUT -> cutServers(strike);
-      case LAGGING_MIRROR_OUTLIVES_ACTIVE -> {
-        strike.cutBothWays(strike.active, strike.mirror);
-        strike.pause(200, 1500);
-        strike.kill(strike.active);
-        strike.pause(500, 1500);
-      }
+      case LAGGING_MIRROR_OUTLIVES_ACTIVE -> killActiveWhileMirrorLags(strike);
       case TWO_FAILOVERS -> failOverTwice(strike);
       case DISK_WIPED -> strike.wipe(strike.anyOf(strike.servers()));
       case DISK_ROLLED_BACK -> strike.rollBack(strike.anyOf(strike.servers()));
@@ -130,6 +131,13 @@ public enum Scenario {
       default -> strike.cutBothWays(one, strike.mirror);
     }
     strike.pause(1500, PAST_LEASE_MILLIS);
+  }
+
+  private static void killActiveWhileMirrorLags(Strike strike) {
+    strike.cutBothWays(strike.active, strike.mirror);
+    strike.pause(200, 1500);
+    strike.kill(strike.active);
+    strike.pause(500, 1500);
   }
 
   /** The second active dies while nodes check in, and perhaps before the first is back. */

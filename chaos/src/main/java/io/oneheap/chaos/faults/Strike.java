@@ -100,6 +100,31 @@ final class Strike {
     thaws.add(server::thaw);
   }
 
+  /** Lets a server run about a fifth of the time. */
+  void starve(LocalServer server, Duration length) {
+    steps.add("starve " + name(server));
+    interrupt(length, server::freeze, server::thaw);
+  }
+
+  /** Holds up all that a server sends again and again, as lost packets do. */
+  void stallLinks(LocalServer server, Duration length) {
+    steps.add("stall the links of " + name(server));
+    List<String> others = new ArrayList<>();
+    servers().forEach(other -> others.add(Stage.end(other)));
+    seats().forEach(seat -> others.add(seat.end()));
+    Runnable hold = () -> others.forEach(other -> stage.links.cut(Stage.end(server), other));
+    interrupt(length, hold, stage.links::heal);
+  }
+
+  private static void interrupt(Duration length, Runnable stop, Runnable resume) {
+    for (long end = System.nanoTime() + length.toNanos(); System.nanoTime() - end < 0; ) {
+      stop.run();
+      Await.sleep(Duration.ofMillis(160));
+      resume.run();
+      Await.sleep(Duration.ofMillis(40));
+    }
+  }
+
   void wipe(LocalServer server) {
     kill(server);
     steps.add("wipe its disk");

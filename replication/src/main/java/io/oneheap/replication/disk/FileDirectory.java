@@ -158,8 +158,8 @@ public final class FileDirectory implements Directory, Closeable {
   }
 
   @Override
-  public long freeBytes() throws IOException {
-    return Files.getFileStore(path).getUsableSpace();
+  public long freeBytes() {
+    return path.toFile().getUsableSpace(); // A FileStore would need a spare file descriptor.
   }
 
   @Override

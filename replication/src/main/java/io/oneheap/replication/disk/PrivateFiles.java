@@ -1,5 +1,7 @@
 package io.oneheap.replication.disk;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
+
 import java.io.IOException;
 import java.nio.file.FileAlreadyExistsException;
 import java.nio.file.FileSystemException;
@@ -14,6 +16,8 @@ import org.slf4j.LoggerFactory;
 /** Keeps files that may hold an application's data from other users. */
 public final class PrivateFiles {
   private static final Logger LOG = LoggerFactory.getLogger(PrivateFiles.class);
+  private static final String UID = "unix:uid";
+  private static final int ROOT = 0;
   private static final Set<PosixFilePermission> OWNER =
       PosixFilePermissions.fromString("rwx------");
 
@@ -22,11 +26,23 @@ public final class PrivateFiles {
   /** Makes an empty private file, or makes the one that is there private. */
   public static Path create(Path file) throws IOException {
     try {
-      return Files.createFile(
+      Files.createFile(
           file, PosixFilePermissions.asFileAttribute(PosixFilePermissions.fromString("rw-------")));
+      giveToOwnerOfDirectory(file);
+      return file;
     } catch (FileAlreadyExistsException e) {
       restrict(file);
       return file;
+    }
+  }
+
+  /** What root makes in a server's directory must be readable by that server. */
+  private static void giveToOwnerOfDirectory(Path file) throws IOException {
+    if (Files.getAttribute(file, UID, NOFOLLOW_LINKS).equals(ROOT)) {
+      Object owner = Files.getAttribute(file.toAbsolutePath().resolveSibling("."), UID);
+      if (!owner.equals(ROOT)) {
+        Files.setAttribute(file, UID, owner, NOFOLLOW_LINKS);
+      }
     }
   }
 

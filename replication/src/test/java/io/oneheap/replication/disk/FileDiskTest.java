@@ -2,7 +2,9 @@ package io.oneheap.replication.disk;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import io.oneheap.replication.DataDirectory;
 import io.oneheap.replication.disk.Disk.Lane;
 import java.io.EOFException;
 import java.io.IOException;
@@ -49,6 +51,21 @@ class FileDiskTest {
       assertThatThrownBy(() -> directory.force("a")).isInstanceOf(NoSuchFileException.class);
       assertThat(directory.freeBytes()).isPositive();
     }
+  }
+
+  @Test
+  void whatRootRecoversInAServersDirectoryBelongsToThatServer() throws IOException {
+    assumeTrue(Files.getAttribute(path, "unix:uid").equals(0), "Only root can give files away");
+    int server = 4321;
+    Files.setAttribute(path, "unix:uid", server);
+
+    try (FileDirectory directory = FileDirectory.open(path)) {
+      DataDirectory.createHeap(directory, 1);
+      DataDirectory.restartFromSurvivor(directory, 2);
+    }
+
+    assertThat(Files.getAttribute(path.resolve("identity"), "unix:uid")).isEqualTo(server);
+    assertThat(Files.getAttribute(path.resolve("lock"), "unix:uid")).isEqualTo(server);
   }
 
   @Test

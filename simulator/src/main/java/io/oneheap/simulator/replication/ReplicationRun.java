@@ -90,6 +90,7 @@ final class ReplicationRun {
         server -> during(() -> network.cutOneWay(server.host(), anyHost()), network::healAll),
         server -> during(() -> network.cutOneWay(anyHost(), server.host()), network::healAll),
         server -> network.resetAny(),
+        this::slowDown,
         server -> during(() -> network.setDelay(0, drawNanos() / 4), this::calmNetwork),
         server -> during(() -> server.disk.setLatency(0, drawNanos() / 4), () -> calmDisk(server)),
         server -> during(() -> server.disk.setStuck(true), () -> calmDisk(server)),
@@ -117,6 +118,28 @@ final class ReplicationRun {
     ToyServer other = world.pick(stripe.servers);
     world.pick(faults).accept(world.oneIn(3) ? stripe.active().orElse(other) : other);
     world.after(world.between(0, 2 * meanGapNanos), this::strike);
+  }
+
+  /** Lasts long enough for an active to hand over. */
+  private void slowDown(ToyServer server) {
+    switch (world.random().nextInt(3)) {
+      case 0 -> server.disk.setLatency(20 * MILLISECOND, 60 * MILLISECOND);
+      case 1 -> stripe.network.impair(server.host(), drawNanos() / 20, world.random().nextInt(6));
+      default -> {
+        if (server.isUp()) {
+          server.process().starve(drawNanos() / 4);
+        }
+      }
+    }
+    world.after(world.between(3 * SECOND, 6 * SECOND), () -> speedUp(server));
+  }
+
+  private void speedUp(ToyServer server) {
+    calmDisk(server);
+    stripe.network.repair(server.host());
+    if (server.isUp()) {
+      server.process().starve(0);
+    }
   }
 
   private void crash(ToyServer server) {
@@ -177,7 +200,7 @@ final class ReplicationRun {
     stripe.network.healAll();
     calmNetwork();
     for (ToyServer server : stripe.servers) {
-      calmDisk(server);
+      speedUp(server);
       server.setNodes(1);
       server.start();
       server.process().resume();

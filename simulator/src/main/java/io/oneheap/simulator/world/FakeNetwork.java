@@ -21,11 +21,16 @@ public final class FakeNetwork {
 
   record Port(FakeProcess process, Connection.Listener listener) {}
 
+  private record Impairment(long delayNanos, int lossPercent) {}
+
+  private static final long RETRANSMIT_NANOS = 200 * World.MILLISECOND;
+
   private final World world;
   private final Map<Address, Port> ports = new HashMap<>();
   private final Map<String, FakeProcess> processes = new HashMap<>();
   private final Set<String> unpowered = new HashSet<>();
   private final Set<Route> cuts = new HashSet<>();
+  private final Map<String, Impairment> impairments = new HashMap<>();
   private final Set<FakeSocket> sockets = new LinkedHashSet<>();
   private long minDelayNanos = 50 * World.MICROSECOND;
   private long maxDelayNanos = 500 * World.MICROSECOND;
@@ -53,6 +58,15 @@ public final class FakeNetwork {
   public void setDelay(long minNanos, long maxNanos) {
     minDelayNanos = minNanos;
     maxDelayNanos = maxNanos;
+  }
+
+  /** Delays all that a host sends, and makes some of it wait to be sent again, as if lost. */
+  public void impair(String host, long delayNanos, int lossPercent) {
+    impairments.put(host, new Impairment(delayNanos, lossPercent));
+  }
+
+  public void repair(String host) {
+    impairments.remove(host);
   }
 
   /** Holds whatever one host sends to another. The other way still works. */
@@ -95,8 +109,14 @@ public final class FakeNetwork {
     return !unpowered.contains(to) && (cuts.isEmpty() || !cuts.contains(new Route(from, to)));
   }
 
-  long drawDelayNanos() {
-    return world.between(minDelayNanos, maxDelayNanos);
+  long drawDelayNanos(String from) {
+    long nanos = world.between(minDelayNanos, maxDelayNanos);
+    Impairment impairment = impairments.get(from);
+    if (impairment == null) {
+      return nanos;
+    }
+    boolean lost = world.random().nextInt(100) < impairment.lossPercent;
+    return nanos + impairment.delayNanos + (lost ? RETRANSMIT_NANOS : 0);
   }
 
   @Nullable Port port(Address address) {

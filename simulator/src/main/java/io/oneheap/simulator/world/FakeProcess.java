@@ -32,6 +32,7 @@ public final class FakeProcess implements Executor {
   private boolean alive = true;
   private boolean paused;
   private boolean passQueued;
+  private long starvedPeriodNanos;
 
   /** Starts a process whose clock runs fast or slow by up to {@code maxDrift}, such as 0.01. */
   public FakeProcess(World world, String host, double maxDrift) {
@@ -97,6 +98,11 @@ public final class FakeProcess implements Executor {
     queuePass();
   }
 
+  /** Lets the process run only in the first fifth of each period, or always if that is 0. */
+  public void starve(long periodNanos) {
+    starvedPeriodNanos = periodNanos;
+  }
+
   /** Ends the process, if it is alive. */
   public void die(Death death) {
     if (alive) {
@@ -113,8 +119,13 @@ public final class FakeProcess implements Executor {
   private void queuePass() {
     if (!passQueued && !paused) {
       passQueued = true;
-      world.after(world.between(0, MAX_PASS_GAP_NANOS), this::pass);
+      world.after(starvedNanos() + world.between(0, MAX_PASS_GAP_NANOS), this::pass);
     }
+  }
+
+  private long starvedNanos() {
+    long intoNanos = starvedPeriodNanos == 0 ? 0 : world.nowNanos() % starvedPeriodNanos;
+    return intoNanos <= starvedPeriodNanos / 5 ? 0 : starvedPeriodNanos - intoNanos;
   }
 
   private void pass() {

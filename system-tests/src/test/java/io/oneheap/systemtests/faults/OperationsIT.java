@@ -151,6 +151,24 @@ class OperationsIT {
     assertThat(traffic.stop()).isPositive();
   }
 
+  @Test
+  void tokensGoOnRisingAfterRecoveringFromASurvivorThatMissedTheLastView() {
+    TestNode node = cluster.node();
+    node.run(heap -> heap.root("ballast", Ballast::new));
+    LocalCluster servers = cluster.servers();
+    LocalServer survivor = servers.mirrors().get(0);
+    survivor.kill();
+    order("switchover").succeeded();
+    long lastToken = cluster.node().call(OperationsIT::token);
+
+    servers.killAll();
+    servers.restartFrom(survivor.index());
+    servers.startAll();
+    servers.awaitServing();
+
+    assertThat(cluster.node().<Long>call(OperationsIT::token)).isGreaterThan(lastToken);
+  }
+
   private static long token(Heap heap) {
     Ballast ballast = heap.root("ballast", () -> null);
     synchronized (ballast) {

@@ -38,7 +38,7 @@ class ChurnIT {
       new TestCluster(
           spec ->
               spec.withJvm(spec.jvm().plusOptions(Footprints.EXACT))
-                  .withArguments(i -> List.of("--capacity=" + CAPACITY_BYTES)));
+                  .withArguments(i -> List.of("--capacity=" + CAPACITY_BYTES + "b")));
 
   @Test
   void aSmallStoreKeepsTakingSessionsInBoundedMemoryAndDisk() throws IOException {

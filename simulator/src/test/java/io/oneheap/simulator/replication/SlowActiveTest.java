@@ -1,0 +1,140 @@
+package io.oneheap.simulator.replication;
+
+import static io.oneheap.simulator.world.World.MILLISECOND;
+import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.simulator.world.FakeProcess.Death;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** When a slow active hands over, and when it must not. Times are simulated. */
+class SlowActiveTest extends Story {
+  enum Fault {
+    DISK,
+    SHORT_PAUSES,
+    LONG_PAUSES,
+    LOSS,
+    DELAY
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSlowActiveHandsOverWithinFiveSecondsAndStaysAMirror(Fault fault) {
+    inflict(fault, a);
+
+    assertThat(awaitSuccessorOf(a)).isLessThan(5 * SECOND);
+    assertServiceIsUndisturbedFor(30 * SECOND);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSlowMirrorChangesNothing(Fault fault) {
+    inflict(fault, b);
+
+    assertServiceIsUndisturbedFor(30 * SECOND);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void noRoleMovesWhenAllThreeAreSlow(Fault fault) {
+    stripe.servers.forEach(server -> inflict(fault, server));
+
+    assertViewLasts(60 * SECOND);
+  }
+
+  @Test
+  void aSlowActiveStaysIfOnlyOneMirrorIsFaster() {
+    inflict(Fault.DISK, a);
+    inflict(Fault.DISK, b);
+    assertViewLasts(20 * SECOND);
+    b.stop(Death.KILL);
+    assertViewLasts(20 * SECOND);
+  }
+
+  @Test
+  void singleStallsAreForgiven() {
+    for (int i = 0; i < 10; i++) {
+      a.process().pause();
+      world.after(350 * MILLISECOND, a.process()::resume);
+      assertViewLasts(6 * SECOND);
+    }
+  }
+
+  @Test
+  void anActiveThatIsLateBecauseItIsFullyUsedStays() {
+    a.replica().setSaturated(true);
+    inflict(Fault.SHORT_PAUSES, a);
+
+    assertViewLasts(30 * SECOND);
+  }
+
+  @Test
+  void aLoadThatSlowsWhicheverServerIsActiveMovesTheRoleOnlyOnce() {
+    inflict(Fault.SHORT_PAUSES, a);
+    awaitSuccessorOf(a);
+    a.process().starve(0);
+    inflict(Fault.SHORT_PAUSES, active());
+
+    assertViewLasts(60 * SECOND);
+  }
+
+  @Test
+  void aSuccessorThatFallsSickLaterHandsOverInItsTurn() {
+    inflict(Fault.DELAY, a);
+    awaitSuccessorOf(a);
+    network.repair(a.host());
+    assertViewLasts(12 * SECOND);
+    ToyServer successor = active();
+    inflict(Fault.DISK, successor);
+
+    assertThat(awaitSuccessorOf(successor)).isLessThan(5 * SECOND);
+  }
+
+  // A starved dialer reads its peer's greeting and first state in one pass, as after a lost packet.
+  @Test
+  void aBusyActiveOffersNothingOnANewLinkBeforeItsOwnState() {
+    assertThat(a).isSameAs(stripe.servers.get(0));
+    a.replica().setSaturated(true);
+    stripe.maxAppendsPerTick = 20;
+    inflict(Fault.SHORT_PAUSES, a);
+    inflict(Fault.DELAY, c);
+    for (int i = 0; i < 20; i++) {
+      network.reset(a.host(), c.host());
+      world.runFor(SECOND);
+      assertThat(c.status().troubles()).isEmpty();
+    }
+  }
+
+  @Test
+  void withOneServerDeadAndAnotherRestartedBothSayWhatTheyWaitFor() {
+    b.stop(Death.KILL);
+    c.stop(Death.KILL);
+    c.start();
+    world.runFor(3 * SECOND);
+
+    String expected = "Waiting for server " + b.address;
+    assertThat(a.status().troubles()).singleElement().asString().startsWith(expected);
+    assertThat(c.status().troubles()).singleElement().asString().startsWith(expected);
+    b.disk.files().wipe();
+    b.start();
+    awaitHealth();
+  }
+
+  private void inflict(Fault fault, ToyServer server) {
+    switch (fault) {
+      case DISK -> server.disk.setLatency(40 * MILLISECOND, 50 * MILLISECOND);
+      case SHORT_PAUSES -> server.process().starve(100 * MILLISECOND);
+      case LONG_PAUSES -> server.process().starve(400 * MILLISECOND);
+      case LOSS -> network.impair(server.host(), 0, 5);
+      case DELAY -> network.impair(server.host(), 40 * MILLISECOND, 0);
+    }
+  }
+
+  private void assertViewLasts(long nanos) {
+    long view = active().replica().view();
+    world.runFor(nanos);
+    assertThat(active().replica().view()).isEqualTo(view);
+  }
+}
