@@ -36,6 +36,7 @@ final class Batches {
   private final Cache cache;
   private final Copies copies;
   private final Locks locks;
+  private final TaskMoments tasks;
   private final ArrayDeque<Pending> unacknowledged = new ArrayDeque<>();
   private final Set<Strand> waitingForRoom = new LinkedHashSet<>();
 
@@ -46,11 +47,12 @@ final class Batches {
   private long lastNumber;
   private long published;
 
-  Batches(StripeLink link, Cache cache, Copies copies, Locks locks) {
+  Batches(StripeLink link, Cache cache, Copies copies, Locks locks, TaskMoments tasks) {
     this.link = link;
     this.cache = cache;
     this.copies = copies;
     this.locks = locks;
+    this.tasks = tasks;
   }
 
   long published() {
@@ -218,7 +220,7 @@ final class Batches {
 
   private void create(Pending pending, boolean followed, long stamp) {
     for (Handle handle : pending.created()) {
-      copies.created(handle, followed, stamp, dependentsOf(pending));
+      copies.created(handle, followed, stamp, tasks.with(dependentsOf(pending), pending.batch()));
     }
   }
 
@@ -235,7 +237,7 @@ final class Batches {
     if (failure != null) {
       stopDependents(pending);
     }
-    List<Strand> dependents = dependentsOf(pending);
+    List<Strand> dependents = tasks.with(dependentsOf(pending), pending.batch());
     for (Handle handle : pending.edited()) {
       Overlays overlays = Objects.requireNonNull(handle.overlays);
       Edit edit = overlays.removeOldest();

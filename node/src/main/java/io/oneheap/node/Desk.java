@@ -186,6 +186,7 @@ final class Desk {
       failed = true; // So has the section, and the desk lets go of the lock next.
     }
     ended = null;
+    TaskOrder.dropped(strand);
     node.batches.dropDrafts(strand);
     (failed ? run.calls : run.declined).forEach(this::decline);
     List<Run.Call> leftOver = failed ? List.of() : run.leftOver();
@@ -203,6 +204,7 @@ final class Desk {
     if (!node.batches.publish(strand, run.answers)) {
       return false;
     }
+    sections.taskOrder.published(strand);
     node.locks.heirs().add(strand); // It goes on reading behind its own unsaved batch.
     unsettled.add(
         new Unsettled(Objects.requireNonNull(strand.dependencies.newestUnsettled()), run));

@@ -28,6 +28,7 @@ final class Incarnation implements ToNode {
   final Batches batches;
   final Scans scans;
   final Moments moments;
+  final TaskMoments taskMoments = new TaskMoments(this);
   final Sections sections;
   final Calls calls;
   final Desks desks;
@@ -53,7 +54,7 @@ final class Incarnation implements ToNode {
     Subscriptions subscriptions = new Subscriptions(link, environment.clock());
     copies = new Copies(link, cache, subscriptions, timeline, lease, this::versionFor);
     locks = new Locks(link, cache, environment.clock(), this::servesCalls);
-    batches = new Batches(link, cache, copies, locks);
+    batches = new Batches(link, cache, copies, locks, taskMoments);
     holdings = new Holdings(link, cache, environment.collector(), this::letGo);
     sections = new Sections(this, settings.timeLimit());
     moments = new Moments(link, cache, copies, timeline, lease, sections::fail);

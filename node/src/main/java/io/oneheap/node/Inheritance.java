@@ -24,6 +24,15 @@ final class Inheritance {
     add(handle, new Change(stamp, followed ? 0 : stamp, null, handle.copy));
   }
 
+  void copy(Inheritance other) {
+    clear();
+    if (other.changes != null) {
+      Long2ObjectOpenHashMap<List<Change>> copied = other.changes.clone();
+      copied.replaceAll((id, list) -> new ArrayList<>(list));
+      changes = copied;
+    }
+  }
+
   void clear() {
     changes = null;
   }

@@ -13,6 +13,9 @@ final class Moment {
   final long number;
   final Strand strand;
 
+  /** For a fork, the moment that it has joined. */
+  Moment origin = this;
+
   /** A snapshot has none until the stripe has answered. */
   long stamp;
 

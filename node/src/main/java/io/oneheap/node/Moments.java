@@ -177,7 +177,7 @@ final class Moments {
   void giveUp(Moment moment) {
     Strand strand = moment.strand;
     if (strand.isInSnapshot()) {
-      moment.spoiled = true;
+      moment.origin.spoiled = true;
       throw new MomentLostException();
     }
     restart(strand);

@@ -28,13 +28,16 @@ public final class Node implements AutoCloseable {
   private final CoreRunner runner;
   private final NodeCore core;
   private final IdBlocks ids = new IdBlocks(this);
+  private final Tasks tasks;
 
   @SuppressWarnings("ThreadLocalUsage") // A process has one node, apart from tests.
-  private final ThreadLocal<Strand> strands = ThreadLocal.withInitial(this::newStrand);
+  private final ThreadLocal<Strand> strands =
+      ThreadLocal.withInitial(() -> tasks().forStartedThread(newStrand()));
 
   private Node(NodeSettings settings) {
     runner = new CoreRunner(settings);
     core = runner.core();
+    tasks = new Tasks(runner, this::strand);
   }
 
   /** Joins the heap, or throws {@link HeapSetupException} if no server serves it in time. */
@@ -66,6 +69,10 @@ public final class Node implements AutoCloseable {
     Strand strand = runner.newStrand();
     strand.thread = Thread.currentThread();
     return strand;
+  }
+
+  public Tasks tasks() {
+    return tasks;
   }
 
   public Handle handle(long id) {
@@ -113,6 +120,12 @@ public final class Node implements AutoCloseable {
     return clean != null ? clean : runner.block(() -> core.read(strand, handle));
   }
 
+  /** Returns one slot of {@link #read}. A task then relies on no draft of the other slots. */
+  public @Nullable Object readSlot(Strand strand, Handle handle, int slot) {
+    Slots clean = strand.viewpoint().clean(handle);
+    return (clean != null ? clean : runner.block(() -> core.read(strand, handle, slot))).get(slot);
+  }
+
   /**
    * Returns an object's latest version, as read under its own read lock. A snapshot or a rendering
    * reads its moment instead.
@@ -145,9 +158,13 @@ public final class Node implements AutoCloseable {
       return version;
     }
     Handle lock = runner.call(locks);
+    if (strand.isTask() && runner.call(() -> strand.parents.keep(lock))) {
+      // An atomic body keeps the lock until it ends, and may be waiting for this task.
+      return read(strand, objects.apply(lock));
+    }
     acquire(strand, lock, Mode.READ);
     try {
-      return read(strand, objects.apply(lock));
+      return runner.block(() -> core.read(strand, objects.apply(lock), Parents.NO_SLOT));
     } finally {
       release(strand, lock);
     }

@@ -10,6 +10,7 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -56,13 +57,18 @@ public final class NodeCore {
 
   /** Returns one version of the object as this strand sees it. */
   public @Nullable Slots read(Strand strand, Handle handle) {
-    Slots base = readBeneathDraft(strand, handle);
+    return read(strand, handle, Parents.ANY_SLOT);
+  }
+
+  /** Does {@link #read(Strand, Handle)} for a caller that uses only one slot. */
+  @Nullable Slots read(Strand strand, Handle handle, int slot) {
+    Slots base = readBeneathDraft(strand, handle, slot);
     Edit draft = strand.drafts.get(handle);
     return base == null || draft == null ? base : draft.over(base);
   }
 
   public boolean set(Strand strand, Handle handle, int slot, @Nullable Object value) {
-    Edit draft = draft(strand, handle, slot + 1L);
+    Edit draft = draft(strand, handle, slot, slot + 1L);
     if (draft != null) {
       draft.set(slot, value);
     }
@@ -70,7 +76,8 @@ public final class NodeCore {
   }
 
   public boolean splice(Strand strand, Handle handle, int index, int removed, int inserted) {
-    Edit draft = draft(strand, handle, Math.max(removed, (long) index + inserted));
+    Edit draft =
+        draft(strand, handle, Parents.ANY_SLOT, Math.max(removed, (long) index + inserted));
     if (draft != null) {
       draft.splice(index, removed, inserted);
     }
@@ -233,6 +240,9 @@ public final class NodeCore {
    */
   public List<Handle> endAtomic(Strand strand, boolean keep) {
     node.batches.unmark(strand, keep);
+    if (!keep) {
+      TaskOrder.dropped(strand);
+    }
     strand.writes().unmark(keep);
     for (Strand.Hold hold : strand.allHolds()) { // It may have been taken after undone writes.
       hold.writesBefore = Math.min(hold.writesBefore, strand.writes().count());
@@ -293,9 +303,13 @@ public final class NodeCore {
     node.locks.request(handle, mode);
   }
 
-  /** Returns the buckets that the strand has written and not yet published. */
+  /** Returns the buckets of which the strand reads a draft. */
   public List<Handle> draftedBuckets(Strand strand) {
-    return strand.drafts.keySet().stream().filter(handle -> Ids.isBucket(handle.id())).toList();
+    return Stream.concat(Stream.of(strand), strand.parents.strands().stream())
+        .flatMap(writer -> writer.drafts.keySet().stream())
+        .filter(handle -> Ids.isBucket(handle.id()))
+        .distinct()
+        .toList();
   }
 
   /** Fails the rest of the strand's section, if it is in one, so that it publishes nothing more. */
@@ -336,6 +350,10 @@ public final class NodeCore {
         node.hotLocks.samples());
   }
 
+  TaskMoments taskMoments() {
+    return node.taskMoments;
+  }
+
   Occupants occupants() {
     return node.locks.occupants;
   }
@@ -346,6 +364,8 @@ public final class NodeCore {
 
   public void tick() {
     node.tick();
+    sections.taskOrder.tick();
+    node.taskMoments.tick();
   }
 
   public boolean isUnflushed() {
@@ -380,7 +400,8 @@ public final class NodeCore {
     node.stop();
   }
 
-  private @Nullable Slots readBeneathDraft(Strand strand, Handle handle) {
+  private @Nullable Slots readBeneathDraft(Strand strand, Handle handle, int slot) {
+    strand.parents.prepareToRead(handle);
     try {
       Slots version = sections.mayGoOn(strand) ? node.moments.read(strand, handle) : null;
       if (version == Slots.COLLECTED) {
@@ -389,14 +410,14 @@ public final class NodeCore {
       if (!sections.finish(strand, version != null)) {
         strand.fetched = null; // After a lapse it could be any age.
       }
-      return version;
+      return version == null ? null : strand.parents.over(handle, version, slot);
     } catch (HeapException | MomentLostException e) {
       cancel(strand, handle);
       throw e;
     }
   }
 
-  private @Nullable Edit draft(Strand strand, Handle handle, long slotsNeeded) {
+  private @Nullable Edit draft(Strand strand, Handle handle, int slot, long slotsNeeded) {
     if (!strand.holdsWriteLock() || strand.isInSnapshot()) {
       throw new UnlockedWriteException(
           strand.isInSnapshot()
@@ -407,7 +428,7 @@ public final class NodeCore {
     if (slotsNeeded > Limits.OBJECT_SLOTS) {
       throw sections.fail(strand, Failures.refused(Refusal.OBJECT_TOO_LARGE));
     }
-    Slots base = readBeneathDraft(strand, handle);
+    Slots base = readBeneathDraft(strand, handle, slot);
     if (base == null) {
       return null;
     }

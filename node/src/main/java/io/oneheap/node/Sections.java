@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Decides when a strand may go on, when its release is complete, and how its section fails. */
 final class Sections {
+  final TaskOrder taskOrder = new TaskOrder(this);
   private final Incarnation node;
   private final Duration timeLimit;
 
@@ -103,6 +104,10 @@ final class Sections {
     if (writes && refusal != null) {
       throw fail(strand, Failures.like(refusal));
     }
+    // A delegated call leaves no lock, and its arguments take effect like writes.
+    if ((writes || leaving == null) && !taskOrder.mayPublish(strand)) {
+      return false;
+    }
     if (writes && !node.batches.hasRoom(strand)) {
       return false;
     }
@@ -111,6 +116,9 @@ final class Sections {
     }
     if (writes && !node.batches.publish(strand)) {
       throw fail(strand, Failures.TOO_LARGE);
+    }
+    if (writes) {
+      taskOrder.published(strand);
     }
     strand.published = writes;
     return true;
@@ -194,12 +202,16 @@ final class Sections {
     node.stalls.done(strand);
     if (strand.holdCount() > 0) {
       strand.failure = failure;
+    } else if (strand.dependencies.failure() != null) {
+      // Only a task has dependencies with no lock. It is told once.
+      strand.dependencies = Dependencies.NONE;
     }
     return failure.get();
   }
 
   private void endIfLast(Strand strand) {
     if (strand.holdCount() == 0) {
+      TaskOrder.endSection(strand);
       node.batches.dropDrafts(strand);
       Batch newest = strand.dependencies.newestUnsettled();
       if (newest != null) {

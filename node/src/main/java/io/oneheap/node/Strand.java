@@ -59,6 +59,11 @@ public final class Strand {
 
   Dependencies dependencies = Dependencies.NONE;
 
+  final Parents parents = new Parents(this);
+
+  /** Set from when the section first hands over a task. */
+  @Nullable Parent asParent;
+
   /** The incarnation in which the section began; its locks are lost if that has ended. */
   long incarnation;
 
@@ -152,6 +157,11 @@ public final class Strand {
     return !marks.isEmpty();
   }
 
+  /** Returns whether the strand may be reading another's drafts. */
+  public boolean isTask() {
+    return parents.any(parent -> true);
+  }
+
   public Viewpoint viewpoint() {
     return viewpoint;
   }
@@ -186,6 +196,7 @@ public final class Strand {
         || draft == null
         || failure != null
         || isInSnapshot()
+        || asParent != null // Its tasks read the draft.
         || !holdsWriteLock()) {
       return false;
     }

@@ -110,6 +110,27 @@ public final class Viewpoint {
     return inRendering[0] || inSnapshot;
   }
 
+  /** Returns whether the thread is still reading that moment. Any thread may ask. */
+  boolean isIn(Moment shared) {
+    return isInMoment() && moment == shared;
+  }
+
+  /** Reads as another thread does in its moment, until {@link #leave}. */
+  void join(Viewpoint other, long otherStamp) {
+    inCall[0] = true;
+    inRendering[0] = other.inRendering[0];
+    inSnapshot = other.inSnapshot;
+    openedNanos = other.openedNanos;
+    stamp = otherStamp;
+  }
+
+  void leave() {
+    inCall[0] = false;
+    inRendering[0] = false;
+    inSnapshot = false;
+    close();
+  }
+
   void open(long nowNanos) {
     stamp = timeline.through();
     openedNanos = nowNanos;

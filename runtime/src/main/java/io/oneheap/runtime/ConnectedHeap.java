@@ -25,6 +25,7 @@ final class ConnectedHeap implements Heap {
     this.roots = new BucketTable(node, node.handle(Ids.ROOTS));
     this.types = new TypeTable(node);
     node.serveCalls(Delegation::serve);
+    TaskHooks.connect(node.tasks());
   }
 
   Node node() {

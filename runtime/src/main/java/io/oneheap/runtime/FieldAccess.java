@@ -112,7 +112,7 @@ public final class FieldAccess {
     if (handle.fieldSlots().length == 0) {
       handle.fieldSlots(layoutOf(handle).slots());
     }
-    return Shared.read(handle).get(handle.fieldSlots()[number]);
+    return Shared.node().readSlot(Shared.node().strand(), handle, handle.fieldSlots()[number]);
   }
 
   public static boolean getBoolean(Handle handle, int number) {

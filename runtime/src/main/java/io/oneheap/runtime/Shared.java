@@ -147,7 +147,10 @@ public final class Shared {
             + what
             + ": the object is shared, and this thread holds no shared lock."
             + HeldMonitors.current().describe()
-            + " Put the write in a synchronized block on a shared object.");
+            + (node().tasks().helpsWriter()
+                ? " A task does not inherit the locks of the thread that handed it over. Have the"
+                    + " task return a result for that thread to write."
+                : " Put the write in a synchronized block on a shared object."));
   }
 
   /** Tells whether a Java value goes into a slot as it is. */

@@ -148,7 +148,7 @@ public final class BucketTable {
 
   /** Outside an atomic body, each change is published as its lock is left. */
   private List<Handle> drafted(Strand strand) {
-    return strand.isAtomic() ? node.draftedBuckets(strand) : List.of();
+    return strand.isAtomic() || strand.isTask() ? node.draftedBuckets(strand) : List.of();
   }
 
   Slots read(Strand strand, long keyHash) {

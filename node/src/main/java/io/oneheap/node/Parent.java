@@ -1,0 +1,70 @@
+package io.oneheap.node;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A section that has handed over tasks. Until it ends, they read its drafts and dependencies as
+ * those are at the time, as threads of one JVM would.
+ */
+final class Parent {
+  /** The section's writes from one publication to the next, and what became of them. */
+  static final class Drafts {
+    private @Nullable Batch batch;
+    private boolean dropped;
+
+    /** For how many of the node's ticks a task has waited for these to be published. */
+    int ticksAwaited;
+
+    boolean isOpen() {
+      return batch == null && !dropped;
+    }
+
+    boolean isLost() {
+      return dropped || (batch != null && batch.failure() != null);
+    }
+
+    @Nullable Batch batch() {
+      return batch;
+    }
+  }
+
+  private final Runnable onEnd;
+  private volatile @Nullable Strand strand;
+  private Drafts drafts = new Drafts();
+  private int publications;
+
+  Parent(Strand strand, Runnable onEnd) {
+    this.strand = strand;
+    this.onEnd = onEnd;
+  }
+
+  /** Returns null once the section has ended. Any thread may call this. */
+  @Nullable Strand strand() {
+    return strand;
+  }
+
+  Drafts drafts() {
+    return drafts;
+  }
+
+  int publications() {
+    return publications;
+  }
+
+  void published(@Nullable Batch batch) {
+    drafts.batch = batch;
+    drafts = new Drafts();
+    publications++;
+  }
+
+  void dropped() {
+    drafts.dropped = true;
+    drafts = new Drafts();
+  }
+
+  void end() {
+    dropped();
+    strand = null;
+    onEnd.run();
+  }
+}
