@@ -17,17 +17,14 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class CoreRunnerTest {
   private static final Duration LIMIT = Duration.ofSeconds(10);
-
-  /** Longer than the time after which a node counts as quiet. */
-  private static final long PAUSE_MILLIS = 50;
 
   private final Turnstile mutex = new Turnstile();
 
@@ -64,10 +61,9 @@ class CoreRunnerTest {
         mutex.lock();
         try {
           mutex.mayGoOn = true;
-          while (!mutex.hasQueuedThread(caller) || caller.getState() != Thread.State.WAITING) {
-            TimeUnit.MILLISECONDS.sleep(1);
-          }
-          TimeUnit.MILLISECONDS.sleep(PAUSE_MILLIS); // Its first park may have returned at once.
+          assertThat(mutex.waitedFrom.get())
+              .as("the caller waits in order to send")
+              .contains("flush");
         } finally {
           mutex.unlock();
         }
@@ -87,13 +83,21 @@ class CoreRunnerTest {
     CoreRunner runner =
         new CoreRunner(
             new NodeSettings(List.of(address), 1 << 20, LIMIT, LIMIT, "node", Security.LOOPBACK));
-    Field field = CoreRunner.class.getDeclaredField("mutex");
-    field.setAccessible(true);
-    field.set(runner, mutex);
+    set(runner, "mutex", mutex);
     runner.run(runner.core()::tick);
     assertThat(runner.await(core -> core.statistics().bytesSent() > 0, LIMIT)).isTrue();
-    TimeUnit.MILLISECONDS.sleep(PAUSE_MILLIS);
+    runner.run(() -> set(runner, "sentAtNanos", System.nanoTime() - LIMIT.toNanos()));
     return runner;
+  }
+
+  private static void set(CoreRunner runner, String name, Object value) {
+    try {
+      Field field = CoreRunner.class.getDeclaredField(name);
+      field.setAccessible(true);
+      field.set(runner, value);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("CoreRunner has changed", e);
+    }
   }
 
   private static Address freeAddress() throws IOException {
@@ -106,11 +110,26 @@ class CoreRunnerTest {
   @SuppressWarnings("serial")
   private static final class Turnstile extends ReentrantLock {
     final CompletableFuture<Void> stopped = new CompletableFuture<>();
+
+    /** The methods that the thread was in when it next had to wait. */
+    final CompletableFuture<List<String>> waitedFrom = new CompletableFuture<>();
+
     volatile boolean mayGoOn;
     private volatile Thread target;
 
     void stopAfterNextUnlock() {
       target = Thread.currentThread();
+    }
+
+    @Override
+    public void lock() {
+      if (Thread.currentThread().equals(target) && stopped.isDone()) {
+        LockSupport.parkNanos(1); // This uses up the wake-up, as a sleep in the queue does.
+        waitedFrom.complete(
+            StackWalker.getInstance()
+                .walk(frames -> frames.map(StackWalker.StackFrame::getMethodName).toList()));
+      }
+      super.lock();
     }
 
     @Override

@@ -7,6 +7,7 @@ import java.lang.reflect.Method;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import org.junit.platform.commons.support.ReflectionSupport;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
@@ -18,6 +19,7 @@ import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Loads a second copy of the product and the simulator, in which some calls are replaced by
@@ -29,6 +31,9 @@ final class Sabotage extends ClassLoader {
 
   /** The result of a callee that has none. */
   static final Object NOTHING = "nothing";
+
+  /** The result that is the callee's own argument at this place. */
+  record Argument(int index) {}
 
   private static final String PRODUCT = "io.oneheap.";
 
@@ -65,6 +70,15 @@ final class Sabotage extends ClassLoader {
     throw new AssertionError("No seed broke " + promise + ". Other failures: " + others);
   }
 
+  /** Runs one scripted scenario, and throws what it throws. */
+  void play(Class<? extends Story> stories, String scenario) throws ClassNotFoundException {
+    Class<?> type = loadClass(stories.getName());
+    Object story = ReflectionSupport.newInstance(type);
+    for (String step : List.of("beginPlainly", scenario, "audit")) {
+      ReflectionSupport.invokeMethod(ReflectionSupport.findMethod(type, step).orElseThrow(), story);
+    }
+  }
+
   @Override
   protected Class<?> loadClass(String name, boolean resolve) throws ClassNotFoundException {
     // SLF4J has a provider of its own for each copy of the simulator.
@@ -98,7 +112,7 @@ final class Sabotage extends ClassLoader {
         if (method.name.equals(cut.method)
             && instruction instanceof MethodInsnNode call
             && call.name.equals(cut.callee)) {
-          method.instructions.insertBefore(call, standIn(call, cut.result));
+          method.instructions.insertBefore(call, standIn(call, cut.result, method.maxLocals));
           method.instructions.remove(call);
           calls++;
         }
@@ -112,16 +126,21 @@ final class Sabotage extends ClassLoader {
     return writer.toByteArray();
   }
 
-  private static InsnList standIn(MethodInsnNode call, Object result) {
+  private static InsnList standIn(MethodInsnNode call, Object result, int spareLocal) {
     InsnList code = new InsnList();
     Type[] arguments = Type.getArgumentTypes(call.desc);
     for (int i = arguments.length - 1; i >= 0; i--) {
-      code.add(new InsnNode(arguments[i].getSize() == 2 ? Opcodes.POP2 : Opcodes.POP));
+      code.add(
+          result.equals(new Argument(i))
+              ? new VarInsnNode(arguments[i].getOpcode(Opcodes.ISTORE), spareLocal)
+              : new InsnNode(arguments[i].getSize() == 2 ? Opcodes.POP2 : Opcodes.POP));
     }
     if (call.getOpcode() != Opcodes.INVOKESTATIC) {
       code.add(new InsnNode(Opcodes.POP));
     }
-    if (result != NOTHING) {
+    if (result instanceof Argument kept) {
+      code.add(new VarInsnNode(arguments[kept.index].getOpcode(Opcodes.ILOAD), spareLocal));
+    } else if (result != NOTHING) {
       code.add(new LdcInsnNode(result));
     }
     return code;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import org.junit.jupiter.api.Test;
 
-/** Switches off one safeguard at a time, and sees that the random runs catch it. */
+/** Switches off one safeguard at a time, and sees that the random runs or a script catch it. */
 class SabotageTest {
   /** Far more than any cut needs, since every change to the cores deals the seeds afresh. */
   private static final int SEEDS = 1000;
@@ -57,8 +57,26 @@ class SabotageTest {
 
   @Test
   void withoutSkippingWhatACopyHasAPatchRepeatsASplice() throws Exception {
-    assertBreaks(
-        Promise.APPLIED_ONCE, new Sabotage.Cut("node.Copies", "onPatch", "skipThrough", 0L));
+    Sabotage sabotage =
+        new Sabotage(
+            new Sabotage.Cut("node.Copies", "onPatch", "skipThrough", new Sabotage.Argument(1)));
+    assertThatThrownBy(
+            () ->
+                sabotage.play(
+                    SafeguardScenariosTest.class,
+                    "aPatchSkipsTheSpliceThatItsReceiverMadeSinceItAsked"))
+        .hasMessageContaining(Promise.APPLIED_ONCE.name());
+  }
+
+  @Test
+  void withoutTheLeaseCheckALockFreeReadIsStale() throws Exception {
+    Sabotage sabotage = new Sabotage(new Sabotage.Cut("node.Viewpoint", "limit", "isValid", true));
+    assertThatThrownBy(
+            () ->
+                sabotage.play(
+                    SafeguardScenariosTest.class,
+                    "aNodeThatWakesPastItsLeaseDoesNotRepeatALockFreeRead"))
+        .hasMessageContaining("the version from before the pause");
   }
 
   @Test
