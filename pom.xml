@@ -36,6 +36,7 @@
     <module>junit</module>
     <module>spring-boot-starter</module>
     <module>web-shop</module>
+    <module>stress-tests</module>
     <module>system-tests</module>
     <module>compatibility-tests</module>
   </modules>
