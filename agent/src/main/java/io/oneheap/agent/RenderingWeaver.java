@@ -10,7 +10,8 @@ import org.objectweb.asm.tree.MethodNode;
 
 /** Puts a {@link Bracket} around the methods with which Jackson and Gson write an object out. */
 final class RenderingWeaver {
-  private static final Set<String> JACKSON = Set.of("serializeValue", "serializePolymorphic");
+  private static final Set<String> JACKSON =
+      Set.of("serializeValue", "serializePolymorphic", "valueToTree");
 
   /** Every rendering goes through these methods. A shaded copy's name ends in the same way. */
   private static final Map<String, Set<String>> METHODS_BY_ENDING =

@@ -1,0 +1,294 @@
+package io.oneheap.systemtests.calls;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.gson.Gson;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonPrimitive;
+import com.google.gson.JsonSerializer;
+import io.oneheap.Heap;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.unwoven.Dozer;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.ObjectInputStream;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import tools.jackson.databind.json.JsonMapper;
+
+/** A seat is sold while a reader is between its read of the free seats and its read of the sold. */
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class OneMomentIT {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+
+  private static final List<Integer> BEFORE_THE_SALE = List.of(100, 0);
+  private static final List<Integer> SOLD_IS_NEW = List.of(100, 1);
+
+  private static TestNode reader;
+  private static TestNode other;
+
+  /** Gives text that has the two counts in it. */
+  interface Read extends Serializable {
+    String of(Shop shop) throws Exception;
+  }
+
+  interface Action {
+    void run(Shop shop) throws Exception;
+  }
+
+  /** The stock, and collections of its parts. */
+  static class Shop {
+    final Stock stock = new Stock();
+    final List<Object> list = new ArrayList<>(List.of(stock.free, stock.gap, stock.sold));
+    final List<Object> linked = new LinkedList<>(list);
+    final List<Object> copying = new CopyOnWriteArrayList<>(list);
+    final Collection<Object> deque = new ArrayDeque<>(list);
+    final Map<String, Object> sorted =
+        new TreeMap<>(Map.of("a", stock.free, "b", stock.gap, "c", stock.sold));
+    final Map<String, Object> map = new LinkedHashMap<>(sorted);
+    final Unrelated unrelated = new Unrelated();
+  }
+
+  static class Unrelated {
+    volatile boolean flag;
+
+    synchronized void enter() {}
+  }
+
+  enum Reading {
+    GETTER(shop -> shop.stock.counts()),
+    TO_STRING(shop -> shop.stock.toString()),
+    DEFAULT_METHOD(shop -> shop.stock.summary()),
+    INNER_CLASS(shop -> shop.stock.new Report().text()),
+    CALLBACK(shop -> shop.stock.during(() -> Stock.describe(shop.stock))),
+    LIST(shop -> shop.list.toString()),
+    SUBLIST(shop -> shop.list.subList(0, 3).toString()),
+    LINKED_LIST(shop -> shop.linked.toString()),
+    COPY_ON_WRITE_LIST(shop -> shop.copying.toString()),
+    DEQUE(shop -> shop.deque.toString()),
+    MAP(shop -> shop.map.toString()),
+    SORTED_MAP_VIEW(shop -> ((TreeMap<String, Object>) shop.sorted).headMap("z").toString()),
+    MAP_ENTRIES(shop -> shop.map.entrySet().toString()),
+    FOR_EACH(shop -> byForEach(shop.list)),
+    FOR_EACH_VALUE(shop -> byForEach(shop.map.values())),
+    STREAM(shop -> shop.list.stream().map(Object::toString).collect(joining(" "))),
+    SHORT_STREAM(shop -> texts(shop.deque.stream().limit(3)).collect(joining(" "))),
+    SORTED_STREAM(
+        shop -> texts(shop.map.values().stream().sorted((x, y) -> 0)).toList().toString()),
+    JACKSON_2(shop -> new ObjectMapper().writeValueAsString(shop.stock)),
+    JACKSON_2_WRITER(
+        shop -> new ObjectMapper().writerFor(Stock.class).writeValueAsString(shop.stock)),
+    JACKSON_2_TREE(shop -> new ObjectMapper().valueToTree(shop.stock).toString()),
+    JACKSON_2_UNSHARED_HOLDER(shop -> new ObjectMapper().writeValueAsString(shop.list.toArray())),
+    JACKSON_3(shop -> new JsonMapper().writeValueAsString(shop.stock)),
+    JACKSON_3_TREE(shop -> new JsonMapper().valueToTree(shop.stock).toString()),
+    GSON(shop -> gson().toJson(shop.stock)),
+    GSON_TREE(shop -> gson().toJsonTree(shop.stock).toString()),
+    GSON_ADAPTER(shop -> gson().getAdapter(Stock.class).toJson(shop.stock)),
+    SERIALIZATION(shop -> bySerialization(shop.stock));
+
+    final Read read;
+
+    Reading(Read read) {
+      this.read = read;
+    }
+  }
+
+  enum Renewal {
+    SLEEP(shop -> Thread.sleep(1)),
+    SLEEP_BY_UNIT(shop -> TimeUnit.MILLISECONDS.sleep(1)),
+    SLEEP_IN_A_LIBRARY(shop -> Dozer.doze()),
+    SPIN(shop -> Thread.onSpinWait()),
+    PARK(shop -> LockSupport.parkNanos(1)),
+    LATCH(shop -> new CountDownLatch(0).await()),
+    QUEUE(shop -> new LinkedBlockingQueue<>().poll(1, TimeUnit.NANOSECONDS)),
+    FUTURE(shop -> CompletableFuture.completedFuture(1).join()),
+    LOCAL_MONITOR(shop -> new Unrelated().enter()),
+    LOCAL_LOCK(shop -> new ReentrantLock().lock()),
+    LOCAL_VOLATILE(shop -> assertThat(new Unrelated().flag).isFalse()),
+    LOCAL_ATOMIC(shop -> new AtomicInteger().incrementAndGet()),
+    SHARED_MONITOR(shop -> shop.unrelated.enter()),
+    SHARED_VOLATILE(shop -> assertThat(shop.unrelated.flag).isFalse());
+
+    final Action action;
+
+    Renewal(Action action) {
+      this.action = action;
+    }
+  }
+
+  @BeforeAll
+  static void startNodes() {
+    reader = CLUSTER.node();
+    other = CLUSTER.node();
+  }
+
+  @Test
+  void readsOutsideAnyCallShowTheSaleBetweenThem() {
+    assertThat(whileSelling(other, shop -> Stock.describe(shop.stock))).isEqualTo(SOLD_IS_NEW);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallDoesNotShowPartOfAnotherNodesBatch(Reading reading) {
+    assertThat(whileSelling(other, reading.read)).isEqualTo(BEFORE_THE_SALE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallDoesNotShowPartOfItsOwnNodesBatch(Reading reading) {
+    assertThat(whileSelling(reader, reading.read)).isEqualTo(BEFORE_THE_SALE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallUnderAnUnrelatedLockDoesNotShowPartOfABatch(Reading reading) {
+    Read locked =
+        shop -> {
+          synchronized (shop.unrelated) {
+            return reading.read.of(shop);
+          }
+        };
+    assertThat(whileSelling(other, locked)).isEqualTo(BEFORE_THE_SALE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallThatWaitsOrSynchronizesSeesNewValues(Renewal renewal) {
+    Read read = shop -> shop.stock.during(() -> around(shop, renewal.action));
+    assertThat(whileSelling(other, read)).isEqualTo(SOLD_IS_NEW);
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SHARED_MONITOR")
+  void aRenderingKeepsItsMomentThroughAWait(Renewal renewal) {
+    Read read =
+        shop -> {
+          JsonSerializer<Shop> serializer =
+              (same, type, context) -> new JsonPrimitive(around(same, renewal.action));
+          return new GsonBuilder()
+              .registerTypeAdapter(Shop.class, serializer)
+              .create()
+              .toJson(shop);
+        };
+    assertThat(whileSelling(other, read)).isEqualTo(BEFORE_THE_SALE);
+  }
+
+  @Test
+  void aCallOrARenderingThatThrowsEndsItsMoment() {
+    Read read =
+        shop -> {
+          assertThatThrownBy(() -> shop.stock.during(() -> 1 / shop.stock.sold.value));
+          assertThatThrownBy(() -> shop.list.remove(3));
+          assertThatThrownBy(() -> shop.list.stream().map(Stock.class::cast).toList());
+          assertThatThrownBy(() -> new ObjectMapper().writeValueAsString(new Object()));
+          assertThatThrownBy(
+              () -> new ObjectOutputStream(new ByteArrayOutputStream()).writeObject(shop));
+          return Stock.describe(shop.stock);
+        };
+    assertThat(whileSelling(other, read)).isEqualTo(SOLD_IS_NEW);
+  }
+
+  /** On one JVM such a loop need never end. Here its moment gets too old. */
+  @Test
+  void aCallThatPollsWithNoPauseSeesNewValuesInTheEnd() {
+    Read read =
+        shop ->
+            shop.stock.during(
+                () -> {
+                  String free = shop.stock.free.value + Gap.cross();
+                  int sold;
+                  do {
+                    sold = shop.stock.sold.value;
+                  } while (sold == 0);
+                  return free + " " + sold;
+                });
+    assertThat(whileSelling(other, read)).isEqualTo(SOLD_IS_NEW);
+  }
+
+  /** Returns the numbers that the reader saw. The sale has reached its node before it goes on. */
+  private static List<Integer> whileSelling(TestNode seller, Read read) {
+    String name = UUID.randomUUID().toString();
+    seller.run(heap -> shop(heap, name).stock.soldNow());
+    var text = reader.submit(heap -> read.of(shop(heap, name)));
+    reader.run(heap -> Gap.awaitReader());
+    try {
+      seller.run(heap -> shop(heap, name).stock.sell());
+      assertThat(reader.<Integer>call(heap -> shop(heap, name).stock.soldNow())).isEqualTo(1);
+    } finally {
+      reader.run(heap -> Gap.open());
+    }
+    return Arrays.stream(text.get().split("\\D+"))
+        .filter(part -> !part.isEmpty())
+        .map(Integer::valueOf)
+        .toList();
+  }
+
+  private static Shop shop(Heap heap, String name) {
+    return heap.root(name, Shop::new);
+  }
+
+  private static String around(Shop shop, Action action) {
+    String free = shop.stock.free.value + Gap.cross();
+    try {
+      action.run(shop);
+    } catch (Exception e) {
+      throw new AssertionError(e);
+    }
+    return free + " " + shop.stock.sold.value;
+  }
+
+  private static Stream<String> texts(Stream<Object> parts) {
+    return parts.map(Object::toString);
+  }
+
+  private static String byForEach(Collection<Object> parts) {
+    StringBuilder text = new StringBuilder();
+    parts.forEach(part -> text.append(part).append(' '));
+    return text.toString();
+  }
+
+  private static Gson gson() {
+    JsonSerializer<Gap> serializer = (gap, type, context) -> new JsonPrimitive(Gap.cross());
+    return new GsonBuilder().registerTypeAdapter(Gap.class, serializer).create();
+  }
+
+  private static String bySerialization(Stock stock) throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ObjectOutputStream out = new ObjectOutputStream(bytes)) {
+      out.writeObject(stock);
+    }
+    Stock copy =
+        (Stock) new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
+    return copy.free + " " + copy.sold;
+  }
+}
