@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
-import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import java.io.ByteArrayInputStream;
 import java.io.PipedInputStream;
@@ -18,14 +17,11 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.IntConsumer;
-import java.util.function.IntSupplier;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -40,12 +36,14 @@ class RacesIT extends TwoNodes {
         .on(
             alice,
             root -> {
+              Races races = new Races(root);
               for (int round = 0; round < ROUNDS; round++) {
                 int[] ints = new int[1 + round];
-                race(root, ints, value -> ints[0] = value, () -> ints[0]);
+                races.run(ints, value -> ints[0] = value, () -> ints[0]);
                 Integer[] boxes = {0};
-                race(root, boxes, value -> Arrays.fill(boxes, value), () -> boxes[0]);
+                races.run(boxes, value -> Arrays.fill(boxes, value), () -> boxes[0]);
               }
+              races.assertEnoughHappened();
             });
   }
 
@@ -80,15 +78,17 @@ class RacesIT extends TwoNodes {
         .on(
             alice,
             root -> {
+              Races races = new Races(root);
               for (int round = 0; round < ROUNDS; round++) {
                 List<Integer> list = new ArrayList<>(List.of(0));
-                race(root, list, value -> list.set(0, value), () -> list.get(0));
+                races.run(list, value -> list.set(0, value), () -> list.get(0));
                 Map<String, Integer> map = new HashMap<>(Map.of("a", 0));
-                race(root, map, value -> map.put("a", value), () -> map.getOrDefault("a", -1));
+                races.run(map, value -> map.put("a", value), () -> map.getOrDefault("a", -1));
                 List<Integer> whole = new ArrayList<>(List.of(0));
                 List<Integer> part = whole.subList(0, 1);
-                race(root, whole, value -> part.set(0, value), () -> whole.get(0));
+                races.run(whole, value -> part.set(0, value), () -> whole.get(0));
               }
+              races.assertEnoughHappened();
             });
   }
 
@@ -167,10 +167,12 @@ class RacesIT extends TwoNodes {
         .on(
             alice,
             root -> {
+              Races races = new Races(root);
               for (int round = 0; round < ROUNDS; round++) {
                 AtomicInteger atomic = new AtomicInteger();
-                race(root, atomic, atomic::lazySet, atomic::get);
+                races.run(atomic, atomic::lazySet, atomic::get);
               }
+              races.assertEnoughHappened();
             });
   }
 
@@ -182,10 +184,12 @@ class RacesIT extends TwoNodes {
             root -> {
               Field field = Box.class.getDeclaredField("value");
               field.setAccessible(true);
+              Races races = new Races(root);
               for (int round = 0; round < ROUNDS; round++) {
                 Box box = new Box(0);
-                race(root, box, value -> set(field, box, value), () -> (int) box.value);
+                races.run(box, value -> set(field, box, value), () -> (int) box.value);
               }
+              races.assertEnoughHappened();
             });
   }
 
@@ -205,58 +209,19 @@ class RacesIT extends TwoNodes {
             bob,
             root -> {
               root.set(new Box(new ArrayList<>()));
+              Races races = new Races(root);
               for (int round = 0; round < 2 * ROUNDS; round++) {
                 ExecutorService maker = Executors.newSingleThreadExecutor();
                 if (round % 2 == 0) {
                   Box box = maker.submit(() -> new Box(0)).get();
-                  race(maker, root, box, value -> box.value = value, () -> (int) box.value);
+                  races.run(maker, box, value -> box.value = value, () -> (int) box.value);
                 } else {
                   List<Integer> list = maker.submit(() -> new ArrayList<>(List.of(0))).get();
-                  race(maker, root, list, value -> list.set(0, value), () -> list.get(0));
+                  races.run(maker, list, value -> list.set(0, value), () -> list.get(0));
                 }
                 maker.shutdown();
               }
+              races.assertEnoughHappened();
             });
-  }
-
-  private static void race(Box root, Object object, IntConsumer write, IntSupplier read)
-      throws Exception {
-    race(task -> new Thread(task).start(), root, object, write, read);
-  }
-
-  /** Writes 1, 2, 3 and so on, each of which must read back, until the object has been shared. */
-  private static void race(
-      Executor thread, Box root, Object object, IntConsumer write, IntSupplier read)
-      throws Exception {
-    AtomicBoolean stop = new AtomicBoolean();
-    CountDownLatch started = new CountDownLatch(1);
-    FutureTask<Boolean> writer =
-        new FutureTask<>(
-            () -> {
-              int last = 0;
-              try {
-                while (!stop.get() && read.getAsInt() == last) {
-                  write.accept(last + 1);
-                  last++;
-                  started.countDown();
-                }
-              } catch (UnlockedWriteException refused) {
-                // Nothing changed, so the last write must still be there.
-              } catch (UnshareableException | ConcurrentModificationException told) {
-                return true;
-              }
-              return read.getAsInt() == last;
-            });
-    thread.execute(writer);
-    started.await();
-    boolean sharerWasTold = false;
-    try {
-      root.set(object);
-    } catch (UnshareableException e) {
-      assertThat(e).hasMessageContaining("while another was sharing it");
-      sharerWasTold = true;
-    }
-    stop.set(true);
-    assertThat(writer.get() || sharerWasTold).as("a write was lost, and nobody was told").isTrue();
   }
 }
