@@ -31,6 +31,7 @@ import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -82,6 +83,7 @@ class EveryMethodIT {
   @ParameterizedTest
   @EnumSource(
       names = {"LINKED_HASH_MAP", "LINKED_HASH_SET", "ACCESS_ORDERED_MAP", "COPY_ON_WRITE_LIST"})
+  @Tag("newer-java")
   void sequencedViewsDoWhatTheJdksDo(Species species) {
     Assumptions.assumeTrue(node.call(heap -> Runtime.version().feature()) >= 21);
     node.run(

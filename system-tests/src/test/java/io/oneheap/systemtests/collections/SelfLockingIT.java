@@ -25,6 +25,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Assumptions;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -77,6 +78,7 @@ class SelfLockingIT {
 
   /** Element 0 of the view is the list's last, so reading it takes the size and then the slot. */
   @Test
+  @Tag("newer-java")
   void reversedCopyOnWriteListsAreAtomicWheneverTheyWereTaken() {
     Assumptions.assumeTrue(first.call(heap -> Runtime.version().feature()) >= 21);
     first.run(

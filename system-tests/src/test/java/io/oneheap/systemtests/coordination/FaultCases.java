@@ -20,6 +20,7 @@ import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 abstract class FaultCases {
@@ -120,6 +121,7 @@ abstract class FaultCases {
   }
 
   @Test
+  @Tag("newer-java")
   void tenThousandVirtualThreadsShareOneCarrier() {
     // On an older JDK no program, shared or not, can have two threads in wait() on one carrier.
     Assumptions.assumeTrue(alice.call(heap -> Runtime.version().feature()) >= 24);

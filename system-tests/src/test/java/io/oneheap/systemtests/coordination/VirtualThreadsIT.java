@@ -18,6 +18,7 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -41,6 +42,7 @@ class VirtualThreadsIT {
   }
 
   @Test
+  @Tag("newer-java")
   void tenThousandLockAndLoadOnOneCore() {
     TestNode maker = cluster.node();
     Assumptions.assumeTrue(maker.call(heap -> Runtime.version().feature()) >= 21);

@@ -18,6 +18,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Assumptions;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -66,6 +67,7 @@ class EarlyClassesIT extends TwoNodes {
   }
 
   @Test
+  @Tag("newer-java")
   void theFirstSharedAtomicWaitsForAVirtualThreadInTheOldCode() {
     Assumptions.assumeTrue(bob.call(heap -> Runtime.version().feature()) >= 21);
     bob.run(
