@@ -13,6 +13,7 @@ import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.function.ToIntFunction;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -32,6 +33,7 @@ enum Bridge {
   REQUIRE_PLAIN(BiConsumer.class),
   ENTER_RENDERING(Supplier.class),
   ENTER_STREAM(Function.class),
+  ENUM_HASH(ToIntFunction.class),
   FIND_CLASS(BiFunction.class),
   WEAVE_HIDDEN(Function.class),
   DEFINING(Consumer.class),

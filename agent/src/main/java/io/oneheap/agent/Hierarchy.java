@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.MethodInsnNode;
 
@@ -27,6 +28,7 @@ final class Hierarchy {
   private @Nullable Outline own;
 
   private final Map<String, Long> consulted = new HashMap<>();
+  private final Map<String, Outline> parsing = new HashMap<>();
   private String libraryName = "";
   private byte[] libraryFile = {};
   private Set<String> ownNatives = Set.of();
@@ -95,6 +97,22 @@ final class Hierarchy {
                     .flatMap(outline -> outline.interfaces().stream())
                     .flatMap(each -> findSupertype(each, matches).stream())
                     .findFirst());
+  }
+
+  /** Tells whether a class above this one, or an interface of it, matches. */
+  boolean hasSupertype(Outline outline, Predicate<Outline> matches) {
+    return Stream.concat(Stream.ofNullable(outline.superName()), outline.interfaces().stream())
+        .anyMatch(name -> findSupertype(name, matches).isPresent());
+  }
+
+  boolean isCollection(String name) {
+    return findSupertype(name, Outline::isCollectionInterface).isPresent();
+  }
+
+  /** Tells whether a class is a collection of any library, or a map's entry. */
+  boolean isContainer(Outline outline) {
+    return hasSupertype(
+        outline, each -> each.isCollectionInterface() || each.name().equals("java/util/Map$Entry"));
   }
 
   /** Returns the class that declares a called method, unless that class's code is woven. */
@@ -168,6 +186,9 @@ final class Hierarchy {
     if (own != null && own.name().equals(name)) {
       return Optional.of(own);
     }
+    if (parsing.containsKey(name)) {
+      return Optional.of(parsing.get(name));
+    }
     // Not computeIfAbsent: a loader's search may take locks that another weaving thread holds.
     if (!cache.containsKey(name)) {
       cache.putIfAbsent(name, read(name));
@@ -193,6 +214,14 @@ final class Hierarchy {
 
   private Outline parse(String name, byte[] classFile) {
     Reach reach = Reach.of(packages, name, classFile);
-    return Outline.of(classFile, early.contains(name) ? reach.atMost(Reach.CODE) : reach);
+    Outline outline =
+        Outline.of(classFile, early.contains(name) ? reach.atMost(Reach.CODE) : reach);
+    // Finding them looks at other classes, which may lead back to this one.
+    parsing.put(name, outline);
+    try {
+      return outline.sharing(Transients.sharedIn(outline, classFile, this));
+    } finally {
+      parsing.remove(name);
+    }
   }
 }

@@ -8,6 +8,7 @@ import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -18,6 +19,7 @@ import org.objectweb.asm.tree.FieldNode;
  * What a class declares, read from its class file so that nothing is loaded.
  *
  * @param methods access flags, by name and descriptor
+ * @param sharedTransients see {@link Transients}
  */
 record Outline(
     String name,
@@ -27,7 +29,8 @@ record Outline(
     int access,
     List<FieldNode> fields,
     Map<String, Integer> methods,
-    long checksum) {
+    long checksum,
+    Set<String> sharedTransients) {
 
   static Outline of(byte[] classFile, Reach reach) {
     ClassNode node = new ClassNode();
@@ -41,7 +44,21 @@ record Outline(
         node.fields,
         node.methods.stream()
             .collect(Collectors.toMap(each -> each.name + each.desc, each -> each.access)),
-        Checksum.of(classFile));
+        Checksum.of(classFile),
+        Set.of());
+  }
+
+  Outline sharing(Set<String> transients) {
+    return new Outline(
+        name, superName, interfaces, reach, access, fields, methods, checksum, transients);
+  }
+
+  /** Tells whether this is an interface such as Collection, Map or a library's Multimap. */
+  boolean isCollectionInterface() {
+    return isInterface()
+        && methods.containsKey("size()I")
+        && methods.containsKey("isEmpty()Z")
+        && methods.keySet().stream().anyMatch(method -> method.startsWith("contains"));
   }
 
   boolean isInterface() {
@@ -63,7 +80,9 @@ record Outline(
   }
 
   boolean isShared(FieldNode field) {
-    return shareable() && (field.access & (ACC_STATIC | ACC_TRANSIENT)) == 0;
+    return shareable()
+        && ((field.access & (ACC_STATIC | ACC_TRANSIENT)) == 0
+            || sharedTransients.contains(field.name));
   }
 
   @Nullable FieldNode field(String fieldName, String descriptor) {

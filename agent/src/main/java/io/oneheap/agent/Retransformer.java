@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.SIPUSH;
 
 import io.oneheap.HeapSetupException;
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.EnumHashes;
 import io.oneheap.runtime.JdkInternals;
 import io.oneheap.runtime.Rewriter;
 import io.oneheap.runtime.Showing;
@@ -70,17 +71,26 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     instrumentation.addTransformer(transformer);
     instrumentation.setNativeMethodPrefix(transformer, NativeWeaver.PREFIX);
     List<Class<?>> early = transformer.findEarlyClasses();
+    Bridge.ENUM_HASH.set(new EnumHashes(instrumentation.getAllLoadedClasses()));
+    byte[] hashedByName =
+        rewrite(classFileOf(Enum.class), node -> EnumWeaver.weave(methodOf(node, "hashCode")));
     // Redefining goes through that transformer, and spares every class a call of this one.
     instrumentation.redefineClasses(
-        definitionOf(ClassLoader.class), definitionOf(JdkInternals.DEFINER_OF_HIDDEN_CLASSES));
+        new ClassDefinition(Enum.class, hashedByName),
+        definitionOf(ClassLoader.class),
+        definitionOf(JdkInternals.DEFINER_OF_HIDDEN_CLASSES));
     if (!early.isEmpty()) {
       weaveEarly(early, transformer);
     }
   }
 
   private static ClassDefinition definitionOf(Class<?> type) throws IOException {
+    return new ClassDefinition(type, classFileOf(type));
+  }
+
+  private static byte[] classFileOf(Class<?> type) throws IOException {
     try (InputStream in = type.getResourceAsStream("/" + Type.getInternalName(type) + ".class")) {
-      return new ClassDefinition(type, in.readAllBytes());
+      return in.readAllBytes();
     }
   }
 

@@ -78,6 +78,9 @@ final class Graph {
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get(i);
       try {
+        if (member.kind instanceof Layout layout) {
+          KeptHashes.requireStable(member.instance, layout);
+        }
         member.contents = member.kind.contents(member.instance);
       } catch (UnshareableException e) {
         throw refusal(member.instance, member.referrer, member.index, e.getMessage());
@@ -152,7 +155,7 @@ final class Graph {
     if (handle != null) {
       return Remainder.saveFor(handle);
     }
-    Object verdict = Kinds.of(value.getClass());
+    Object verdict = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
     if (verdict instanceof Kind kind) {
       return byInstance.computeIfAbsent(
           value,

@@ -13,10 +13,15 @@ public class Hold implements AutoCloseable {
   protected final Node node = Shared.node();
   protected final Strand strand = node.strand();
   private final Handle lock;
+
+  /** If so, no later release would publish what a program's code, such as an equals, wrote here. */
+  private final boolean onlyWriteLock;
+
   private boolean written;
 
   public Hold(Handle lock, Mode mode) {
     this.lock = lock;
+    onlyWriteLock = mode == Mode.WRITE && !strand.holdsWriteLock();
     node.acquire(strand, lock, mode);
   }
 
@@ -26,7 +31,7 @@ public class Hold implements AutoCloseable {
 
   @Override
   public final void close() {
-    if (written) {
+    if (written || onlyWriteLock) {
       node.release(strand, lock);
     } else {
       node.releaseUnchanged(strand, lock);

@@ -6,6 +6,7 @@ import io.oneheap.UnshareableException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.net.URI;
+import java.net.URISyntaxException;
 import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDate;
@@ -39,7 +40,7 @@ final class JdkValues implements Catalog {
   private final Map<String, ValueKind> kinds = new HashMap<>();
 
   JdkValues() {
-    addText(BigDecimal.class, BigDecimal::new);
+    addText(BigDecimal.class, JdkValues::parseDecimal);
     addText(BigInteger.class, BigInteger::new);
     addText(Currency.class, Currency::getInstance);
     addText(Duration.class, Duration::parse);
@@ -51,12 +52,12 @@ final class JdkValues implements Catalog {
     addText(OffsetDateTime.class, OffsetDateTime::parse);
     addText(OffsetTime.class, OffsetTime::parse);
     addText(Period.class, Period::parse);
-    addText(URI.class, URI::create);
     addText(UUID.class, UUID::fromString);
     addText(Year.class, text -> Year.of(Integer.parseInt(text)));
-    addText(ZonedDateTime.class, ZonedDateTime::parse);
+    addText(ZonedDateTime.class, JdkValues::parseZoned);
     addText(ZoneOffset.class, ZoneOffset::of);
     addText(ZoneId.ofOffset("UTC", ZoneOffset.UTC).getClass(), ZoneId::of);
+    add(URI.class, JdkValues::textOf, text -> URI.create((String) requireNonNull(text)));
     add(Locale.class, JdkValues::tagOf, tag -> Locale.forLanguageTag((String) requireNonNull(tag)));
     add(Optional.class, optional -> ((Optional<?>) optional).orElse(null), Optional::ofNullable);
     add(
@@ -106,6 +107,45 @@ final class JdkValues implements Catalog {
           "No language tag stands for \"" + locale + "\". Make it with Locale.forLanguageTag.");
     }
     return tag;
+  }
+
+  /** {@link URI#relativize} and {@link URI#resolve} can make a URI that no text stands for. */
+  private static String textOf(URI uri) {
+    String text = uri.toString();
+    String flaw;
+    try {
+      if (new URI(text).equals(uri)) {
+        return text;
+      }
+      flaw = "reads back as another URI";
+    } catch (URISyntaxException e) {
+      flaw = "does not parse";
+    }
+    throw new UnshareableException(
+        ("Its text, \"%s\", %s. Store its parts as strings, or put \"./\" before a relative path"
+                + " whose first segment has a colon.")
+            .formatted(text, flaw));
+  }
+
+  /** The JDK's parser refuses some exponents that its {@code toString} writes. */
+  private static BigDecimal parseDecimal(String text) {
+    int mark = text.indexOf('E');
+    if (mark < 0) {
+      return new BigDecimal(text);
+    }
+    BigDecimal digits = new BigDecimal(text.substring(0, mark));
+    long exponent = Long.parseLong(text.substring(mark + 1));
+    return new BigDecimal(digits.unscaledValue(), Math.toIntExact(digits.scale() - exponent));
+  }
+
+  /** The JDK's parser misreads some zones, such as GMT0. */
+  private static ZonedDateTime parseZoned(String text) {
+    int bracket = text.indexOf('[');
+    if (bracket < 0) {
+      return OffsetDateTime.parse(text).toZonedDateTime();
+    }
+    OffsetDateTime time = OffsetDateTime.parse(text.substring(0, bracket));
+    return time.atZoneSameInstant(ZoneId.of(text.substring(bracket + 1, text.length() - 1)));
   }
 
   private void addText(Class<?> type, Function<String, Object> parse) {

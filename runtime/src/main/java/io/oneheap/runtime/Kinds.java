@@ -21,6 +21,7 @@ final class Kinds {
   private static final List<Catalog> CATALOGS =
       List.of(
           new JdkValues(),
+          Constants.KIND,
           new KotlinValues(),
           new CoordinationCatalog(),
           new CollectionCatalog(),
@@ -38,6 +39,14 @@ final class Kinds {
         @Override
         protected Object computeValue(Class<?> type) {
           return classify(type);
+        }
+      };
+
+  private static final ClassValue<String> HEAP_NAMES =
+      new ClassValue<>() {
+        @Override
+        protected String computeValue(Class<?> type) {
+          return Installation.get().renames().ofType(type.getName());
         }
       };
 
@@ -81,6 +90,10 @@ final class Kinds {
 
   static int typeOf(ValueKind kind) {
     return typeNamed(kind.name());
+  }
+
+  static String heapNameOf(Class<?> type) {
+    return HEAP_NAMES.get(type);
   }
 
   static Kind kindOf(int type) {

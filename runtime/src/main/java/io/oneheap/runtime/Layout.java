@@ -6,14 +6,20 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Slots;
 import io.oneheap.runtime.atomics.Guard;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.AbstractList;
+import java.util.AbstractMap;
+import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -21,10 +27,25 @@ import org.jspecify.annotations.Nullable;
 /**
  * A woven class's shared fields, inherited ones first. A field's index here is the <i>number</i>
  * that its accessors pass, and the type table gives its slot.
+ *
+ * <p>Libraries build map entries on {@link SimpleImmutableEntry}. Its two fields come last, and the
+ * real ones stay filled, since the JDK reads them. They never change.
  */
 final class Layout implements Kind {
+  /** The fields of these cache views, or count changes for this node's iterators. */
+  private static final Set<Class<?>> JDK_BASES =
+      Set.of(AbstractMap.class, AbstractList.class, SimpleImmutableEntry.class);
+
+  private static final class EntryFields {
+    static final List<String> NAMES = List.of("key", "value");
+    static final List<VarHandle> HANDLES =
+        NAMES.stream().map(name -> PrivateFields.find(SimpleImmutableEntry.class, name)).toList();
+  }
+
   private final Class<?> javaClass;
   private final Field[] fields;
+  private final int wovenFields;
+  private final boolean isContainer;
   private final String[] labels;
   private final long[] referenceOffsets;
 
@@ -41,12 +62,20 @@ final class Layout implements Kind {
     for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
       all.addAll(0, declaredSharedFields(each));
     }
+    all.forEach(field -> field.setAccessible(true));
+    wovenFields = all.size();
+    isContainer = isContainer(javaClass);
+    if (SimpleImmutableEntry.class.isAssignableFrom(javaClass)) {
+      Arrays.stream(SimpleImmutableEntry.class.getDeclaredFields())
+          .filter(field -> EntryFields.NAMES.contains(field.getName()))
+          .forEach(all::add);
+    }
     fields = all.toArray(Field[]::new);
-    Field.setAccessible(fields, true);
     labels = all.stream().map(field -> name() + "." + field.getName()).toArray(String[]::new);
     slots = new int[fields.length];
     referenceOffsets =
         all.stream()
+            .limit(wovenFields)
             .filter(field -> !field.getType().isPrimitive())
             .mapToLong(JdkInternals::offsetOf)
             .toArray();
@@ -60,6 +89,9 @@ final class Layout implements Kind {
   /** Returns why a woven class cannot be shared, or null if it can. */
   static @Nullable String flawOf(Class<?> javaClass) {
     for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
+      if (JDK_BASES.contains(each)) {
+        break;
+      }
       List<Field> shared = declaredSharedFields(each);
       boolean woven = each.isAnnotationPresent(Woven.class);
       for (Field field : each.getDeclaredFields()) {
@@ -84,6 +116,22 @@ final class Layout implements Kind {
       }
     }
     return null;
+  }
+
+  /** Tells whether a class is a collection, or shares a transient array as they do. */
+  static boolean isContainer(Class<?> type) {
+    for (Class<?> each = type; each != null; each = each.getSuperclass()) {
+      if (declaredSharedFields(each).stream()
+          .anyMatch(
+              field -> Modifier.isTransient(field.getModifiers()) && field.getType().isArray())) {
+        return true;
+      }
+    }
+    return Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type);
+  }
+
+  boolean isContainer() {
+    return isContainer;
   }
 
   private static @Nullable String synchronizedMethodOf(Class<?> declarer) {
@@ -119,7 +167,8 @@ final class Layout implements Kind {
       List<TypeTable.Field> wanted = new ArrayList<>();
       for (Field field : fields) {
         Class<?> declarer = field.getDeclaringClass();
-        List<String> siblings = List.of(declarer.getAnnotation(Woven.class).fields());
+        Woven woven = declarer.getAnnotation(Woven.class);
+        List<String> siblings = woven == null ? EntryFields.NAMES : List.of(woven.fields());
         String name = requireNonNull(renames.ofMembers(declarer, siblings).get(field.getName()));
         String prefix = taken.add(name) ? "" : renames.ofType(declarer.getName()) + ".";
         wanted.add(
@@ -211,6 +260,19 @@ final class Layout implements Kind {
     return values;
   }
 
+  /** Returns what some fields of an instance hold, whether it is shared or not. */
+  List<@Nullable Object> valuesOf(Object instance, Set<String> names) {
+    Handle handle = Shared.handleOf(instance);
+    List<@Nullable Object> values = new ArrayList<>();
+    for (int number = 0; number < fields.length; number++) {
+      if (!fields[number].getType().isPrimitive() && names.contains(fields[number].getName())) {
+        values.add(
+            handle == null ? realValue(instance, number) : value(Shared.read(handle), number));
+      }
+    }
+    return values;
+  }
+
   @Override
   public String step(int index) {
     return "." + fields[index].getName();
@@ -237,7 +299,14 @@ final class Layout implements Kind {
   public Object newShell(Slots version) {
     Object shell = newInstance();
     startUsing(); // After the class's initialiser has run, since it may make a VarHandle.
+    fillEntry(shell, version);
     return shell;
+  }
+
+  private void fillEntry(Object instance, Slots version) {
+    for (int number = wovenFields; number < fields.length; number++) {
+      JdkInternals.set(instance, fields[number], value(version, number));
+    }
   }
 
   /** Makes an unshared instance with no constructor. */
@@ -247,9 +316,10 @@ final class Layout implements Kind {
 
   /** Makes an instance unshared, with the values of one version in its real fields. */
   void detach(Object instance, Slots version) {
-    for (int number = 0; number < fields.length; number++) {
+    for (int number = 0; number < wovenFields; number++) {
       set(fields[number], instance, value(version, number));
     }
+    fillEntry(instance, version);
     ((Shareable) instance).oneheapHandle(null);
   }
 
@@ -274,11 +344,14 @@ final class Layout implements Kind {
     }
   }
 
-  /** Copies the transient fields, which a class's own {@code writeObject} may read. */
+  /** Copies the fields that stay on this node, which a class's own {@code writeObject} may read. */
   private void copyLocalFields(Object from, Object to) {
-    for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
+    for (Class<?> each = javaClass;
+        each != null && !JDK_BASES.contains(each);
+        each = each.getSuperclass()) {
       for (Field field : each.getDeclaredFields()) {
         if (Modifier.isTransient(field.getModifiers())
+            && numberOf(field) < 0
             && !field.isSynthetic()
             && !Modifier.isStatic(field.getModifiers())) {
           field.setAccessible(true);
@@ -289,7 +362,11 @@ final class Layout implements Kind {
   }
 
   @Nullable Object realValue(Object instance, int number) {
-    return get(fields[number], instance);
+    return number < wovenFields
+        ? get(fields[number], instance)
+        : EntryFields.HANDLES
+            .get(EntryFields.NAMES.indexOf(fields[number].getName()))
+            .get(instance);
   }
 
   private static @Nullable Object get(Field field, Object instance) {
@@ -311,6 +388,7 @@ final class Layout implements Kind {
 
   private void startUsing() {
     if (!used) {
+      Constants.note(javaClass);
       Lookups.unlessReachedDirectly(fields, () -> used = true);
     }
   }

@@ -2,6 +2,7 @@ package io.oneheap.runtime;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.UnshareableException;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -19,7 +20,32 @@ record RegisteredValue<T>(
 
   @Override
   public @Nullable Object[] parts(Object value) {
-    return new Object[] {requireNonNull(toText.apply(type.cast(value)), "toText gave null")};
+    Object[] parts = {textOf(value)};
+    Object copy;
+    try {
+      copy = make(parts);
+    } catch (RuntimeException e) {
+      throw notReadBack(parts[0], "fromText throws " + e);
+    }
+    // A class with no equals of its own can be judged only by its text.
+    boolean same =
+        Hashes.isByIdentity(value.getClass())
+            ? copy.getClass() == value.getClass() && textOf(copy).equals(parts[0])
+            : value.equals(copy);
+    if (!same) {
+      throw notReadBack(parts[0], "fromText gives another value");
+    }
+    return parts;
+  }
+
+  private String textOf(Object value) {
+    return requireNonNull(toText.apply(type.cast(value)), "toText gave null");
+  }
+
+  private UnshareableException notReadBack(Object text, String flaw) {
+    return new UnshareableException(
+        "Its text is \"%s\", for which %s. Correct the functions given to Heap.registerValue for %s."
+            .formatted(text, flaw, type.getName()));
   }
 
   @Override

@@ -1,15 +1,11 @@
 package io.oneheap.runtime.collections;
 
-import java.io.IOException;
-import java.io.InputStream;
-import java.io.UncheckedIOException;
+import io.oneheap.runtime.OwnCode;
 import java.lang.reflect.Method;
 import java.lang.reflect.RecordComponent;
 import java.util.Arrays;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
-import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InvokeDynamicInsnNode;
 
 /**
@@ -60,19 +56,10 @@ record Equality(boolean isIdentity, @Nullable List<Method> accessors) {
 
   /** Reflection cannot tell, but only the compiler's method calls {@code ObjectMethods}. */
   private static boolean hasGeneratedEquals(Class<?> type) {
-    ClassNode code = new ClassNode();
-    try (InputStream file =
-        type.getResourceAsStream("/" + type.getName().replace('.', '/') + ".class")) {
-      if (file == null) {
-        return false;
-      }
-      new ClassReader(file).accept(code, ClassReader.SKIP_DEBUG);
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return code.methods.stream()
+    return OwnCode.of(type)
+        .methods()
         .filter(method -> method.name.equals("equals"))
-        .flatMap(method -> Arrays.stream(method.instructions.toArray()))
+        .flatMap(OwnCode::stepsOf)
         .anyMatch(
             step ->
                 step instanceof InvokeDynamicInsnNode call

@@ -6,6 +6,7 @@ import static io.oneheap.runtime.collections.StableHash.ofText;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
+import io.oneheap.runtime.Constants;
 import io.oneheap.runtime.Shared;
 import java.net.URI;
 import java.util.Collection;
@@ -33,7 +34,11 @@ final class KeyHash {
     }
     if (Equality.of(key.getClass()).isIdentity()) {
       Handle handle = Shared.handleOf(key);
-      return handle == null ? NONE : ofBits(handle.id());
+      if (handle != null) {
+        return ofBits(handle.id());
+      }
+      String constant = Constants.nameOf(key);
+      return constant == null ? NONE : ofText(constant);
     }
     @Nullable Object[] parts = partsOf(key);
     return parts == null ? NONE : ofParts(parts, key instanceof Set || key instanceof Map);

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.collections;
 
 import io.oneheap.node.Slots;
+import io.oneheap.protocol.Composite;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
@@ -126,11 +127,17 @@ abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Object>
       int entry = find(version, pairs[i]);
       if (entry < 0) {
         fill(insert(version, entry), stored[i], stored[i + 1]);
-      } else if (!Objects.equals(version.get(entry + VALUE), stored[i + 1])) {
+      } else if (!isSurelySame(version.get(entry + VALUE), stored[i + 1])) {
         contents.set(entry + VALUE, stored[i + 1]);
       }
     }
     return size() != size(before);
+  }
+
+  /** Floating-point numbers that are equal may differ in their bits, and so may values of them. */
+  private static boolean isSurelySame(@Nullable Object held, @Nullable Object stored) {
+    return !(held instanceof Double || held instanceof Float || held instanceof Composite)
+        && Objects.equals(held, stored);
   }
 
   private void fill(int entry, @Nullable Object key, @Nullable Object value) {

@@ -1,12 +1,13 @@
 package io.oneheap.runtime.collections;
 
 /** Hash functions that decide where saved entries are, and so may never change. */
-final class StableHash {
+public final class StableHash {
   private static final long GOLDEN = 0x9E3779B97F4A7C15L;
 
   private StableHash() {}
 
-  static long ofText(String text) {
+  /** Returns an odd number. */
+  public static long ofText(String text) {
     long hash = text.length();
     long block = 0;
     for (int i = 0; i < text.length(); i++) {

@@ -1,0 +1,107 @@
+package io.oneheap.agent;
+
+import static io.oneheap.agent.Code.OBJECT;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Type.VOID_TYPE;
+
+import io.oneheap.runtime.KeptHashes;
+import io.oneheap.runtime.OwnCode;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import java.util.stream.Collectors;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/** Shows {@link KeptHashes} what a container, or a key that keeps its hash, is about to hash. */
+final class HashWeaver {
+  private HashWeaver() {}
+
+  static void weave(ClassNode node, Outline outline, Hierarchy hierarchy) {
+    OwnCode code = new OwnCode(List.of(node));
+    if (code.methods().flatMap(OwnCode::stepsOf).noneMatch(OwnCode::isHashCall)) {
+      return;
+    }
+    if (hierarchy.isContainer(outline)) {
+      code.placingMethods().stream().filter(HashWeaver::hasThis).forEach(HashWeaver::weaveTable);
+    } else if (outline.methods().containsKey("equals(Ljava/lang/Object;)Z")) {
+      Set<String> kept = keptHashesOf(code, outline);
+      if (!kept.isEmpty()) {
+        code.reachedFrom(method -> writesAny(code, method, kept) || constructs(method, node))
+            .forEach(method -> weaveKey(node, method));
+      }
+    }
+  }
+
+  private static Set<String> keptHashesOf(OwnCode code, Outline outline) {
+    Set<String> read = code.fieldsIn(code.stepsFrom(OwnCode::isHashCode), GETFIELD);
+    return outline.sharedFields().stream()
+        .filter(field -> read.contains(field.name))
+        .filter(field -> Set.of("I", "J", "Ljava/lang/Integer;").contains(field.desc))
+        .map(field -> field.name)
+        .collect(Collectors.toSet());
+  }
+
+  private static boolean writesAny(OwnCode code, MethodNode method, Set<String> fields) {
+    return !Collections.disjoint(fields, code.fieldsIn(OwnCode.stepsOf(method), PUTFIELD));
+  }
+
+  private static boolean constructs(MethodNode method, ClassNode node) {
+    return OwnCode.stepsOf(method)
+        .anyMatch(
+            step ->
+                step instanceof MethodInsnNode call
+                    && call.name.equals("<init>")
+                    && call.owner.equals(node.name));
+  }
+
+  private static boolean hasThis(MethodNode method) {
+    return (method.access & ACC_STATIC) == 0 && !method.name.equals("<init>");
+  }
+
+  private static void weaveTable(MethodNode method) {
+    beforeHashing(
+        method,
+        () ->
+            Code.listOf(
+                new InsnNode(DUP),
+                new VarInsnNode(ALOAD, 0),
+                Code.hook(KeptHashes.class, "placing", VOID_TYPE, OBJECT, OBJECT)));
+  }
+
+  private static void weaveKey(ClassNode node, MethodNode method) {
+    Type keyClass = Type.getType(Class.class);
+    beforeHashing(
+        method,
+        () ->
+            Code.listOf(
+                new InsnNode(DUP),
+                hasThis(method) ? new VarInsnNode(ALOAD, 0) : new InsnNode(ACONST_NULL),
+                new LdcInsnNode(Type.getObjectType(node.name)),
+                Code.hook(KeptHashes.class, "remembering", VOID_TYPE, OBJECT, OBJECT, keyClass)));
+  }
+
+  /** An object that keeps a hash of itself has that one number on every node, which is sound. */
+  private static void beforeHashing(MethodNode method, Supplier<InsnList> hook) {
+    boolean isStatic = (method.access & ACC_STATIC) != 0;
+    for (AbstractInsnNode step : method.instructions.toArray()) {
+      if (OwnCode.isHashCall(step)
+          && (isStatic || !(step.getPrevious() instanceof VarInsnNode load && load.var == 0))) {
+        method.instructions.insertBefore(step, hook.get());
+      }
+    }
+  }
+}
