@@ -52,6 +52,7 @@ final class ClassWeaver {
         ClassReader.EXPAND_FRAMES);
     if (outline.reach() == Reach.INSTANCES) {
       OrderWeaver.weave(node);
+      HashWeaver.weave(node, outline, hierarchy);
     }
     MethodReferences.expose(node, hierarchy);
     node.methods.forEach(method -> weaveOrRefuse(node, method));

@@ -14,8 +14,10 @@ import io.oneheap.runtime.ReflectiveAccess;
 import io.oneheap.runtime.Showing;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
+import java.util.List;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
@@ -33,6 +35,11 @@ final class ReflectionWeaver {
   private static final String METHOD = "java/lang/reflect/Method";
   private static final String CONSTRUCTOR = "java/lang/reflect/Constructor";
   private static final String LOOKUP = "java/lang/invoke/MethodHandles$Lookup";
+  private static final String UNSAFE = "sun/misc/Unsafe";
+
+  /** The JDK's own stand-in for {@code Method.invoke}. It takes the same from the stack. */
+  private static final String METHOD_UTIL = "sun/reflect/misc/MethodUtil";
+
   private static final Pattern ACCESS =
       Pattern.compile("[gs]et(Boolean|Byte|Char|Short|Int|Long|Float|Double)?");
   private static final Set<String> LOOKUP_METHODS =
@@ -49,12 +56,16 @@ final class ReflectionWeaver {
   static boolean hooks(MethodInsnNode call) {
     return switch (call.owner) {
       case "java/lang/reflect/Field", ARRAY -> ACCESS.matcher(call.name).matches();
-      case METHOD -> call.name.equals("invoke");
+      case METHOD, METHOD_UTIL -> call.name.equals("invoke");
       case CONSTRUCTOR -> call.name.equals("newInstance");
       case LOOKUP -> LOOKUP_METHODS.contains(call.name) || HandleWeaver.hooks(call);
-      case "sun/misc/Unsafe" -> call.name.equals("objectFieldOffset");
+      case UNSAFE -> call.name.equals("objectFieldOffset") || usesOffset(call);
       default -> makesUpdater(call) || HandleWeaver.hooks(call);
     };
+  }
+
+  private static boolean usesOffset(MethodInsnNode call) {
+    return call.owner.equals(UNSAFE) && call.desc.startsWith("(Ljava/lang/Object;J");
   }
 
   private static boolean makesUpdater(MethodInsnNode call) {
@@ -79,8 +90,10 @@ final class ReflectionWeaver {
       }
     } else if (call.owner.equals(ARRAY)) {
       weaveArrayAccess(method, call, reads);
-    } else if (call.owner.equals(METHOD) || call.owner.equals(CONSTRUCTOR)) {
+    } else if (Set.of(METHOD, METHOD_UTIL, CONSTRUCTOR).contains(call.owner)) {
       weaveInvocation(method, call);
+    } else if (usesOffset(call)) {
+      weaveOffsetUse(method, call);
     } else if (makesUpdater(call)) {
       weaveUpdater(method, call);
     } else if (HandleWeaver.hooks(call)) {
@@ -98,9 +111,9 @@ final class ReflectionWeaver {
   private static void weaveInvocation(MethodNode method, MethodInsnNode call) {
     Temporary arguments = Temporary.in(method, Type.getType(Object[].class));
     InsnList code =
-        call.owner.equals(METHOD)
-            ? Code.listOf(arguments.store(), new InsnNode(DUP2), new InsnNode(POP))
-            : Code.listOf(arguments.store(), new InsnNode(DUP));
+        call.owner.equals(CONSTRUCTOR)
+            ? Code.listOf(arguments.store(), new InsnNode(DUP))
+            : Code.listOf(arguments.store(), new InsnNode(DUP2), new InsnNode(POP));
     code.add(arguments.load());
     code.add(
         Code.hook(
@@ -110,6 +123,25 @@ final class ReflectionWeaver {
             Type.getType(Executable.class),
             arguments.type()));
     code.add(arguments.load());
+    method.instructions.insertBefore(call, code);
+  }
+
+  /** The object is the first argument, and the offset the second. */
+  private static void weaveOffsetUse(MethodNode method, MethodInsnNode call) {
+    List<Temporary> later =
+        Stream.of(Type.getArgumentTypes(call.desc))
+            .skip(1)
+            .map(type -> Temporary.in(method, type))
+            .toList();
+    InsnList code =
+        Code.listOf(
+            new InsnNode(DUP),
+            later.get(0).load(),
+            Code.hook(Lookups.class, "usingOffset", VOID_TYPE, OBJECT, Type.LONG_TYPE));
+    for (Temporary argument : later) {
+      code.insert(argument.store());
+      code.add(argument.load());
+    }
     method.instructions.insertBefore(call, code);
   }
 

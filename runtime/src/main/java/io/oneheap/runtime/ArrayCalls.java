@@ -8,6 +8,7 @@ import java.io.Serializable;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.AbstractList;
 import java.util.Arrays;
@@ -107,6 +108,12 @@ public final class ArrayCalls {
       @Nullable Executable callee, @Nullable Object @Nullable [] arguments) {
     if (callee == null || arguments == null) {
       return;
+    }
+    if (callee.getDeclaringClass() == Field.class
+        && arguments.length > 0
+        && !callee.getName().equals("equals")) {
+      Unwoven.refuse(
+          arguments[0], nameOf(callee) + " by reflection. Call it directly, or use an accessor");
     }
     boolean isJdk = isJdk(callee);
     boolean isNative = Modifier.isNative(callee.getModifiers());

@@ -207,6 +207,10 @@ final class Layout implements Kind {
     return true;
   }
 
+  boolean hasFieldAt(long offset) {
+    return Arrays.stream(fields).anyMatch(field -> JdkInternals.offsetOf(field) == offset);
+  }
+
   String label(int number) {
     return labels[number];
   }

@@ -12,6 +12,7 @@ import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.HashSet;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What woven code calls in place of {@link Lookup}'s methods for fields. Not for programs.
@@ -146,5 +147,15 @@ public final class Lookups {
         .findStatic(
             declarer, prefix + field.getName(), real.type().changeParameterType(0, declarer))
         .asType(real.type());
+  }
+
+  /** Precedes an access by {@code Unsafe}, whose offset may have come from anywhere. */
+  public static void usingOffset(@Nullable Object object, long offset) {
+    if (object instanceof Shareable shareable
+        && shareable.oneheapHandle() != null
+        && Kinds.of(object.getClass()) instanceof Layout layout
+        && layout.hasFieldAt(offset)) {
+      Unwoven.refuse(object, "sun.misc.Unsafe. Use the field itself, or reflection");
+    }
   }
 }
