@@ -51,7 +51,7 @@ final class Transformer implements ClassFileTransformer {
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
-    if (given != null && Reach.isNeverWoven(given)) {
+    if (given != null && Reach.isNeverWoven(given) && !reflectsForBeans(given)) {
       return redefined == null ? null : weaveJdk(redefined, classFile);
     } else if (redefined != null && early.contains(redefined)) {
       return null; // The retransformer comes next, and weaves it.
@@ -81,13 +81,20 @@ final class Transformer implements ClassFileTransformer {
         installation.addLoader(loader);
         openToRuntime(module, name);
       }
-      return weaver.weave(loader, name, classFile);
+      return reflectsForBeans(name)
+          ? BeansWeaver.weave(classFile)
+          : weaver.weave(loader, name, classFile);
     } catch (RuntimeException | LinkageError e) {
       System.err.printf(
           "OneHeap cannot weave %s, so loading it fails with a ClassFormatError: %s%n",
           String.valueOf(name).replace('/', '.'), e);
       return REFUSAL;
     }
+  }
+
+  /** The first test keeps this from loading a class while that very class loads. */
+  private static boolean reflectsForBeans(String name) {
+    return name.contains("/beans/") && BeansWeaver.CLASSES.contains(name);
   }
 
   private static byte @Nullable [] weaveJdk(Class<?> redefined, byte[] classFile) {

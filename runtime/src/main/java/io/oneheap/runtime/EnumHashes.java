@@ -25,10 +25,9 @@ public final class EnumHashes implements ToIntFunction<Enum<?>> {
       new ClassValue<>() {
         @Override
         protected Map<String, Integer> computeValue(Class<?> type) {
-          Class<?> declared = type.isEnum() ? type : type.getSuperclass();
           Map<String, Integer> hashes = new HashMap<>();
-          if (isCovered(declared) && !early.contains(declared)) {
-            EnumKind.of(declared)
+          if (isCovered(type) && !early.contains(type)) {
+            EnumKind.of(type)
                 .heapNames()
                 .forEach((name, heapName) -> hashes.put(name, (int) StableHash.ofText(heapName)));
           }
@@ -56,7 +55,7 @@ public final class EnumHashes implements ToIntFunction<Enum<?>> {
   }
 
   private static int of(Enum<?> constant) {
-    return BY_NAME.get(constant.getClass()).getOrDefault(constant.name(), NONE);
+    return BY_NAME.get(constant.getDeclaringClass()).getOrDefault(constant.name(), NONE);
   }
 
   @Override

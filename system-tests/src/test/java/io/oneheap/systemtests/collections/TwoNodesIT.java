@@ -9,7 +9,6 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.math.BigDecimal;
 import java.net.URI;
-import java.time.DayOfWeek;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -23,6 +22,7 @@ import java.util.Set;
 import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -62,14 +62,14 @@ class TwoNodesIT {
     }
   }
 
-  record Trip(DayOfWeek day, Shelf train) {}
+  record Trip(TimeUnit length, Shelf train) {}
 
   @BeforeAll
   static void startNodes() {
     first = CLUSTER.node();
     // Identity hash codes then count up, rather than follow the usual generator.
     second = CLUSTER.node("-XX:+UnlockExperimentalVMOptions", "-XX:hashCode=3");
-    Task<Integer> hash = heap -> DayOfWeek.MONDAY.hashCode();
+    Task<Integer> hash = heap -> TimeUnit.DAYS.hashCode();
     assertThat(first.call(hash)).isNotEqualTo(second.call(hash));
   }
 
@@ -114,21 +114,21 @@ class TwoNodesIT {
           Map<Object, Integer> map = Shelf.of(heap, name).item();
           List<Object> keys = keys(Shelf.of(heap, "train"), "http://rail/a");
           assertThat(keys.stream().map(map::get)).isEqualTo(numbers(keys.size()));
-          assertThat(map.get(new ArrayList<>(List.of(DayOfWeek.FRIDAY, 1)))).isNotNull();
+          assertThat(map.get(new ArrayList<>(List.of(TimeUnit.HOURS, 1)))).isNotNull();
           assertThat(map.get(new Shelf())).isNull();
-          assertThat(map.get(new Trip(DayOfWeek.MONDAY, new Shelf()))).isNull();
+          assertThat(map.get(new Trip(TimeUnit.DAYS, new Shelf()))).isNull();
         });
   }
 
   private static List<Object> keys(Shelf train, String uri) {
     return List.of(
-        DayOfWeek.MONDAY,
+        TimeUnit.DAYS,
         train,
-        new Trip(DayOfWeek.MONDAY, train),
-        Optional.of(new Trip(DayOfWeek.SUNDAY, null)),
-        List.of(DayOfWeek.FRIDAY, 1),
-        Set.of(DayOfWeek.values()),
-        Map.of(DayOfWeek.MONDAY, 1, DayOfWeek.TUESDAY, 2),
+        new Trip(TimeUnit.DAYS, train),
+        Optional.of(new Trip(TimeUnit.MINUTES, null)),
+        List.of(TimeUnit.HOURS, 1),
+        Set.of(TimeUnit.values()),
+        Map.of(TimeUnit.DAYS, 1, TimeUnit.SECONDS, 2),
         new UUID(1, 2),
         new BigDecimal("1.50"),
         URI.create(uri),

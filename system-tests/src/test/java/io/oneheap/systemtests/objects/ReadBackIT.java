@@ -5,7 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
+import io.oneheap.cluster.ClusterSpec;
+import io.oneheap.cluster.LocalCluster;
+import io.oneheap.cluster.NodeSpec;
 import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
@@ -23,6 +27,7 @@ import java.util.Objects;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 /** What a store accepts, another node reads back the same. */
 class ReadBackIT extends TwoNodes {
@@ -178,6 +183,33 @@ class ReadBackIT extends TwoNodes {
             bob,
             queue -> assertThat(queue.remove(Heap.connect().root(name, Counted::new))).isFalse());
     root.locked(alice, counted -> assertThat(counted.comparisons).isEqualTo(1));
+  }
+
+  @Test
+  void whatTheFirstReleaseStoredOpensWhole(@TempDir Path directory) throws IOException {
+    ClusterSpec spec = ClusterSpec.defaults().withJvm(TestCluster.jvm()).withSize(1);
+    Path backup = Path.of("src/test/resources/first-release-kinds.backup");
+    LocalCluster.restore(directory, spec, backup, (done, total) -> {});
+    try (LocalCluster servers = LocalCluster.start(directory, spec)) {
+      String packages = "io.oneheap.systemtests,io.oneheap.junit";
+      TestNode node = CLUSTER.node(new NodeSpec(TestCluster.jvm(), packages, servers.addresses()));
+      node.run(
+          heap -> {
+            FirstRelease stored = heap.root("first", () -> null);
+            FirstRelease expected = new FirstRelease();
+            assertThat(stored.concurrent).containsExactlyInAnyOrderEntriesOf(expected.concurrent);
+            assertThat(stored.hashed).containsExactlyInAnyOrderEntriesOf(expected.hashed);
+            assertThat(stored.values).isEqualTo(expected.values);
+            assertThat(stored.singleton).isInstanceOf(FirstRelease.Singleton.class);
+            assertThat(stored.byHand).isNull();
+          });
+    }
+  }
+
+  @Test
+  void aSingletonWithNoStateStaysOne() {
+    share(FirstRelease::new)
+        .on(bob, root -> assertThat(root.singleton).isSameAs(FirstRelease.Singleton.INSTANCE));
   }
 
   private static void assertRefused(Runnable use, String cause, String remedy) {

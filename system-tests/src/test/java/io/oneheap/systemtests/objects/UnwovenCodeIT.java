@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.UnshareableException;
 import io.oneheap.unwoven.Library;
 import java.awt.image.DataBufferInt;
+import java.beans.Expression;
 import java.beans.Statement;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -20,6 +21,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Array;
+import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.net.URL;
 import java.net.URLClassLoader;
@@ -37,6 +39,7 @@ import java.util.stream.IntStream;
 import java.util.zip.CRC32;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import sun.misc.Unsafe;
 
 /**
  * The JDK's code, native code and code behind a class loader never use an array's dead elements.
@@ -280,9 +283,64 @@ class UnwovenCodeIT extends TwoNodes {
     root.locked(alice, box -> assertThat(box.value).isEqualTo(42));
   }
 
-  /** Has the JDK do the reflection, where no hook is. */
+  /** Has the JDK call {@code Method.invoke}, where no hook is. */
   private static void copyUnseen(Object from, Object to) throws Exception {
-    new Statement(System.class, "arraycopy", new Object[] {from, 0, to, 0, 1}).execute();
+    Method arraycopy =
+        System.class.getMethod(
+            "arraycopy", Object.class, int.class, Object.class, int.class, int.class);
+    Method.class
+        .getMethod("invoke", Object.class, Object[].class)
+        .invoke(arraycopy, null, new Object[] {from, 0, to, 0, 1});
+  }
+
+  @Test
+  void aStatementUsesASharedArraysElements() {
+    Root<int[]> root = share(() -> new int[2]);
+    root.locked(bob, ints -> new Statement(ints, "set", new Object[] {1, 7}).execute());
+    root.locked(
+        alice,
+        ints -> {
+          assertThat(ints[1]).isEqualTo(7);
+          assertThat(new Expression(ints, "get", new Object[] {1}).getValue()).isEqualTo(7);
+          Object[] arguments = {new int[1], 0, ints, 0, 1};
+          assertThatThrownBy(new Statement(System.class, "arraycopy", arguments)::execute)
+              .isInstanceOf(UnshareableException.class)
+              .hasMessageContainingAll("System.arraycopy", "array.clone()");
+        });
+  }
+
+  @Test
+  void aStatementThatWouldSetADeadFieldThrows() {
+    share(Box::new)
+        .locked(
+            bob,
+            box -> {
+              Statement set =
+                  new Statement(Box.class.getField("count"), "set", new Object[] {box, 1});
+              assertThatThrownBy(set::execute)
+                  .isInstanceOf(UnshareableException.class)
+                  .hasMessageContainingAll("Box", "Field.set", "accessor");
+            });
+  }
+
+  @Test
+  void unsafeThrowsOnASharedFieldWhereverItsOffsetCameFrom() {
+    share(Box::new)
+        .locked(
+            bob,
+            box -> {
+              Field instance = Unsafe.class.getDeclaredField("theUnsafe");
+              instance.setAccessible(true);
+              Unsafe unsafe = (Unsafe) instance.get(null);
+              Method offsetOf = Unsafe.class.getMethod("objectFieldOffset", Field.class);
+              long offset = (Long) offsetOf.invoke(unsafe, Box.class.getField("count"));
+              Box unshared = new Box();
+              assertThat(unsafe.compareAndSwapInt(unshared, offset, 0, 5)).isTrue();
+              assertThat(unshared.count).isEqualTo(5);
+              assertThatThrownBy(() -> unsafe.putInt(box, offset, 1))
+                  .isInstanceOf(UnshareableException.class)
+                  .hasMessageContainingAll("Box", "Unsafe", "the field itself");
+            });
   }
 
   @Test
