@@ -55,6 +55,20 @@ final class PauseWeaver {
   /** Parts of the names of an atomic's methods that read it. */
   private static final List<String> ATOMIC_READS = List.of("get", "Get", "ompareAnd", "Value");
 
+  /** The methods that ask, without waiting, what another thread has done. */
+  private static final Set<String> POLLS =
+      Set.of(
+          "poll",
+          "pollFirst",
+          "pollLast",
+          "peek",
+          "drainTo",
+          "isDone",
+          "getNow",
+          "getCount",
+          "isAlive",
+          "isTerminated");
+
   private PauseWeaver() {}
 
   /** Tells whether a call waits, if {@code owner} declares its method. */
@@ -124,6 +138,9 @@ final class PauseWeaver {
 
   private static boolean synchronizes(AbstractInsnNode instruction, Hierarchy hierarchy) {
     if (instruction instanceof MethodInsnNode call) {
+      if (POLLS.contains(call.name)) {
+        return call.owner.startsWith(CONCURRENT) || call.owner.equals(THREAD);
+      }
       return call.owner.startsWith(CONCURRENT + "atomic/")
           ? ATOMIC_READS.stream().anyMatch(call.name::contains)
           : call.owner.startsWith(CONCURRENT + "locks/") && LOCKINGS.contains(call.name);

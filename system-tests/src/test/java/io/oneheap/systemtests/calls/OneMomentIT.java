@@ -22,6 +22,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.LinkedList;
 import java.util.List;
@@ -75,8 +76,12 @@ class OneMomentIT {
     final Map<String, Object> sorted =
         new TreeMap<>(Map.of("a", stock.free, "b", stock.gap, "c", stock.sold));
     final Map<String, Object> map = new LinkedHashMap<>(sorted);
+    final List<Object> immutable = List.copyOf(list);
+    final Parts record = new Parts(stock.free, stock.gap, stock.sold);
     final Unrelated unrelated = new Unrelated();
   }
+
+  record Parts(Object free, Object gap, Object sold) {}
 
   static class Unrelated {
     volatile boolean flag;
@@ -90,6 +95,9 @@ class OneMomentIT {
     DEFAULT_METHOD(shop -> shop.stock.summary()),
     INNER_CLASS(shop -> shop.stock.new Report().text()),
     CALLBACK(shop -> shop.stock.during(() -> Stock.describe(shop.stock))),
+    RECORD(shop -> shop.record.toString()),
+    VALUE_INSIDE_A_CALL(shop -> shop.stock.during(shop.immutable::toString)),
+    UNMODIFIABLE_VIEW(shop -> Collections.unmodifiableList(shop.list).toString()),
     LIST(shop -> shop.list.toString()),
     SUBLIST(shop -> shop.list.subList(0, 3).toString()),
     LINKED_LIST(shop -> shop.linked.toString()),
@@ -132,6 +140,8 @@ class OneMomentIT {
     LATCH(shop -> new CountDownLatch(0).await()),
     QUEUE(shop -> new LinkedBlockingQueue<>().poll(1, TimeUnit.NANOSECONDS)),
     FUTURE(shop -> CompletableFuture.completedFuture(1).join()),
+    POLLED_QUEUE(shop -> new LinkedBlockingQueue<>().poll()),
+    POLLED_FUTURE(shop -> new CompletableFuture<>().isDone()),
     LOCAL_MONITOR(shop -> new Unrelated().enter()),
     LOCAL_LOCK(shop -> new ReentrantLock().lock()),
     LOCAL_VOLATILE(shop -> assertThat(new Unrelated().flag).isFalse()),
