@@ -180,18 +180,21 @@ public final class Node implements AutoCloseable {
   public void set(Strand strand, Handle handle, int slot, @Nullable Object value) {
     StackRoom.forStep();
     try {
-      if (strand.setAgain(handle, slot, value)) {
-        return;
+      if (!strand.setAgain(handle, slot, value)) {
+        runner.blockUntil(() -> core.set(strand, handle, slot, value));
       }
-    } catch (Error e) {
-      throw breakDown(e);
+    } catch (OutOfMemoryError e) {
+      throw breakDown(e); // This may be one write of several that belong together.
     }
-    runner.blockUntil(() -> core.set(strand, handle, slot, value));
   }
 
   /** Drafts replacing {@code removed} slots with {@code inserted} nulls or zeros. */
   public void splice(Strand strand, Handle handle, int index, int removed, int inserted) {
-    runner.blockUntil(() -> core.splice(strand, handle, index, removed, inserted));
+    try {
+      runner.blockUntil(() -> core.splice(strand, handle, index, removed, inserted));
+    } catch (OutOfMemoryError e) {
+      throw breakDown(e);
+    }
   }
 
   /** Takes a lock, or re-enters it. */
@@ -324,14 +327,24 @@ public final class Node implements AutoCloseable {
     return cause;
   }
 
+  /** Throws if an error has made this node leave the heap. */
+  public void requireUnbroken() {
+    runner.breakdown().refuseCall();
+  }
+
   /**
    * Releases every lock, whatever is thrown. The outcome is that of the release that publishes: a
    * lease that is lost after it must not make saved work look dropped.
    */
   public void releaseAll(Strand strand, List<Handle> locks) {
+    releaseFirst(strand, locks, locks.size());
+  }
+
+  /** Does {@link #releaseAll} for the start of a list. A sublist or iterator would need memory. */
+  public void releaseFirst(Strand strand, List<Handle> locks, int count) {
     RuntimeException failure = null;
     boolean saved = false;
-    for (int i = 0; i < locks.size(); i++) { // An iterator would need memory.
+    for (int i = 0; i < count; i++) {
       Handle lock = locks.get(i);
       if (saved) {
         releaseSpent(strand, lock);

@@ -129,9 +129,13 @@ final class HeldMonitors {
     DEPTH.lazySet(this, depth - 1);
     Maker.fenceFor(monitor);
     if ((hasCarryovers || Shared.handleOf(monitor) != null) && !contains(monitor)) {
-      Carryover carryover = carryoverOf(monitor);
-      if (carryover != null) {
-        leave(carryover);
+      try {
+        Carryover carryover = carryoverOf(monitor);
+        if (carryover != null) {
+          leave(carryover);
+        }
+      } catch (Error e) {
+        throw Shared.node().breakDown(e); // Nothing else would release the shared lock.
       }
     }
   }

@@ -179,18 +179,23 @@ final class Identities {
     sweeper.start();
   }
 
+  @SuppressWarnings("EmptyCatch")
   private static void sweep(Node node) {
     long sweptEvictions = 0;
     try {
       while (true) {
         TimeUnit.MILLISECONDS.sleep(SWEEP_MILLIS);
-        for (Object entry = COLLECTED.poll(); entry != null; entry = COLLECTED.poll()) {
-          remove((Entry) entry);
-        }
-        long evictions = node.statistics().evictions();
-        if (evictions != sweptEvictions) {
-          sweptEvictions = evictions;
-          unpinEvicted();
+        try {
+          for (Object entry = COLLECTED.poll(); entry != null; entry = COLLECTED.poll()) {
+            remove((Entry) entry);
+          }
+          long evictions = node.statistics().evictions();
+          if (evictions != sweptEvictions) {
+            unpinEvicted();
+            sweptEvictions = evictions;
+          }
+        } catch (OutOfMemoryError e) {
+          // The next round tries again.
         }
       }
     } catch (InterruptedException e) {

@@ -61,7 +61,11 @@ final class Sharing {
         node.define(member.handle(), images.get(i));
       }
       Maker.revokeOthers(members);
-      lockedElsewhere = Carryover.around(members, this::attach, this::checkUnchanged);
+      try {
+        lockedElsewhere = Carryover.around(members, this::attach, this::checkUnchanged);
+      } catch (Error e) {
+        throw node.breakDown(e); // Only some of the members may have their handles.
+      }
     }
     try {
       if (!lockedElsewhere) {

@@ -148,7 +148,7 @@ final class AdderKind extends AtomicKind<LongAdder> {
       }
       return sum;
     } finally {
-      node.releaseAll(strand, cells.subList(0, held));
+      node.releaseFirst(strand, cells, held);
     }
   }
 

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -159,8 +160,10 @@ public final class BucketTable {
 
   /** Runs {@code change} under a bucket's write lock, and publishes what the strand has written. */
   <T extends @Nullable Object> T write(Strand strand, Handle bucket, Function<Slots, T> change) {
+    // First, since running out of memory just after the acquire would leak the lock.
+    Supplier<T> body = () -> change.apply(readLocked(strand, bucket));
     node.acquire(strand, bucket, Mode.WRITE);
-    return Unwinding.releasing(strand, bucket, () -> change.apply(readLocked(strand, bucket)));
+    return Unwinding.releasing(strand, bucket, body);
   }
 
   /**
@@ -190,7 +193,7 @@ public final class BucketTable {
           change.apply(done++, bucket, readLocked(strand, bucket));
         }
       } finally {
-        node.releaseAll(strand, requested.subList(0, held));
+        node.releaseFirst(strand, requested, held);
       }
       requested.subList(0, held).clear();
     }

@@ -92,8 +92,12 @@ final class Contents {
   }
 
   void set(int slot, @Nullable Object stored) {
-    node().set(writer(), handle, slot, stored);
-    edits = edits.replaced();
+    try {
+      node().set(writer(), handle, slot, stored);
+      edits = edits.replaced();
+    } catch (OutOfMemoryError e) {
+      throw CollectionHooks.outOfMemory(e);
+    }
   }
 
   /** Notes that elements have changed places, which ends this thread's iterations. */
@@ -102,8 +106,12 @@ final class Contents {
   }
 
   void splice(int slot, int removed, int inserted) {
-    node().splice(writer(), handle, slot, removed, inserted);
-    reordered();
+    try {
+      node().splice(writer(), handle, slot, removed, inserted);
+      reordered();
+    } catch (OutOfMemoryError e) {
+      throw CollectionHooks.outOfMemory(e);
+    }
   }
 
   /** One change may take several writes, so an overflow here must not let the others be saved. */

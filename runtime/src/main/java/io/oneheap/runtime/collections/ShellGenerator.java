@@ -232,7 +232,7 @@ final class ShellGenerator {
     }
   }
 
-  /** The handler makes no call, so it cannot overflow the stack. See {@link CallMoments}. */
+  /** Ending the moment takes no call, so it cannot overflow the stack. See {@link CallMoments}. */
   private void inOneMoment(GeneratorAdapter code, Method method) {
     int cell = code.newLocal(Type.getType(boolean[].class));
     call(code, INVOKESTATIC, Type.getType(CallMoments.class), "enterSharedCall", "()[Z");
@@ -241,7 +241,14 @@ final class ShellGenerator {
     onceShared(code, method);
     leave(code, cell);
     code.returnValue();
-    code.catchException(start, code.mark(), null);
+    Label end = code.mark();
+    Type error = Type.getType(OutOfMemoryError.class);
+    code.catchException(start, end, error);
+    leave(code, cell);
+    String descriptor = Type.getMethodDescriptor(Type.getType(Error.class), error);
+    call(code, INVOKESTATIC, Type.getType(CollectionHooks.class), "outOfMemory", descriptor);
+    code.throwException();
+    code.catchException(start, end, null);
     leave(code, cell);
     code.throwException();
   }

@@ -4,6 +4,7 @@ import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
+import io.oneheap.node.StackRoom;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.Shared;
@@ -192,7 +193,20 @@ public final class HeapLock {
     if (Thread.interrupted()) {
       throw new InterruptedException();
     }
-    Waiters waiters = new Waiters(handle, key);
+    StackRoom.forOperation();
+    boolean signalled;
+    try {
+      signalled = sleepAmong(new Waiters(handle, key), limitNanos);
+    } catch (Error e) {
+      throw node.breakDown(e); // The thread may be without the lock, or with some of its holds.
+    }
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    return signalled;
+  }
+
+  private boolean sleepAmong(Waiters waiters, long limitNanos) {
     Handle generation = waiters.join();
     int writes = holds(Mode.WRITE);
     int reads = holds(Mode.READ);
@@ -209,11 +223,7 @@ public final class HeapLock {
         },
         writes,
         reads);
-    boolean signalled = waiters.leave(generation);
-    if (Thread.interrupted()) {
-      throw new InterruptedException();
-    }
-    return signalled;
+    return waiters.leave(generation);
   }
 
   private void requireWriting() {

@@ -172,8 +172,12 @@ final class LockCore implements Assembly {
     }
     HeapLock lock = requireNonNull(shared);
     boolean taken = lock.acquire(mode, attempt);
-    if (taken) {
-      ExplicitHolds.add(lock, mode);
+    try {
+      if (taken) {
+        ExplicitHolds.add(lock, mode);
+      }
+    } catch (Error e) {
+      throw Shared.node().breakDown(e); // The program will not unlock.
     }
     return taken;
   }

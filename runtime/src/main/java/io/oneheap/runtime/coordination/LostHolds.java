@@ -1,6 +1,7 @@
 package io.oneheap.runtime.coordination;
 
 import io.oneheap.node.Handle;
+import io.oneheap.runtime.Shared;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -40,6 +41,7 @@ final class LostHolds {
   }
 
   private static RuntimeException notHeld() {
+    Shared.node().requireUnbroken(); // The error may have struck in a wait.
     return new IllegalMonitorStateException("The thread does not hold this shared lock.");
   }
 }

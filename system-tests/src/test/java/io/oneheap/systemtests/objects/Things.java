@@ -90,10 +90,12 @@ final class Things {
     HASH_MAP(t -> t.locked(same -> putNext(same.hashed)), t -> t.wholeEntries(t.hashed)),
     TREE_MAP(t -> t.locked(same -> putNext(same.sorted)), t -> t.wholeEntries(t.sorted)),
     CONCURRENT_MAP(t -> putNext(t.concurrent), t -> t.wholeEntries(t.concurrent)),
+    PUT_ALL(Things::putNextInBulk, t -> t.wholeEntries(t.concurrent)),
     QUEUE(t -> t.queue.add(1), t -> t.queue.drainTo(new ArrayList<>())),
     SEMAPHORE(t -> t.permits.release(), t -> t.permits.drainPermits()),
     ATOMIC(t -> t.atomic.incrementAndGet(), t -> t.atomic.getAndSet(0)),
     ADDER(t -> t.adder.increment(), t -> (int) t.adder.sumThenReset()),
+    SUM(t -> t.adder.add(t.adder.sum() < 0 ? 0 : 1), t -> (int) t.adder.sumThenReset()),
     VOLATILE(t -> t.flag = t.flag + 1, t -> t.flag);
 
     final Step step;
@@ -131,6 +133,11 @@ final class Things {
   private static void putNext(Map<Integer, Box> map) {
     int key = map.size();
     map.put(key, new Box(key));
+  }
+
+  private static void putNextInBulk(Things things) {
+    int key = things.concurrent.size();
+    things.concurrent.putAll(Map.of(key, new Box(key)));
   }
 
   private static int sum(Things things, List<Integer> list) {
