@@ -51,19 +51,26 @@ final class Bracket {
   static void weave(MethodNode method, InsnList enter) {
     weave(
         method,
+        CELL,
         enter,
         cell ->
-            Code.listOf(cell.load(), Code.hook(CallMoments.class, "leave", Type.VOID_TYPE, CELL)));
+            Code.listOf(cell.load(), Code.hook(CallMoments.class, "leave", Type.VOID_TYPE, CELL)),
+        Bracket::clear);
   }
 
   /** The JDK cannot see the runtime, so it also leaves by itself. Its frames are computed later. */
   static void weaveInJdk(MethodNode method, InsnList enter) {
-    weave(method, enter, Bracket::clear);
+    weave(method, CELL, enter, Bracket::clear, Bracket::clear);
   }
 
-  private static void weave(
-      MethodNode method, InsnList enter, Function<Temporary, InsnList> leave) {
-    Temporary cell = Temporary.inEveryFrame(method, CELL);
+  /** Keeps what {@code enter} pushes, for the code that runs on a return or on a throw. */
+  static void weave(
+      MethodNode method,
+      Type kept,
+      InsnList enter,
+      Function<Temporary, InsnList> leave,
+      Function<Temporary, InsnList> unwind) {
+    Temporary cell = Temporary.inEveryFrame(method, kept);
     InsnList code = method.instructions;
     for (AbstractInsnNode instruction : code.toArray()) {
       if (instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN) {
@@ -75,7 +82,7 @@ final class Bracket {
     enter.add(Code.listOf(cell.store(), start));
     code.insert(enter);
     code.add(Code.listOf(handler, throwing(cell)));
-    code.add(clear(cell));
+    code.add(unwind.apply(cell));
     code.add(Code.listOf(throwing(cell), new InsnNode(ATHROW)));
     method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, null));
   }

@@ -38,6 +38,10 @@ enum Bridge {
   WEAVE_HIDDEN(Function.class),
   DEFINING(Consumer.class),
   DEFINED(Consumer.class),
+  HAND_OVER(BiConsumer.class),
+  FORK(Consumer.class),
+  BEGIN_TASK(Function.class),
+  RUN_IN_POOL(Consumer.class),
   HOOKS(Function.class);
 
   private static final String CLASS = "java/lang/OneHeapBridge";

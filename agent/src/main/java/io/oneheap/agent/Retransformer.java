@@ -68,6 +68,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     finder.apply(ClassLoader.getSystemClassLoader(), Rewriter.class.getName()); // Links it.
     Bridge.FIND_CLASS.set(finder);
     Bridge.WEAVE_HIDDEN.set(new HiddenClasses(transformer));
+    TaskWeaver.connect();
     instrumentation.addTransformer(transformer);
     instrumentation.setNativeMethodPrefix(transformer, NativeWeaver.PREFIX);
     List<Class<?>> early = transformer.findEarlyClasses();
@@ -75,10 +76,14 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     byte[] hashedByName =
         rewrite(classFileOf(Enum.class), node -> EnumWeaver.weave(methodOf(node, "hashCode")));
     // Redefining goes through that transformer, and spares every class a call of this one.
-    instrumentation.redefineClasses(
-        new ClassDefinition(Enum.class, hashedByName),
-        definitionOf(ClassLoader.class),
-        definitionOf(JdkInternals.DEFINER_OF_HIDDEN_CLASSES));
+    List<ClassDefinition> definitions = new ArrayList<>();
+    definitions.add(new ClassDefinition(Enum.class, hashedByName));
+    definitions.add(definitionOf(ClassLoader.class));
+    definitions.add(definitionOf(JdkInternals.DEFINER_OF_HIDDEN_CLASSES));
+    for (Class<?> type : TaskWeaver.JDK_CLASSES) {
+      definitions.add(definitionOf(type));
+    }
+    instrumentation.redefineClasses(definitions.toArray(new ClassDefinition[0]));
     if (!early.isEmpty()) {
       weaveEarly(early, transformer);
     }

@@ -81,6 +81,10 @@ final class Transformer implements ClassFileTransformer {
         installation.addLoader(loader);
         openToRuntime(module, name);
       }
+      if (name.equals(TaskWeaver.TOMCATS_POOL)) {
+        byte[] hooked = TaskWeaver.weave(classFile);
+        return Objects.requireNonNullElse(weaver.weave(loader, name, hooked), hooked);
+      }
       return reflectsForBeans(name)
           ? BeansWeaver.weave(classFile)
           : weaver.weave(loader, name, classFile);
@@ -100,6 +104,8 @@ final class Transformer implements ClassFileTransformer {
   private static byte @Nullable [] weaveJdk(Class<?> redefined, byte[] classFile) {
     if (redefined == ClassLoader.class) {
       return Definitions.weave(LoaderWeaver.weave(classFile));
+    } else if (TaskWeaver.JDK_CLASSES.contains(redefined)) {
+      return TaskWeaver.weave(classFile);
     }
     return redefined == JdkInternals.DEFINER_OF_HIDDEN_CLASSES
         ? HiddenClasses.weaveDefiner(classFile)

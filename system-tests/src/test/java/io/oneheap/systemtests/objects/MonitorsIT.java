@@ -325,12 +325,23 @@ class MonitorsIT extends TwoNodes {
   @Test
   void aNewRootOrTypeDoesNotPublishTheCallersWrites() {
     Root<Box> root = share(Box::new);
-    root.locked(
+    root.on(
         alice,
         box -> {
-          box.count = 1;
-          Heap.connect().root("made under a lock", NeverSharedBefore::new);
-          assertThat(inThread(() -> box.count).get()).isZero();
+          // Started under the lock, the reader would be a task, and see the draft.
+          CountDownLatch made = new CountDownLatch(1);
+          FutureTask<Integer> reader =
+              inThread(
+                  () -> {
+                    made.await();
+                    return box.count;
+                  });
+          synchronized (box) {
+            box.count = 1;
+            Heap.connect().root("made under a lock", NeverSharedBefore::new);
+            made.countDown();
+            assertThat(reader.get()).isZero();
+          }
         });
   }
 }

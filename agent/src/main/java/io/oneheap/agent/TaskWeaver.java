@@ -1,0 +1,193 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.RETURN;
+import static org.objectweb.asm.Opcodes.SWAP;
+
+import io.oneheap.agent.Code.Temporary;
+import io.oneheap.runtime.TaskHooks;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ForkJoinTask;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/**
+ * Has threads, futures and pools tell {@link TaskHooks} when a task is handed over and when it
+ * runs. They are woven from the start, because a pool's thread never leaves the code it began in.
+ */
+final class TaskWeaver {
+  private static final String THREAD = "java/lang/Thread";
+  private static final String VIRTUAL_THREAD = "java/lang/VirtualThread";
+  private static final String TIMER = "java/util/Timer";
+  private static final String TIMER_THREAD = "java/util/TimerThread";
+  private static final String FUTURE_TASK = "java/util/concurrent/FutureTask";
+  private static final String FORK_JOIN_TASK = "java/util/concurrent/ForkJoinTask";
+  private static final String FORK_JOIN_POOL = "java/util/concurrent/ForkJoinPool";
+  private static final String POOL = "java/util/concurrent/ThreadPoolExecutor";
+
+  /** A copy of the JDK's pool, which is woven as it loads. */
+  static final String TOMCATS_POOL = "org/apache/tomcat/util/threads/ThreadPoolExecutor";
+
+  /** How the names of {@code CompletableFuture}'s inner classes begin. */
+  private static final String STAGE = "java/util/concurrent/CompletableFuture$";
+
+  /** The calls with which a fork-join pool queues a task, from JDK 17 on. */
+  private static final Set<String> QUEUEING = Set.of("push", "lockedPush", "pend");
+
+  /** These are loaded at once. Left until later, one could load unwoven on a full stack. */
+  static final List<Class<?>> JDK_CLASSES = loadJdkClasses();
+
+  private TaskWeaver() {}
+
+  static void connect() throws ReflectiveOperationException {
+    TaskHooks.begin(TaskWeaver.class).run(); // Links it, since loading a class may run a task.
+    Bridge.HAND_OVER.set((BiConsumer<Object, Object>) TaskHooks::handOver);
+    Bridge.FORK.set((Consumer<Object>) TaskHooks::fork);
+    Bridge.BEGIN_TASK.set((Function<Object, Runnable>) TaskHooks::begin);
+    Bridge.RUN_IN_POOL.set((Consumer<Runnable>) TaskHooks::runInPool);
+  }
+
+  private static List<Class<?>> loadJdkClasses() {
+    List<String> names =
+        new ArrayList<>(
+            List.of(
+                THREAD, TIMER, TIMER_THREAD, FUTURE_TASK, FORK_JOIN_TASK, FORK_JOIN_POOL, POOL));
+    if (Runtime.version().feature() >= 21) {
+      names.add(VIRTUAL_THREAD);
+    }
+    List<Class<?>> classes = new ArrayList<>();
+    for (String name : names) {
+      classes.add(Class.forName(Object.class.getModule(), name.replace('/', '.')));
+    }
+    for (Class<?> inner : CompletableFuture.class.getDeclaredClasses()) {
+      if (ForkJoinTask.class.isAssignableFrom(inner)) {
+        classes.add(inner);
+      }
+    }
+    return classes;
+  }
+
+  static byte[] weave(byte[] classFile) {
+    ClassNode node = new ClassNode();
+    new ClassReader(classFile).accept(node, ClassReader.EXPAND_FRAMES);
+    for (MethodNode method : node.methods) {
+      if ((method.access & ACC_STATIC) == 0 && method.instructions.size() > 0) {
+        weave(node.name, method);
+      }
+    }
+    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+    node.accept(writer);
+    return writer.toByteArray();
+  }
+
+  private static void weave(String owner, MethodNode method) {
+    switch (owner + "." + method.name) {
+      case THREAD + ".start", VIRTUAL_THREAD + ".start" -> method.instructions.insert(handOver(0));
+      case FORK_JOIN_TASK + ".fork" ->
+          method.instructions.insert(
+              Code.listOf(Bridge.FORK.load(), new VarInsnNode(ALOAD, 0), accept()));
+      case POOL + ".execute", TOMCATS_POOL + ".execute", TIMER + ".sched" ->
+          method.instructions.insert(handOver(1));
+      // A future may go to any executor, or be run by whichever thread completes its source.
+      case FUTURE_TASK + ".<init>",
+          STAGE + "Completion.<init>",
+          STAGE + "AsyncSupply.<init>",
+          STAGE + "AsyncRun.<init>" ->
+          handOverOnceMade(method);
+      case FUTURE_TASK + ".run",
+          FUTURE_TASK + ".runAndReset",
+          FORK_JOIN_TASK + ".doExec",
+          STAGE + "AsyncSupply.run",
+          STAGE + "AsyncRun.run" ->
+          bracket(method);
+      case POOL + ".runWorker", TOMCATS_POOL + ".runWorker", TIMER_THREAD + ".mainLoop" ->
+          runInPool(method);
+      default -> {
+        if (owner.startsWith(STAGE) && method.name.equals("tryFire")) {
+          bracket(method);
+        } else if (owner.equals(FORK_JOIN_POOL)) {
+          handOverIfQueued(method);
+        }
+      }
+    }
+  }
+
+  /** Returns code that hands over the task in a local variable. */
+  private static InsnList handOver(int task) {
+    return Code.listOf(
+        Bridge.HAND_OVER.load(),
+        new VarInsnNode(ALOAD, 0),
+        new VarInsnNode(ALOAD, task),
+        call(BiConsumer.class, "accept", "(Ljava/lang/Object;Ljava/lang/Object;)V"));
+  }
+
+  private static void handOverOnceMade(MethodNode constructor) {
+    for (AbstractInsnNode instruction : constructor.instructions.toArray()) {
+      if (instruction.getOpcode() == RETURN) {
+        constructor.instructions.insertBefore(instruction, handOver(0));
+      }
+    }
+  }
+
+  private static void handOverIfQueued(MethodNode method) {
+    boolean queues = false;
+    for (AbstractInsnNode instruction : method.instructions) {
+      queues |= instruction instanceof MethodInsnNode call && QUEUEING.contains(call.name);
+    }
+    int variable = 1;
+    for (Type parameter : Type.getArgumentTypes(method.desc)) {
+      if (queues && parameter.getClassName().endsWith("ForkJoinTask")) {
+        method.instructions.insert(handOver(variable));
+      }
+      variable += parameter.getSize();
+    }
+  }
+
+  private static void runInPool(MethodNode method) {
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction instanceof MethodInsnNode call && call.name.equals("run")) {
+        method.instructions.insertBefore(
+            call, Code.listOf(Bridge.RUN_IN_POOL.load(), new InsnNode(SWAP)));
+        method.instructions.set(call, accept());
+      }
+    }
+  }
+
+  /** Makes the whole method the run of the task that is {@code this}. */
+  private static void bracket(MethodNode method) {
+    InsnList begin =
+        Code.listOf(
+            Bridge.BEGIN_TASK.load(),
+            new VarInsnNode(ALOAD, 0),
+            call(Function.class, "apply", "(Ljava/lang/Object;)Ljava/lang/Object;"));
+    Bracket.weave(method, Code.OBJECT, begin, TaskWeaver::run, TaskWeaver::run);
+  }
+
+  private static InsnList run(Temporary runnable) {
+    return Code.listOf(runnable.load(), call(Runnable.class, "run", "()V"));
+  }
+
+  private static MethodInsnNode accept() {
+    return call(Consumer.class, "accept", "(Ljava/lang/Object;)V");
+  }
+
+  private static MethodInsnNode call(Class<?> owner, String name, String descriptor) {
+    return new MethodInsnNode(INVOKEINTERFACE, Type.getInternalName(owner), name, descriptor, true);
+  }
+}

@@ -1,0 +1,134 @@
+package io.oneheap.systemtests.tasks;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.Heap;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinTask;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class TaskMomentsIT {
+  private static final int SEATS = 2_000;
+
+  @RegisterExtension static final TestCluster cluster = new TestCluster();
+  private static TestNode node;
+
+  static final class Seat {
+    int price;
+  }
+
+  static final class Hall {
+    final List<Seat> seats = new ArrayList<>(Stream.generate(Seat::new).limit(SEATS).toList());
+
+    synchronized int raisePrices() {
+      seats.forEach(seat -> seat.price++);
+      return seats.get(0).price;
+    }
+
+    /** Returns the prices that a parallel stream finds after {@code meanwhile}. */
+    List<Integer> prices(Runnable meanwhile) {
+      int first = seats.get(0).price;
+      meanwhile.run();
+      return Stream.concat(Stream.of(first), seats.parallelStream().map(seat -> seat.price))
+          .distinct()
+          .toList();
+    }
+
+    List<Integer> twoPrices(Runnable between) {
+      int first = seats.get(0).price;
+      between.run();
+      return List.of(first, seats.get(1).price);
+    }
+  }
+
+  @BeforeAll
+  static void startNode() {
+    node = cluster.node("-Djava.util.concurrent.ForkJoinPool.common.parallelism=3");
+    node.run(heap -> Stranger.hire());
+  }
+
+  /** Waits without starting a new moment, as a thread does that is merely slow. */
+  private static void spinFor(CompletableFuture<?> work) {
+    while (!work.isDone()) {
+      // Even Thread.onSpinWait would start one.
+    }
+  }
+
+  private static Hall hall(Heap heap, String name) {
+    return heap.root(name, Hall::new);
+  }
+
+  @Test
+  void aParallelStreamReadsTheMomentOfTheCallThatRunsIt() {
+    node.run(
+        heap -> {
+          Hall hall = hall(heap, "call");
+          assertThat(hall.prices(() -> spinFor(Stranger.start(hall::raisePrices))))
+              .containsExactly(0);
+          assertThat(hall.prices(() -> {})).containsExactly(1);
+        });
+  }
+
+  @Test
+  void aParallelStreamReadsItsCallersSnapshotAndThenLeavesIt() {
+    node.run(
+        heap -> {
+          Hall hall = hall(heap, "snapshot");
+          Runnable raise = () -> Stranger.start(hall::raisePrices).join();
+          assertThat(heap.snapshot(() -> hall.prices(raise))).containsExactly(0);
+          hall.seats.parallelStream().limit(20).forEach(seat -> hall.raisePrices());
+          assertThat(hall.prices(() -> {})).containsExactly(21);
+        });
+  }
+
+  @Test
+  void aForkOnAnotherThreadReadsTheSnapshot() {
+    node.run(
+        heap -> {
+          Seat seat = hall(heap, "fork").seats.get(0);
+          int seen =
+              heap.snapshot(
+                  () -> {
+                    Stranger.start(hall(heap, "fork")::raisePrices).join();
+                    CompletableFuture<Integer> price = new CompletableFuture<>();
+                    ForkJoinTask.adapt(() -> price.complete(seat.price)).fork();
+                    return price.join();
+                  });
+          assertThat(seen).isZero();
+          assertThat(ForkJoinPool.commonPool().submit(() -> seat.price).get()).isOne();
+        });
+  }
+
+  @Test
+  void aTasksCallKeepsItsParentsWritesOnceSavedAndSeesNoLaterOnes() {
+    node.run(
+        heap -> {
+          Hall hall = hall(heap, "saved meanwhile");
+          CountDownLatch readOne = new CountDownLatch(1);
+          CompletableFuture<Void> saved = new CompletableFuture<>();
+          Runnable between =
+              () -> {
+                readOne.countDown();
+                spinFor(saved);
+              };
+          CompletableFuture<List<Integer>> seen;
+          synchronized (hall) {
+            hall.seats.forEach(seat -> seat.price = 7);
+            seen = Helper.POOL_EXECUTE.start(() -> hall.twoPrices(between));
+            readOne.await();
+          }
+          hall.raisePrices();
+          saved.complete(null);
+          assertThat(seen.get()).containsExactly(7, 7);
+        });
+  }
+}
