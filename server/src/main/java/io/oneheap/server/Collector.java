@@ -80,7 +80,7 @@ final class Collector {
   /** Counts only time in which the log could save, since no node can rejoin otherwise. */
   void tick(long elapsedNanos) {
     grace.tick(elapsedNanos);
-    pace.tick(elapsedNanos, saved.lastStamp());
+    pace.tick(elapsedNanos, saved.lastStamp(), store.past().takeOldestRead());
     while (proceed()) {} // What a quiet stripe has left of the last tick's slices.
     if (phase == Phase.RESTING) {
       rest(elapsedNanos);
@@ -98,7 +98,8 @@ final class Collector {
           case MARKING_ROOTED -> markRooted();
           case MARKING_HELD -> markHeld();
           case DOUBTING -> doubt();
-          case DECIDING -> reports.takePiece() || decide();
+          case DECIDING ->
+              reports.takePiece() || (!pace.awaitsMoments(store.usedBytes()) && decide());
           case FREEING -> free();
           case RESTING, AWAITING_LOG -> false;
         };
@@ -142,7 +143,7 @@ final class Collector {
   private boolean markHeld() {
     if (reports.takePiece() || !marking.advance(steps)) {
       return true;
-    } else if (pace.awaitsMoments(store.usedBytes()) || !haveAllReported()) {
+    } else if (!haveAllReported()) {
       return false;
     }
     markedBeforeDoubting = marking.marked();

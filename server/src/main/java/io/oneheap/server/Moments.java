@@ -4,6 +4,8 @@ import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Want;
 import io.oneheap.store.ObjectStore;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
@@ -63,14 +65,15 @@ final class Moments {
       return null;
     }
     ObjectStore.Version version = store.past().read(id, stamp);
-    boolean[] dangles = {false};
-    Body.skip(
-        version.body().duplicate(),
-        reference -> {
-          store.marking().keep(reference); // The node may have made its report already.
-          dangles[0] |= Ids.isMortal(reference) && store.stamp(reference) == 0;
-        });
-    return dangles[0] ? null : version;
+    LongList references = new LongArrayList();
+    Body.skip(version.body().duplicate(), references::add);
+    for (long reference : references.toLongArray()) {
+      store.marking().keep(reference); // The node may have made its report already.
+      if (Ids.isMortal(reference) && store.stamp(reference) == 0) {
+        return null;
+      }
+    }
+    return version;
   }
 
   private boolean isKept(long stamp) {

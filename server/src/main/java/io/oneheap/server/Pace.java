@@ -17,6 +17,7 @@ final class Pace {
   private long workNanos;
   private long stampAtLastTick;
   private long lastStamp;
+  private long stampAtStart;
 
   /** How much longer a moment from before the last batch must be served. */
   private long momentsLeftNanos;
@@ -42,18 +43,20 @@ final class Pace {
     this.bytesAtEnd = usedBytes;
   }
 
-  void tick(long elapsedNanos, long stamp) {
+  /** A moment from before this cycle that is still being read makes the cycle wait afresh. */
+  void tick(long elapsedNanos, long stamp, long oldestMomentRead) {
     momentsLeftNanos =
         stamp == lastStamp ? momentsLeftNanos - elapsedNanos : settings.momentNanos();
     lastStamp = stamp;
-    waitLeftNanos -= elapsedNanos;
+    waitLeftNanos =
+        oldestMomentRead < stampAtStart ? settings.momentNanos() : waitLeftNanos - elapsedNanos;
   }
 
   /**
    * Returns whether a moment may still reach what this cycle has left unmarked. Room comes first.
    */
   boolean awaitsMoments(long usedBytes) {
-    return waitLeftNanos > 0 && !isNearlyFull(usedBytes);
+    return waitLeftNanos > 0 && !isNearlyFull(usedBytes) && grownBytes < allowedGrowthBytes();
   }
 
   /** Counts a tick of rest, and returns whether that is enough. */
@@ -82,6 +85,7 @@ final class Pace {
 
   void began(long usedBytes) {
     waitLeftNanos = momentsLeftNanos;
+    stampAtStart = lastStamp;
     bytesAtStart = usedBytes;
     grownBytes = 0;
     workNanos = 0;

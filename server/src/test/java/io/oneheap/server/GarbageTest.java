@@ -155,10 +155,13 @@ class GarbageTest {
     stripe.pass(7_000);
     long moment = node.through;
     unlink();
-    stripe.pass(4_900);
-    assertThat(stripe.status().contents().objects()).isEqualTo(WHOLE);
+    for (int reads = 0; reads < 3; reads++) {
+      stripe.pass(4_900);
+      assertThat(stripe.status().contents().objects()).isEqualTo(WHOLE);
+      node.say(s -> s.fetchAt(1, moment, new long[] {id(ROOT)}));
+    }
 
-    stripe.pass(7_000);
+    stripe.pass(12_000);
     assertThat(objectsAfterCycles()).isEqualTo(ONLY_THE_ROOT);
     node.heard();
     node.say(s -> s.fetchAt(1, moment, new long[] {id(ROOT)}));

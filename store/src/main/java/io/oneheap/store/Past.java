@@ -21,6 +21,8 @@ public final class Past {
   /** The stamp of the batch that is being applied, or was last; 0 before the first. */
   private long stamp;
 
+  private long oldestRead = Long.MAX_VALUE;
+
   Past(Cells cells, Slabs slabs, long capacityBytes) {
     this.cells = cells;
     this.ring = new Ring(slabs, capacityBytes);
@@ -36,6 +38,7 @@ public final class Past {
    * Returns an object as it was at a stamp that this reaches. It has stamp 0 if it was not there.
    */
   public ObjectStore.Version read(long id, long moment) {
+    oldestRead = Math.min(oldestRead, moment);
     Rewind rewind = new Rewind(cells.find(id));
     ring.forEachSince(id, moment, rewind::undo);
     return rewind.stamp == 0 || rewind.stamp > moment
@@ -62,6 +65,13 @@ public final class Past {
           }
         });
     return gained[0];
+  }
+
+  /** Returns the oldest stamp that was read at since the last call, or the greatest number. */
+  public long takeOldestRead() {
+    long oldest = oldestRead;
+    oldestRead = Long.MAX_VALUE;
+    return oldest;
   }
 
   void beginBatch(long next) {
@@ -102,7 +112,8 @@ public final class Past {
     }
   }
 
-  void clear() {
+  /** Forgets every change so far. */
+  public void clear() {
     stamp = 0;
     ring.restart(Long.MAX_VALUE);
   }
