@@ -56,7 +56,8 @@ final class Caller {
   private boolean repeatingRead;
   private boolean woken;
   private @Nullable Asking asking;
-  private @Nullable SnapshotReads snapshot;
+  private @Nullable MomentReads snapshot;
+  private @Nullable OpenCall call;
   private Slots lastRead = Slots.of();
 
   /** The lock that the release under way has already let go of. */
@@ -105,6 +106,7 @@ final class Caller {
     if (taken == null) {
       return false;
     }
+    mayRenew();
     if (taken && !holds(lock)) {
       asking = null;
       entered(lock, mode);
@@ -132,6 +134,7 @@ final class Caller {
   void cancel(long lock) {
     simulation.trace.note(name, "thread gives up on a lock", lock);
     node.core.cancel(strand, node.handle(lock));
+    mayRenew();
     stopAsking();
   }
 
@@ -145,6 +148,9 @@ final class Caller {
   private void entered(long lock, Mode mode) {
     simulation.trace.note(name, "thread takes", lock, mode);
     simulation.checkServersWereThere(name);
+    if (call != null) {
+      call.renews();
+    }
     if (held.isEmpty()) {
       incarnation = node.incarnation();
     }
@@ -161,6 +167,7 @@ final class Caller {
   boolean release(long lock, boolean unchanged) {
     Handle handle = node.handle(lock);
     Held mine = find(lock);
+    mayRenew();
     if (mine != null && mine.depth > 1) {
       mine.depth--;
       return release(handle, unchanged);
@@ -201,19 +208,38 @@ final class Caller {
     return unlessSnapshotIsLost(false, () -> tryScan(afterBucket, limit));
   }
 
+  void beginCall() {
+    call = new OpenCall(simulation, node, strand.viewpoint());
+  }
+
+  void endCall() {
+    if (call != null) {
+      simulation.trace.note(name, "thread ends a call");
+      call.end();
+      call = null;
+    }
+  }
+
+  private void mayRenew() {
+    if (call != null) {
+      call.mayRenew();
+    }
+  }
+
   boolean openSnapshot() {
+    mayRenew();
     if (snapshot == null) {
-      snapshot = new SnapshotReads(simulation, node);
+      snapshot = new MomentReads(simulation, node);
     }
     return node.core.openMoment(strand);
   }
 
   void closeSnapshot() {
-    SnapshotReads reads = Objects.requireNonNull(snapshot);
+    MomentReads reads = Objects.requireNonNull(snapshot);
     snapshot = null;
     boolean whole = node.core.closeMoment(strand);
     simulation.trace.note(name, whole ? "thread ends a snapshot" : "thread loses a snapshot");
-    Promise.SNAPSHOT_IS_ONE_STATE.check(whole != reads.isLost(), "%s was misinformed", name);
+    Promise.MOMENT_IS_ONE_STATE.check(whole != reads.isLost(), "%s was misinformed", name);
     reads.check();
   }
 
@@ -222,6 +248,7 @@ final class Caller {
     Handle handle = node.handle(cell.object);
     boolean mayKnow = first || woken;
     woken = false;
+    mayRenew();
     if (node.core.awaitChange(strand, handle, lastRead)) {
       simulation.trace.note(name, "thread hears of a change", cell);
       Promise.PROGRESS.check(mayKnow, "%s was not woken by a change to %s", name, cell);
@@ -257,10 +284,14 @@ final class Caller {
     lastRead = slots;
     List<@Nullable Object> content = cell.contentIn(slots);
     boolean locked = holds(cell.lock) && node.incarnation() == incarnation;
+    // The lease is checked once for each moment, and under a lock the release checks it.
+    boolean checksLease =
+        clean == null || (snapshot == null && (call == null ? held.isEmpty() : !call.hasRead()));
+    MomentReads moment = snapshot != null || call == null ? snapshot : call.afterRead(cell);
     Cell.Version version;
     if (cell.tally == null || !content.isEmpty()) {
       version = viewpoint.identify(cell, content);
-    } else if (locked || snapshot != null) {
+    } else if (locked || (moment != null && moment.has(cell.tally))) {
       version = Objects.requireNonNull(viewpoint.versionBy(lastSeen(cell.tally).batch, cell));
     } else {
       viewpoint.sawEmpty(cell);
@@ -270,12 +301,12 @@ final class Caller {
     simulation.trace.note(name, clean == null ? "thread reads" : "thread reads lock-free", version);
     viewpoint.saw(version, content, locked);
     lastSeen.put(cell, version);
-    if (snapshot != null) {
-      snapshot.read(version);
+    if (moment != null) {
+      moment.read(version);
     }
-    if (clean == null || !node.hasJustResumed()) {
-      simulation.checkFresh(
-          version, name, snapshot == null ? simulation.world.nowNanos() : snapshot.openedNanos);
+    if (checksLease || !node.hasJustResumed()) {
+      long atNanos = call == null ? simulation.world.nowNanos() : call.sinceNanos();
+      simulation.checkFresh(version, name, snapshot == null ? atNanos : snapshot.openedNanos);
     }
     if (cell.kind == Cell.Kind.LINK || simulation.layout.isNew(cell)) {
       discover(slots.get(cell.slot + 1));
@@ -303,8 +334,14 @@ final class Caller {
       return false;
     }
     simulation.trace.note(name, "thread scans", page);
-    if (snapshot != null) {
-      snapshot.scanned(afterBucket, limit, page);
+    MomentReads moment =
+        snapshot != null || call == null
+            ? snapshot
+            : call.afterRead(simulation.layout.buckets.get(0));
+    if (moment != null) {
+      if (held.isEmpty()) { // A scan leaves out the unsaved changes that reads under a lock show.
+        moment.scanned(afterBucket, limit, page);
+      }
       return true;
     }
     int listed = 0;
@@ -330,8 +367,11 @@ final class Caller {
     boolean news = !sectionFailed;
     if (news) {
       simulation.trace.note(name, "thread gets " + failure.getClass().getSimpleName());
-      simulation.excuses.checkFailure(failure, node, incarnation, sinceNanos);
+      if (call == null || !call.excuses(failure)) {
+        simulation.excuses.checkFailure(failure, node, incarnation, sinceNanos);
+      }
     }
+    endCall();
     stopAsking();
     while (strand.isAtomic()) {
       node.core.endAtomic(strand, false);

@@ -85,6 +85,11 @@ final class Faults {
     node.die(death);
   }
 
+  Fault suspend(SimulatedNode node) {
+    node.pause();
+    return begin("node suspended", node, node::resumeFromSuspension);
+  }
+
   Fault pause(SimulatedNode node) {
     node.pause();
     return begin("node paused", node, node::resume);

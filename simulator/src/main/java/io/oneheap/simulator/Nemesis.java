@@ -71,7 +71,7 @@ final class Nemesis {
             (node, server) -> killWithTheActive(node),
             (node, server) -> kill(node),
             (node, server) -> leave(node),
-            (node, server) -> healLater(faults.pause(node)),
+            (node, server) -> healLater(standStill(node)),
             (node, server) -> cut(node, world.oneIn(2) ? simulation.servers : List.of(server)),
             (node, server) -> outlastLease(node),
             (node, server) -> aim(Cues.INSIDE_A_LOCK, (holder, any) -> outlastLease(holder)),
@@ -172,7 +172,11 @@ final class Nemesis {
 
   /** Keeps a node away for about a lease, so that its return races with its expiry. */
   private void outlastLease(SimulatedNode node) {
-    healWithin(5500, world.oneIn(2) ? faults.pause(node) : faults.cutOff(node));
+    healWithin(5500, world.oneIn(2) ? standStill(node) : faults.cutOff(node));
+  }
+
+  private Faults.Fault standStill(SimulatedNode node) {
+    return world.oneIn(2) ? faults.pause(node) : faults.suspend(node);
   }
 
   private void evict(SimulatedNode node) {

@@ -15,7 +15,7 @@ enum Promise {
   ACQUIRER_SEES_EARLIER_RELEASES,
   /** A thread that has seen any of a batch sees all of it, and all that its writer had seen. */
   NEVER_NEW_THEN_OLD,
-  SNAPSHOT_IS_ONE_STATE,
+  MOMENT_IS_ONE_STATE,
   ONE_WRITER,
   TOKENS_RISE,
   /** A batch whose thread was told that it is not saved never takes effect. */

@@ -9,7 +9,6 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.simulator.world.FakeProcess;
-import io.oneheap.simulator.world.World;
 import io.oneheap.transport.Security;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -53,9 +52,9 @@ final class SimulatedNode {
   private @Nullable Wire checkedInOn;
   private int incarnation;
   private int dials;
-  private int checkIns;
   private boolean leaving;
   private long blindUntilNanos;
+  private long pausedNanos;
 
   SimulatedNode(Simulation simulation, String host, long cacheBytes) {
     this.simulation = simulation;
@@ -77,7 +76,7 @@ final class SimulatedNode {
             new Environment(
                 tapped,
                 process::clockNanos,
-                () -> Math.floorDiv(process.clockNanos(), World.MILLISECOND),
+                process::wallMillis,
                 simulation.world.random().split(),
                 collector));
     collector.addRoot(core);
@@ -128,7 +127,15 @@ final class SimulatedNode {
     }
   }
 
+  /** Resumes with a clock that has stood still since the pause. */
+  void resumeFromSuspension() {
+    process.miss(simulation.world.nowNanos() - pausedNanos);
+    pausedNanos = simulation.world.nowNanos();
+    resume();
+  }
+
   void pause() {
+    pausedNanos = simulation.world.nowNanos();
     process.pause();
   }
 
@@ -162,10 +169,6 @@ final class SimulatedNode {
     return incarnation;
   }
 
-  int checkIns() {
-    return checkIns;
-  }
-
   int dials() {
     return dials;
   }
@@ -187,7 +190,6 @@ final class SimulatedNode {
     switch (message.kind()) {
       case "checkIn" -> {
         checkedInOn = wire;
-        checkIns++;
         grants.clear();
       }
       case "claim" -> grants.put(message.id(), (Mode) message.arguments().get(1));

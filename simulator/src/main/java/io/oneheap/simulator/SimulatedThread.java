@@ -113,6 +113,13 @@ final class SimulatedThread {
     return then(caller::closeSnapshot);
   }
 
+  /** Runs the steps that {@code body} adds as one call on a shared object. */
+  SimulatedThread call(Runnable body) {
+    then(caller::beginCall);
+    body.run();
+    return then(caller::endCall);
+  }
+
   /** Reads a cell with no lock, and sleeps until it changes or the time is up. */
   SimulatedThread awaitChange(long nanos, Cell cell) {
     int[] calls = {0};

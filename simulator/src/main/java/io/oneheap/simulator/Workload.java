@@ -30,6 +30,7 @@ final class Workload {
   private final long pausePercent;
   private final long maxPauseNanos;
   private final long tinyCachePercent;
+  private final long callPercent;
 
   /** Snapshots, atomic stretches, and waits that may give up. */
   private final long extrasPercent;
@@ -51,6 +52,7 @@ final class Workload {
     maxPauseNanos = world.pick(List.of(20, 300, 1500)) * World.MICROSECOND;
     tinyCachePercent = world.pick(List.of(0, 50, 100));
     extrasPercent = world.pick(List.of(0, 10, 30));
+    callPercent = world.pick(List.of(0, 50, 100));
   }
 
   void startNode(String host) {
@@ -99,6 +101,15 @@ final class Workload {
 
   private void program(SimulatedThread thread) {
     programs++;
+    if (chance(callPercent)) {
+      thread.call(() -> body(thread));
+    } else {
+      body(thread);
+    }
+    thread.sleep(world.between(1, 300 * World.MICROSECOND));
+  }
+
+  private void body(SimulatedThread thread) {
     if (chance(unlockedPercent)) {
       if (chance(extrasPercent)) {
         watch(thread);
@@ -116,7 +127,6 @@ final class Workload {
     } else {
       section(thread, drawLock(thread), drawMode(), new ArrayList<>());
     }
-    thread.sleep(world.between(1, 300 * World.MICROSECOND));
   }
 
   /** Reads with no regard for locks, mostly cells that batches change together. */
@@ -137,23 +147,24 @@ final class Workload {
     }
   }
 
-  /** Waits for a change, or takes a snapshot that lasts long enough to see some go by. */
+  /** Waits for a change, or reads for long enough to see some go by. */
   private void watch(SimulatedThread thread) {
-    if (world.oneIn(3)) {
-      thread.awaitChange(drawWaitNanos(), drawCell(drawLock(thread)));
-      return;
+    switch ((int) world.between(0, 2)) {
+      case 0 -> thread.awaitChange(drawWaitNanos(), drawCell(drawLock(thread)));
+      case 1 -> thread.snapshot(() -> linger(thread));
+      default -> linger(thread);
     }
-    thread.snapshot(
-        () -> {
-          for (long rounds = world.between(1, 3); rounds > 0; rounds--) {
-            thread.sleep(world.between(1, 3 * World.MILLISECOND));
-            browse(thread);
-          }
-          if (world.oneIn(3)) {
-            thread.scan(0, (int) world.between(0, 3));
-            layout.buckets.forEach(thread::read);
-          }
-        });
+  }
+
+  private void linger(SimulatedThread thread) {
+    for (long rounds = world.between(1, 3); rounds > 0; rounds--) {
+      thread.sleep(world.between(1, 3 * World.MILLISECOND));
+      browse(thread);
+    }
+    if (world.oneIn(3)) {
+      thread.scan(0, (int) world.between(0, 3));
+      layout.buckets.forEach(thread::read);
+    }
   }
 
   /** Nests locks in the order of their ids, so programs cannot deadlock by themselves. */
@@ -186,6 +197,12 @@ final class Workload {
       thread.lock(lock, mode).read(drawCell(lock)).unlock(lock);
     } else if (world.oneIn(8)) {
       attempt(thread, inner);
+    } else if (chance(extrasPercent)) {
+      if (world.oneIn(2)) {
+        thread.snapshot(() -> linger(thread));
+      } else {
+        linger(thread);
+      }
     }
     if (world.oneIn(4)) {
       thread.then(() -> simulation.cues.reach(Cues.INSIDE_A_LOCK, thread.node.host()));

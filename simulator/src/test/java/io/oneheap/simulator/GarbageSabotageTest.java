@@ -15,8 +15,8 @@ class GarbageSabotageTest {
   }
 
   @Test
-  void withoutKeepingWhatMomentsReadASnapshotLosesItsObjects() throws Exception {
-    assertBreaks(Promise.KEEPS_LIVE_OBJECTS, "server.Moments", "lambda$at$0", "isMortal", false);
+  void withoutTheCheckOfOldReferencesAMomentReachesCollectedObjects() throws Exception {
+    assertBreaks(Promise.KEEPS_LIVE_OBJECTS, "server.Moments", "at", "isMortal", false);
   }
 
   @Test

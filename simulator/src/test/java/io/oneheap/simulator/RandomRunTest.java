@@ -35,6 +35,8 @@ class RandomRunTest {
             "thread could read under a quiet lock",
             "thread scans",
             "thread leaves a lock unchanged",
+            "thread ends a call",
+            "pastCopy",
             "thread ends a snapshot",
             "thread loses a snapshot",
             "thread undoes a stretch",
@@ -71,6 +73,7 @@ class RandomRunTest {
             "fault: network slow",
             "fault: node dies with the active",
             "fault: node paused",
+            "fault: node suspended",
             "fault: reset",
             "fault: server paused",
             "fault: two servers gone");

@@ -8,6 +8,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Ref;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -27,6 +28,8 @@ class NaiveTwinTest {
   private ObjectStore store = new ObjectStore(ByteBuffer::allocate);
   private final List<Output> chunks = new ArrayList<>();
   private NaiveStore twinAtSnapshot;
+  private NaiveStore twinAtMoment;
+  private long moment;
   private Random random;
   private Shape shape;
 
@@ -51,6 +54,7 @@ class NaiveTwinTest {
     random = new Random(seed);
     shape = SHAPES[seed % SHAPES.length];
     int snapshots = 0;
+    int moments = 0;
     for (long stamp = 1; stamp <= shape.batches; stamp++) {
       Input changes = randomBatch();
       boolean full = random.nextInt(8) == 0;
@@ -61,9 +65,31 @@ class NaiveTwinTest {
       if (random.nextInt(10) == 0 && stepSnapshot()) {
         snapshots++;
       }
+      if (stamp % 25 == 0) {
+        moments += checkMoment(stamp) ? 1 : 0;
+      }
     }
     assertSame(store, twin);
     assertThat(snapshots).isPositive();
+    if (shape.characters < 100) { // Longer strings soon push a moment out of the past.
+      assertThat(moments).isPositive();
+    }
+  }
+
+  /** Returns whether the store could still show the last moment, and begins the next. */
+  private boolean checkMoment(long stamp) {
+    boolean kept = twinAtMoment != null && store.past().reachesBackTo(moment);
+    if (kept) {
+      Stream.concat(twin.objects.keySet().stream(), twinAtMoment.objects.keySet().stream())
+          .forEach(id -> assertSame(store.past().read(id, moment), twinAtMoment.get(id)));
+      for (long map = 1; map <= MAPS; map++) {
+        long gained = store.past().entriesGained(map, moment, new LongRBTreeSet());
+        assertThat(store.entries(map) - gained).isEqualTo(twinAtMoment.entries(map).size());
+      }
+    }
+    moment = stamp;
+    twinAtMoment = twin.copy();
+    return kept;
   }
 
   /** Returns whether a snapshot ended. Half the time, the run goes on from what it restores. */
@@ -85,6 +111,7 @@ class NaiveTwinTest {
       store.clear();
       restored = store;
       twin = twinAtSnapshot;
+      twinAtMoment = null;
     }
     for (Output chunk : chunks) {
       restored.restore(chunk.toInput());
@@ -108,13 +135,17 @@ class NaiveTwinTest {
 
   private static void assertSame(ObjectStore actual, NaiveStore expected, long id) {
     NaiveStore.Entry entry = expected.get(id);
-    ObjectStore.Version version = actual.read(id);
+    assertSame(actual.read(id), entry);
+    assertThat(actual.bodyBytes(id)).isEqualTo(entry.stamp() == 0 ? 0 : entry.body().length);
+    assertThat(actual.stamp(id)).isEqualTo(entry.stamp());
+  }
+
+  private static void assertSame(ObjectStore.Version version, NaiveStore.Entry entry) {
     Input body = version.body();
     assertThat(ByteBuffer.wrap(body.array(), body.position(), body.remaining()))
         .isEqualTo(ByteBuffer.wrap(entry.body()));
-    assertThat(actual.bodyBytes(id)).isEqualTo(entry.stamp() == 0 ? 0 : entry.body().length);
     assertThat(version.type()).isEqualTo(entry.type());
-    assertThat(version.stamp()).isEqualTo(entry.stamp()).isEqualTo(actual.stamp(id));
+    assertThat(version.stamp()).isEqualTo(entry.stamp());
   }
 
   private Input randomBatch() {

@@ -31,6 +31,7 @@ public final class FakeProcess implements Executor {
   private Runnable endOfPass = () -> {};
   private boolean alive = true;
   private boolean paused;
+  private long missedNanos;
   private boolean passQueued;
   private long starvedPeriodNanos;
 
@@ -56,7 +57,17 @@ public final class FakeProcess implements Executor {
 
   /** Reads the process's clock. Like {@code System.nanoTime}, it may be negative. */
   public long clockNanos() {
-    return originNanos + (long) (world.nowNanos() * clockRate);
+    return originNanos + (long) ((world.nowNanos() - missedNanos) * clockRate);
+  }
+
+  /** Reads the time of day, which counts suspensions too. */
+  public long wallMillis() {
+    return (long) (world.nowNanos() * clockRate) / World.MILLISECOND;
+  }
+
+  /** Takes time off the clock of a paused process, as a suspension of its machine does. */
+  public void miss(long nanos) {
+    missedNanos += nanos;
   }
 
   /** Sets what runs after each pass over the tasks that were waiting, such as a flush. */

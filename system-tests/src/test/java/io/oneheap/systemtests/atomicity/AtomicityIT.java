@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
-import io.oneheap.UnshareableException;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
@@ -81,7 +80,7 @@ class AtomicityIT {
   }
 
   @Test
-  void aSnapshotRefusesWritesAndHeldLocks() {
+  void aSnapshotRefusesWritesEvenUnderALockAndShowsEarlierOnes() {
     one.run(
         heap -> {
           Bank bank = heap.root("refusals", Bank::new);
@@ -91,8 +90,11 @@ class AtomicityIT {
           assertThatThrownBy(() -> heap.snapshot(() -> bank.accounts.remove(1L)))
               .isInstanceOf(UnlockedWriteException.class);
           synchronized (bank) {
-            assertThatThrownBy(() -> heap.snapshot(bank::total))
-                .isInstanceOf(UnshareableException.class);
+            bank.moves = 7;
+            assertThatThrownBy(() -> heap.snapshot(() -> bank.moves++))
+                .isInstanceOf(UnlockedWriteException.class);
+            assertThat(heap.snapshot(() -> List.of(bank.moves, bank.total())))
+                .containsExactly(7L, Bank.TOTAL);
           }
           assertThat(bank.total()).isEqualTo(Bank.TOTAL);
         });

@@ -8,39 +8,52 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 
-/** What a thread read in one snapshot. All of it must be a single state of the heap. */
-final class SnapshotReads {
+/** What a thread read in one moment. All of it must be a single state of the heap. */
+final class MomentReads {
   private record Scan(long afterBucket, int limit, Page page) {}
 
   final long openedNanos;
-  private final int checkIns;
   private final Simulation simulation;
   private final SimulatedNode node;
   private final Map<Cell, Cell.Version> versions = new LinkedHashMap<>();
   private final List<Scan> scans = new ArrayList<>();
   private boolean lost;
 
-  SnapshotReads(Simulation simulation, SimulatedNode node) {
+  MomentReads(Simulation simulation, SimulatedNode node) {
     this.simulation = simulation;
     this.node = node;
     this.openedNanos = simulation.world.nowNanos();
-    this.checkIns = node.checkIns();
+  }
+
+  /** A server has no past from before a snapshot that it loaded, or beyond collected garbage. */
+  boolean mayBeLost() {
+    return simulation.trace.count("snapshots loaded") > 0
+        || simulation.trace.count("server condemns") > 0;
   }
 
   boolean isLost() {
     return lost;
   }
 
-  /** A snapshot ends with its connection, or at an object that may be younger than it. */
+  /**
+   * A snapshot ends when the servers forget its past, or at an object that may be younger than it.
+   */
   void lose(boolean atNewObject) {
     Promise.NO_FAILURE_WITHOUT_CAUSE.check(
-        atNewObject || node.checkIns() != checkIns, "a snapshot on %s was lost", node);
+        atNewObject || mayBeLost(), "a snapshot on %s was lost", node);
     lost = true;
   }
 
+  boolean has(Cell cell) {
+    return versions.containsKey(cell);
+  }
+
   void read(Cell.Version version) {
+    if (version.batch.fate == Batch.Fate.DRAFT) {
+      return; // The thread's own writes lie over its moment.
+    }
     Cell.Version before = versions.put(version.cell, version);
-    Promise.SNAPSHOT_IS_ONE_STATE.check(
+    Promise.MOMENT_IS_ONE_STATE.check(
         before == null || before == version, "it shows %s and %s", before, version);
   }
 
@@ -51,7 +64,7 @@ final class SnapshotReads {
   void check() {
     for (Cell.Version version : versions.values()) {
       for (Cell.Version other : versions.values()) {
-        Promise.SNAPSHOT_IS_ONE_STATE.check(
+        Promise.MOMENT_IS_ONE_STATE.check(
             other.batch.floor.of(version.cell) <= version.count,
             "it shows %s, which came after %s was replaced",
             other,
@@ -78,6 +91,6 @@ final class SnapshotReads {
             : filled.stream()
                 .filter(id -> id > scan.afterBucket && (id <= last || !scan.page.more()))
                 .allMatch(listed::contains);
-    Promise.SNAPSHOT_IS_ONE_STATE.check(whole, "it shows entries in %s, and %s", filled, scan);
+    Promise.MOMENT_IS_ONE_STATE.check(whole, "it shows entries in %s, and %s", filled, scan);
   }
 }

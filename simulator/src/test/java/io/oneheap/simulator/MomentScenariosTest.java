@@ -1,0 +1,89 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.world.World.MILLISECOND;
+import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.HeapUnavailableException;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+
+/** What a call is shown while its objects change, the active fails, or its node stands still. */
+class MomentScenariosTest extends Story {
+  @Test
+  void openingAMomentWaitsForNoMessage() {
+    var reader = ran(a.thread().read(one.field()).read(one.detail()));
+    holdMessagesFrom(a);
+    holdMessagesTo(a);
+
+    reader.call(() -> reader.read(one.field()).read(one.detail()));
+    aWhile();
+    assertThat(reader.isIdle()).isTrue();
+  }
+
+  @Test
+  void aCallUnderAnUnrelatedLockKeepsItsMomentThroughAFailover() {
+    var reader = a.thread().lock(two.lock());
+    reader.call(() -> reader.read(one.field()).sleep(300 * MILLISECOND).read(one.detail()));
+    aWhile();
+    succeeds(b.thread().increment(one.field(), one.detail()));
+    failOver();
+
+    sees(reader.unlock(two.lock()), one.detail(), 0);
+    sees(reader.read(one.detail()), one.detail(), 1);
+  }
+
+  @Test
+  void aSnapshotUnderALockIsFreshAndShowsTheThreadsOwnWrites() {
+    var reader = ran(a.thread().read(one.detail()).lock(two.lock()).write(two.detail()));
+    Faults.Fault held = holdMessagesTo(a);
+    succeeds(b.thread().increment(one.detail()));
+    waits(reader.snapshot(() -> reader.read(one.detail()).read(two.detail())));
+    held.heal();
+
+    sees(reader.unlock(two.lock()), one.detail(), 1);
+    sees(reader, two.detail(), 1);
+  }
+
+  @Test
+  void aCallWhoseMomentIsLostThrows() {
+    var reader = a.thread();
+    reader.call(() -> reader.read(one.field()).sleep(SECOND).read(one.detail()));
+    aWhile();
+    succeeds(b.thread().increment(one.field(), one.detail()));
+    // As if the active had just loaded a snapshot, which has no past.
+    sim.trace.add("snapshots loaded", 1);
+    sim.active().store().past().clear();
+
+    assertThat(fails(reader, HeapUnavailableException.class)).hasMessageContaining("moment");
+    sees(reader.read(one.detail()), one.detail(), 1);
+  }
+
+  @Test
+  void aPausedNodeReadsNothingStaleWhenItResumes() {
+    assertFreshAfter(sim.faults::pause);
+  }
+
+  @Test
+  void aSuspendedNodeReadsNothingStaleWhenItResumes() {
+    assertFreshAfter(sim.faults::suspend);
+  }
+
+  private void assertFreshAfter(Function<SimulatedNode, Faults.Fault> standstill) {
+    var unlocked = ran(a.thread().readLocked(one.field())).sleep(SECOND).read(one.field());
+    var caller = a.thread().sleep(SECOND);
+    caller.call(() -> caller.read(one.field()));
+    var locked = a.thread().sleep(SECOND).readLocked(one.field());
+    aWhile();
+    Faults.Fault held = holdMessagesTo(a);
+    Faults.Fault stopped = standstill.apply(a);
+    succeeds(b.thread().increment(one.field()));
+    stopped.heal();
+    sim.world.runFor(2 * SECOND);
+    held.heal();
+
+    sees(unlocked, one.field(), 1);
+    sees(caller, one.field(), 1);
+    sees(locked, one.field(), 1);
+  }
+}
