@@ -56,8 +56,8 @@ the definition throws the original error.
 `OverflowIT` runs each kind of call in every frame from the end of the stack until it fits. With a
 fresh node for each kind, it found a `LongAdder` that threw after its write, while it reserved ids.
 
-`OutOfMemoryIT` has each allocation that a call makes in the node and the runtime fail once: about
-1,500 trials. We had guessed that guarding the core was enough. The test found four gaps outside it:
+`OutOfMemoryIT` has each allocation that a call makes in the node and the runtime fail once.
+We had guessed that guarding the core was enough. The test found four gaps outside it:
 
 - a wait that lost its lock and reported only `IllegalMonitorStateException`;
 - a list that was saved with a null where the new element belonged;
