@@ -67,3 +67,32 @@ it across a failover.
 
 Adding evictions to the simulator failed 4 seeds of 5,000. The fault was the simulator's: its audit
 demanded progress from a node whose eviction was still running. It now waits one lease first.
+
+## Fencing tokens after a restore
+
+A token's high bits are an era from the log. `restore` and `recover` go back to an earlier log, so
+tokens fell, and an outside resource would have refused every new holder.
+
+| Option | Why not |
+|---|---|
+| Add a fixed step at each restore | Two restores of one backup get the same tokens |
+| Ask the operator for the last token | Nobody knows it after a disaster |
+| Make a view's era at least the time in seconds (chosen) | It rests on the new servers' clocks not being behind the old ones' |
+
+Within one heap the saved era still rules, so a wrong clock cannot make tokens fall there.
+`OperationsIT` checks both commands, with views that the restored log has not seen.
+
+## The lease as a setting
+
+A new active must not expire a node before the lease that an earlier one gave has run out. A constant
+made that trivial. Requiring all servers to agree would forbid a rolling change, and would miss a
+restart of all three. So the log keeps the longest lease that a node may hold. A longer setting is
+logged before any welcome, and a shorter one after the old length has passed. With the default,
+nothing is logged.
+
+## A limit on objects
+
+Bodies are in direct memory, but the index is on the Java heap. A server with `-Xmx64m` died at 1.56
+million objects. Refusing when the collector reports a full heap would come too late for the mirrors,
+and depend on the collector. So the limit is a count: 64 bytes an object, of which the index takes 21
+to 43. That is an estimate, and does not cover grants or very large batches.

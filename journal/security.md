@@ -58,3 +58,22 @@ retry as nodes do, against a server just started, one run each on a busy machine
 
 Refusing every unknown `ONEHEAP_*` variable looked right, but Kubernetes sets `ONEHEAP_PORT` in every pod near a
 service called `oneheap`, and the Spring starter would pass that on as a property. So only near misses are refused there.
+
+## A replaced authority
+
+An open link was rechecked by the name of its chain's issuer. So a root that was replaced by a new key
+of the same name left its links open. Checking the last certificate's signature would not do either:
+the peer chooses its chain, and can append the new authority to it.
+
+The recheck now runs the handshake's own path validation against today's authorities, as of the time
+that the link opened. Validating as of now would also cut every link whose certificate has since
+expired, which rotation does not require. `RevokedAuthorityTest` tries both chains.
+
+## Private files
+
+Data files took the umask, and were readable by all. They are now created with mode 600, which leaves
+no moment in which another user could open them. Older files are restricted when they are opened.
+
+That made `recover` run as root worse: its new identity file was unreadable to the server. Refusing
+root would have stopped an operator in an emergency, so a file that root creates goes to its
+directory's owner.

@@ -3,6 +3,7 @@ package io.oneheap.cli;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.server.ClusterOptions;
+import io.oneheap.server.ServerSettings;
 import java.time.Duration;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -14,12 +15,13 @@ import picocli.CommandLine.Parameters;
     name = "evict",
     sortOptions = false,
     description = {
-      "Takes a node's locks away, by letting its lease run out. That takes about 3 seconds.",
+      "Takes a node's locks away, by letting its lease run out. By default that takes 3 seconds.",
       "Its unsaved changes are lost. If it is alive, it then joins afresh."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets the required parameter
 final class EvictCommand extends Subcommand {
-  private static final Duration LIMIT = Duration.ofSeconds(30);
+  private static final Duration LIMIT =
+      Duration.ofNanos(ServerSettings.MAX_LEASE_NANOS).plusSeconds(30);
 
   @Parameters(paramLabel = "NODE", description = "Its name or id, as `oneheap nodes` shows them.")
   String node;

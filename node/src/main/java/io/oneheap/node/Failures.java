@@ -61,7 +61,7 @@ final class Failures {
         switch (reason) {
           case STORE_FULL ->
               "The servers' store is full. Remove data, or restart the servers one at a time with a"
-                  + " larger capacity.";
+                  + " larger capacity or Java heap. `oneheap status` says which.";
           case OBJECT_TOO_LARGE ->
               "An object, array or collection would pass "
                   + (Limits.OBJECT_BYTES >> 20)

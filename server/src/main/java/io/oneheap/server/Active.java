@@ -34,6 +34,7 @@ final class Active implements SavedState.Observer {
   private final Meters meters;
   private final Notices notices;
   private final Tokens tokens;
+  private final LeaseLength lease;
   private final Long2ObjectLinkedOpenHashMap<Member> members = new Long2ObjectLinkedOpenHashMap<>();
   private int lastMemberNumber;
   private int awaited;
@@ -56,6 +57,7 @@ final class Active implements SavedState.Observer {
     this.notices = notices;
     this.tokens =
         new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), now, saved.tokenEra());
+    this.lease = new LeaseLength(log, settings.leaseNanos(), saved.leaseNanos());
     this.locks = new Locks(tokens::next, counters, meters);
     this.copies = new Copies(saved);
     this.moments = new Moments(saved, copies);
@@ -164,7 +166,7 @@ final class Active implements SavedState.Observer {
     Incarnation incarnation = saved.roster().live(member.incarnation);
     ToNode node = session.outbox().now();
     incarnation.tellRefusals(node);
-    node.welcome(incarnation.lastBatch(), ServerSettings.LEASE_NANOS, saved.lastStamp());
+    node.welcome(incarnation.lastBatch(), lease.nanos, saved.lastStamp());
     member.feed = copies.open(session.outbox());
     locks.endCheckIn(member);
     stopAwaiting(member);
@@ -201,8 +203,7 @@ final class Active implements SavedState.Observer {
       calls.check(changes);
     }
     member.logging(number, confirmed, changes.remaining());
-    // Batches on their way count too, or a burst of large ones would all find room.
-    boolean full = saved.store().usedBytes() + log.unsavedBytes() >= settings.capacityBytes();
+    boolean full = Capacity.isFull(settings, saved.store(), log.unsavedBytes());
     var batch =
         new Records.Batch(
             member.incarnation, number, confirmed, dependsFrom, ++lastLoggedStamp, full, changes);
@@ -252,8 +253,9 @@ final class Active implements SavedState.Observer {
 
   void tick(long elapsedNanos) {
     long renewableNanos = log.isStalledAfter(elapsedNanos) ? 0 : elapsedNanos;
+    lease.tick(renewableNanos);
     for (Member member : members.values()) {
-      if (member.silence.extend(renewableNanos) >= ServerSettings.LEASE_NANOS
+      if (lease.hasRunOut(member.silence.extend(renewableNanos))
           && member.life == Member.Life.LIVE) {
         collector.reports.lapsing(member);
         meters.leaseExpiries++;

@@ -21,6 +21,7 @@ final class Records {
   private static final int VERDICT = 6;
   private static final int FREE = 7;
   private static final int GRACE = 8;
+  private static final int LEASE = 9;
   private static final int CALLS = 20;
 
   private Records() {}
@@ -56,6 +57,8 @@ final class Records {
     void free(long[] ids);
 
     void grace(long leftNanos);
+
+    void lease(long nanos);
 
     void calls(Input record);
   }
@@ -103,6 +106,10 @@ final class Records {
     begin(out, GRACE).writeVar(leftNanos);
   }
 
+  static void lease(Output out, long nanos) {
+    begin(out, LEASE).writeVar(nanos);
+  }
+
   /** Starts a record that {@link SavedAnswers} writes and reads. */
   static Output calls(Output out) {
     return begin(out, CALLS);
@@ -120,6 +127,7 @@ final class Records {
       case VERDICT -> to.verdict();
       case FREE -> to.free(Ids.readAll(in));
       case GRACE -> to.grace(in.readVar());
+      case LEASE -> to.lease(in.readVar());
       case CALLS -> to.calls(in);
       default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
     }

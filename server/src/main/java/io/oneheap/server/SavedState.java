@@ -54,6 +54,7 @@ final class SavedState implements Records.Visitor {
   private long lastStamp;
   private long tokenEra;
   private long graceNanos;
+  private long leaseNanos = ServerSettings.LEASE_NANOS;
   private @Nullable Observer observer;
 
   SavedState(ObjectStore store, Counters counters) {
@@ -84,6 +85,11 @@ final class SavedState implements Records.Visitor {
   /** Returns what is left of the {@link Grace}, or up to a second more. */
   long graceNanos() {
     return graceNanos;
+  }
+
+  /** Returns the longest lease that a node may hold. */
+  long leaseNanos() {
+    return leaseNanos;
   }
 
   /** Has the processor fetch what these records will change, for all of them at once. */
@@ -191,11 +197,16 @@ final class SavedState implements Records.Visitor {
     graceNanos = leftNanos;
   }
 
+  @Override
+  public void lease(long nanos) {
+    leaseNanos = nanos;
+  }
+
   /** Copies all but the objects at once, which is little. The store keeps its own part exact. */
   StateMachine.Snapshot snapshot() {
     ArrayDeque<Output> copied = new ArrayDeque<>();
     copied.add(Records.begin(new Output(), CLOCKS_CHUNK).writeVar(lastStamp).writeVar(tokenEra));
-    copied.getLast().writeVar(graceNanos);
+    copied.getLast().writeVar(graceNanos).writeVar(leaseNanos);
     roster.write(chunksOf(ROSTER_CHUNK, copied));
     answers.write(chunksOf(ANSWERS_CHUNK, copied));
     store.beginSnapshot();
@@ -240,6 +251,7 @@ final class SavedState implements Records.Visitor {
     lastStamp = 0;
     tokenEra = 0;
     graceNanos = 0;
+    leaseNanos = ServerSettings.LEASE_NANOS;
   }
 
   void restore(Input chunk) {
@@ -249,6 +261,7 @@ final class SavedState implements Records.Visitor {
         lastStamp = chunk.readVar();
         tokenEra = chunk.readVar();
         graceNanos = chunk.hasRemaining() ? chunk.readVar() : 0;
+        leaseNanos = chunk.hasRemaining() ? chunk.readVar() : ServerSettings.LEASE_NANOS;
       }
       case ROSTER_CHUNK -> roster.restore(chunk);
       case ANSWERS_CHUNK -> calls(chunk);

@@ -208,9 +208,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     if (log.lowDisk()) {
       warnings.add("The disk has only " + (log.freeDiskBytes() >> 20) + " MB free.");
     }
-    if (saved.store().usedBytes() >= settings.capacityBytes()) {
-      warnings.add("The store is full. Remove data, or restart with a larger --capacity.");
-    }
+    Capacity.warning(settings, saved.store()).ifPresent(warnings::add);
     if (active != null && active.awaited() > 0) {
       warnings.add("Some locks wait for " + active.awaited() + " nodes to check in or expire.");
     }

@@ -67,6 +67,12 @@ public final class ServerMain implements Callable<Integer> {
   @Nullable String capacity;
 
   @Option(
+      names = "--lease",
+      paramLabel = "DURATION",
+      description = "How long a silent node keeps its locks, from 1s to 60s. Default: 3s.")
+  @Nullable String lease;
+
+  @Option(
       names = "--http",
       paramLabel = "HOST:PORT",
       description = "Where to serve metrics, probes and the console. By default, nowhere.")
@@ -139,6 +145,7 @@ public final class ServerMain implements Callable<Integer> {
         .with("--listen", Setting.LISTEN, listen)
         .with("--dial", Setting.DIAL, dial.isEmpty() ? null : String.join(",", dial))
         .with("--capacity", Setting.CAPACITY, capacity)
+        .with("--lease", Setting.LEASE, lease)
         .with("--http", Setting.HTTP, http)
         .settings();
   }
@@ -175,7 +182,16 @@ public final class ServerMain implements Callable<Integer> {
               .formatted(mostBytes >> 20, (capacityBytes >> 19) + 1));
     }
     return new ServerSettings(
-        servers, index, capacityBytes, ReplicaSettings.DEFAULTS, GarbageSettings.DEFAULTS);
+        servers,
+        index,
+        capacityBytes,
+        Capacity.objectsIn(Runtime.getRuntime().maxMemory()),
+        given
+            .find(Setting.LEASE)
+            .map(TimeUnit.NANOSECONDS::convert)
+            .orElse(ServerSettings.LEASE_NANOS),
+        ReplicaSettings.DEFAULTS,
+        GarbageSettings.DEFAULTS);
   }
 
   private static long directMemoryBytes() {

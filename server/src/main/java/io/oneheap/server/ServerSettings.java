@@ -13,15 +13,23 @@ import java.util.Set;
  * @param self this server's index in {@code servers}
  * @param capacityBytes while this server is active and its store is this large, batches that would
  *     grow the store are refused
+ * @param maxObjects the same, for the number of objects
  */
 public record ServerSettings(
     List<Address> servers,
     int self,
     long capacityBytes,
+    long maxObjects,
+    long leaseNanos,
     ReplicaSettings replica,
     GarbageSettings garbage) {
-  /** Every view gives the same lease, so a new active knows how long its predecessor's can last. */
+  /** The default lease. A log that names no length was written with this one. */
   public static final long LEASE_NANOS = 3_000_000_000L;
+
+  public static final long MAX_LEASE_NANOS = 60_000_000_000L;
+
+  /** Nodes renew four times a second. */
+  private static final long MIN_LEASE_NANOS = 1_000_000_000;
 
   private static final long MAX_PAST_BYTES = 128 << 20;
 
@@ -41,6 +49,19 @@ public record ServerSettings(
     if (capacityBytes <= 0) {
       throw new IllegalArgumentException("The capacity must be positive.");
     }
+    if (leaseNanos < MIN_LEASE_NANOS || leaseNanos > MAX_LEASE_NANOS) {
+      throw new IllegalArgumentException("The lease must be from 1s to 60s.");
+    }
+  }
+
+  /** With the default lease, and no limit on the number of objects. */
+  public ServerSettings(
+      List<Address> servers,
+      int self,
+      long capacityBytes,
+      ReplicaSettings replica,
+      GarbageSettings garbage) {
+    this(servers, self, capacityBytes, Long.MAX_VALUE, LEASE_NANOS, replica, garbage);
   }
 
   /** Returns the room for what recent batches replaced, from which moments are read. */

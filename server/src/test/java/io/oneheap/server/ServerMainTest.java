@@ -35,6 +35,7 @@ class ServerMainTest {
           --servers=127.0.0.1 --index=0                                 | host:port
           --servers=127.0.0.1:1 --index=0 --dial=127.0.0.1:1,127.0.0.1:2 | one address for each
           --servers=127.0.0.1:1 --index=0 --capacity=lots               | not a size
+          --servers=127.0.0.1:1 --index=0 --lease=100ms                 | from 1s to 60s
           --servers=127.0.0.1:1 --index=0 --capacity=900t               | MaxDirectMemorySize
           """)
   void aWrongCommandSaysWhatIsWrongAndTouchesNothing(String options, String message) {

@@ -100,10 +100,25 @@ final class TestStripe {
 
   /** Kills the active, starts it again on its disk, and waits until all servers are in step. */
   void failOver() {
+    failOver(active().settings.maxObjects(), active().settings.leaseNanos());
+  }
+
+  /** The same, with other settings. */
+  void failOver(long maxObjects, long leaseNanos) {
     TestServer old = active();
     old.kill();
     disksHeld = false;
-    servers.set(old.settings.self(), start(old.settings, old.directory));
+    ServerSettings was = old.settings;
+    var settings =
+        new ServerSettings(
+            was.servers(),
+            was.self(),
+            was.capacityBytes(),
+            maxObjects,
+            leaseNanos,
+            was.replica(),
+            was.garbage());
+    servers.set(was.self(), start(settings, old.directory));
     awaitServing();
   }
 

@@ -28,6 +28,7 @@ public final class Setting<T> {
   public static final Setting<List<Address>> DIAL = of("dial", Address::parseAll);
   public static final Setting<Address> HTTP = of("http", Address::parse);
   public static final Setting<Long> CAPACITY = of("capacity", Units::parseBytes);
+  public static final Setting<Duration> LEASE = of("lease.length", Units::parseDuration);
 
   public static final Setting<String> NODE_NAME = of("node.name", text -> text);
   public static final Setting<Long> CACHE_SIZE = of("cache.size", Units::parseBytes);
