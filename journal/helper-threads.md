@@ -88,6 +88,9 @@ mutex, so a parallel stream gains only if its own work outweighs them.
 
 ## What the tests found
 
+Four older tests started a thread under a lock to show that others cannot see a draft. That thread
+is now a task. They make the same checks with a thread that is already running.
+
 A task of an `atomically` body could `get` a key that the body had put in a concurrent map, but did
 not meet it when iterating. The scan added drafted buckets only for a thread that was itself in such
 a body.

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.Stranger;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,7 +17,6 @@ import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.concurrent.FutureTask;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
@@ -162,12 +162,11 @@ class TrafficIT {
     writer.run(
         heap -> {
           List<Object> watched = Shelf.of(heap, "watched").item();
+          Stranger.hire();
           synchronized (watched) {
             watched.set(0, "after");
             watched.add(new ConcurrentHashMap<>(Map.of("key", "value")));
-            FutureTask<String> otherThread = new FutureTask<>(watched::toString);
-            new Thread(otherThread).start();
-            assertThat(otherThread.get()).isEqualTo("[before]");
+            assertThat(Stranger.start(watched::toString).get()).isEqualTo("[before]");
           }
           assertThat(watched).hasToString("[after, {key=value}]");
         });

@@ -11,6 +11,7 @@ import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.junit.Pending;
 import io.oneheap.systemtests.coordination.Scene.Started;
+import io.oneheap.systemtests.harness.Stranger;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -189,14 +190,15 @@ abstract class QueueCases {
               Semaphore semaphore = new Semaphore(0);
               CountDownLatch latch = new CountDownLatch(0);
               Scene.share(List.of(queue, semaphore, latch));
+              Stranger.hire();
               synchronized (room) {
                 room.count = 1;
                 assertThat(queue.poll(10, MILLISECONDS)).isNull();
                 assertThat(semaphore.tryAcquire(10, MILLISECONDS)).isFalse();
                 latch.countDown();
-                assertThat(inThread(() -> room.count).get()).isZero();
+                assertThat(Stranger.start(() -> room.count).get()).isZero();
                 queue.add("now");
-                assertThat(inThread(() -> room.count).get()).isOne();
+                assertThat(Stranger.start(() -> room.count).get()).isOne();
               }
               Heap.connect()
                   .atomically(

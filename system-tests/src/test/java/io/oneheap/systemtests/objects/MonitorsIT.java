@@ -9,6 +9,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.Stranger;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
@@ -328,19 +329,11 @@ class MonitorsIT extends TwoNodes {
     root.on(
         alice,
         box -> {
-          // Started under the lock, the reader would be a task, and see the draft.
-          CountDownLatch made = new CountDownLatch(1);
-          FutureTask<Integer> reader =
-              inThread(
-                  () -> {
-                    made.await();
-                    return box.count;
-                  });
+          Stranger.hire();
           synchronized (box) {
             box.count = 1;
             Heap.connect().root("made under a lock", NeverSharedBefore::new);
-            made.countDown();
-            assertThat(reader.get()).isZero();
+            assertThat(Stranger.start(() -> box.count).get()).isZero();
           }
         });
   }

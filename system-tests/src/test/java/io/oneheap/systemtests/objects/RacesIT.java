@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.oneheap.UnshareableException;
+import io.oneheap.systemtests.harness.Stranger;
 import java.io.ByteArrayInputStream;
 import java.io.PipedInputStream;
 import java.io.PipedOutputStream;
@@ -138,10 +139,10 @@ class RacesIT extends TwoNodes {
             alice,
             bytes -> {
               AtomicBoolean stop = new AtomicBoolean();
-              FutureTask<Boolean> outsider = new FutureTask<>(() -> alwaysReads(bytes, 0, stop));
+              Stranger.hire();
               synchronized (bytes) {
                 bytes[0] = 1;
-                new Thread(outsider).start();
+                var outsider = Stranger.start(() -> alwaysReads(bytes, 0, stop));
                 boolean sawOwnWrite = alwaysReads(bytes, 1, stop);
                 assertThat(List.of(sawOwnWrite, outsider.get())).containsOnly(true);
               }

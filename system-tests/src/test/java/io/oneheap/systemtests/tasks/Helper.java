@@ -1,5 +1,6 @@
 package io.oneheap.systemtests.tasks;
 
+import io.oneheap.systemtests.harness.Stranger;
 import java.util.Timer;
 import java.util.TimerTask;
 import java.util.concurrent.Callable;
@@ -26,7 +27,7 @@ enum Helper implements Executor {
   DELAYED(task -> CompletableFuture.delayedExecutor(1, TimeUnit.MILLISECONDS).execute(task)),
   STAGE_THAT_A_STRANGER_COMPLETES(Helper::asStage),
   TIMER(Helper::onTimer),
-  VIRTUAL_THREAD(task -> virtual(Executors::newCachedThreadPool).execute(task));
+  VIRTUAL_THREAD(task -> virtual().execute(task));
 
   private final Executor executor;
 
@@ -47,18 +48,8 @@ enum Helper implements Executor {
     executor.execute(task);
   }
 
-  /** Starts a task. The future is never a task itself, so it hands nothing over. */
   <T> CompletableFuture<T> start(Callable<T> task) {
-    CompletableFuture<T> result = new CompletableFuture<>();
-    execute(
-        () -> {
-          try {
-            result.complete(task.call());
-          } catch (Throwable e) {
-            result.completeExceptionally(e);
-          }
-        });
-    return result;
+    return Stranger.start(this, task);
   }
 
   private static void asStage(Runnable task) {
@@ -79,12 +70,12 @@ enum Helper implements Executor {
   }
 
   /** Returns an executor of virtual threads, on a JDK that has them. */
-  private static Executor virtual(Callable<Executor> otherwise) {
+  private static Executor virtual() {
     try {
       return Runtime.version().feature() < 21
-          ? otherwise.call()
+          ? THREAD
           : (Executor) Executors.class.getMethod("newVirtualThreadPerTaskExecutor").invoke(null);
-    } catch (Exception e) {
+    } catch (ReflectiveOperationException e) {
       throw new IllegalStateException(e);
     }
   }

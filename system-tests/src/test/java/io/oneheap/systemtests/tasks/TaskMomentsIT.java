@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Heap;
 import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.Stranger;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -17,7 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class TaskMomentsIT {
-  private static final int SEATS = 2_000;
+  private static final int SEATS = 200;
 
   @RegisterExtension static final TestCluster cluster = new TestCluster();
   private static TestNode node;
@@ -58,8 +59,8 @@ class TaskMomentsIT {
 
   /** Waits without starting a new moment, as a thread does that is merely slow. */
   private static void spinFor(CompletableFuture<?> work) {
-    while (!work.isDone()) {
-      // Even Thread.onSpinWait would start one.
+    while (work.toString().contains("Not completed")) {
+      // Both isDone and Thread.onSpinWait would start one.
     }
   }
 

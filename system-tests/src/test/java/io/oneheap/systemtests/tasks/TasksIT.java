@@ -8,6 +8,7 @@ import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.Stranger;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.ArrayList;
 import java.util.List;
@@ -21,11 +22,13 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
+@Tag("newer-java") // The agent weaves each JDK's own executors.
 class TasksIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster();
   private static TestNode one;
