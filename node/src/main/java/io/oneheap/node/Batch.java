@@ -12,6 +12,19 @@ final class Batch {
   final long order;
 
   final long number;
+
+  /** Stands for its strand, which sees it whatever it has read. */
+  @Nullable Reads author;
+
+  /** The ids of the locks that its thread held, for errors. */
+  long[] locks = {};
+
+  /** What it depends on, until it is settled. */
+  Dependencies dependencies = Dependencies.NONE;
+
+  /** When its result came, as {@link RecentChanges} counts. */
+  long settledAt;
+
   private @Nullable List<Strand> waiters;
   private @Nullable Lock lock;
   private boolean settled;
@@ -53,7 +66,9 @@ final class Batch {
   void settle(@Nullable Supplier<HeapException> cause) {
     settled = true;
     failure = cause;
+    dependencies = Dependencies.NONE;
     if (lock != null && lock.dependencies.newestUnsettled() == null) {
+      lock.handedOnAt = Math.max(lock.handedOnAt, settledAt);
       lock.dependencies = Dependencies.NONE; // An idle lock then keeps no young objects alive.
     }
     lock = null;

@@ -6,6 +6,7 @@ import io.oneheap.HeapException;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.ToNode;
 import io.oneheap.protocol.ToStripe;
@@ -25,20 +26,27 @@ import org.jspecify.annotations.Nullable;
  * connection, until the stripe says what became of it.
  */
 final class Batches {
+  /** A resend confirms no more than the first did, so the stripe still knows what it builds on. */
   private record Pending(
-      Batch batch, long dependsFrom, Output changes, List<Handle> edited, List<Handle> created) {
-    boolean isRun() {
-      return Answers.isRun(changes.toInput());
-    }
-  }
+      Batch batch,
+      long confirmed,
+      Premises premises,
+      Output changes,
+      int bytes,
+      List<Handle> edited,
+      List<Handle> created) {}
 
   private final StripeLink link;
   private final Cache cache;
   private final Copies copies;
   private final Locks locks;
   private final TaskMoments tasks;
+  private final RecentChanges recent;
+  private final Conflicts conflicts;
+  private final Output scratch = new Output();
   private final ArrayDeque<Pending> unacknowledged = new ArrayDeque<>();
   private final Set<Strand> waitingForRoom = new LinkedHashSet<>();
+  private final Set<Strand> waitingForCopies = new LinkedHashSet<>();
 
   /** Refusals named ahead of a welcome or an expiry, which then settles the batches in order. */
   private final Map<Long, Refusal> recalledRefusals = new HashMap<>();
@@ -47,7 +55,15 @@ final class Batches {
   private long lastNumber;
   private long published;
 
-  Batches(StripeLink link, Cache cache, Copies copies, Locks locks, TaskMoments tasks) {
+  Batches(
+      StripeLink link,
+      Cache cache,
+      Copies copies,
+      Locks locks,
+      TaskMoments tasks,
+      Conflicts conflicts) {
+    this.recent = locks.recent;
+    this.conflicts = conflicts;
     this.link = link;
     this.cache = cache;
     this.copies = copies;
@@ -62,7 +78,7 @@ final class Batches {
   /** Returns the strand's draft of an object, laid over {@code base}. */
   Edit draft(Strand strand, Handle handle, Slots base) {
     Edit draft = open(strand, handle, base);
-    draft.over(base);
+    draft.basedOn(base, Horizon.ofLocks(strand));
     strand.drafted(handle, draft);
     return draft;
   }
@@ -70,7 +86,7 @@ final class Batches {
   private Edit open(Strand strand, Handle handle, Slots base) {
     Edit draft = strand.drafts.get(handle);
     if (draft == null) {
-      draft = new Edit(base);
+      draft = new Edit(base, handle.scope);
       strand.drafts.put(handle, draft);
       handle.drafts++;
       handle.pins++;
@@ -109,8 +125,14 @@ final class Batches {
     }
   }
 
-  /** Returns whether the window lets a batch out; if not, the strand is woken when it may. */
-  boolean hasRoom(Strand strand) {
+  /** Returns whether it is time to {@link #publish}; if not, the strand is woken when it may be. */
+  boolean isReady(Strand strand) {
+    List<Handle> lacking = Conflicts.lackingStamps(strand);
+    if (!lacking.isEmpty() && conflicts.check(strand) == null) {
+      copies.fetch(lacking);
+      waitingForCopies.add(strand);
+      return false;
+    }
     boolean room = unacknowledgedBytes < Limits.WINDOW_BYTES;
     if (!room) {
       waitingForRoom.add(strand);
@@ -118,22 +140,41 @@ final class Batches {
     return room;
   }
 
-  /** Sends the strand's drafts as one batch, on which it then depends. False if too large. */
-  boolean publish(Strand strand) {
+  /** Hears that the stripe has answered a request for a copy. */
+  void onRefreshed(long id) {
+    recent.refreshed(id);
+    if (!waitingForCopies.isEmpty()) {
+      waitingForCopies.forEach(Strand::wake);
+      waitingForCopies.clear();
+    }
+  }
+
+  /** Sends the strand's drafts as one batch, on which it then depends, or returns why not. */
+  @Nullable Supplier<HeapException> publish(Strand strand) {
     return publish(strand, null);
   }
 
   /** With a list of {@link Answers}, the batch is a run. */
-  boolean publish(Strand strand, @Nullable Output answers) {
+  @Nullable Supplier<HeapException> publish(Strand strand, @Nullable Output answers) {
+    Supplier<HeapException> conflict = conflicts.check(strand);
+    if (conflict != null) {
+      return conflict;
+    }
     BatchEncoder encoder = new BatchEncoder(strand);
     Output changes = encoder.encode();
     if (changes != null && answers != null) {
       changes = Answers.before(answers.toInput(), changes.toInput());
     }
-    if (changes == null || changes.size() > Limits.BATCH_BYTES) {
-      return false;
+    Premises premises = new Premises(strand.dependencies.frontier(), Conflicts.basesOf(strand));
+    scratch.clear();
+    if (changes == null || changes.size() + premises.write(scratch).size() > Limits.BATCH_BYTES) {
+      return Failures.TOO_LARGE;
     }
+    long confirmed = lastNumber - unacknowledged.size();
     Batch batch = new Batch(++published, ++lastNumber);
+    batch.author = strand.reads;
+    batch.locks = Conflicts.locksOf(strand);
+    batch.dependencies = strand.dependencies;
     for (Handle handle : encoder.creations()) {
       cache.use(handle);
       handle.creation = Handle.Creation.SENT;
@@ -151,16 +192,18 @@ final class Batches {
     Pending pending =
         new Pending(
             batch,
-            strand.dependencies.oldestUnsettledNumber(),
+            confirmed,
+            premises,
             changes,
+            changes.size() + scratch.size(),
             new ArrayList<>(strand.drafts.keySet()),
             encoder.creations());
     dropDrafts(strand);
     strand.dependencies = strand.dependencies.plus(Dependencies.on(batch));
     unacknowledged.add(pending);
-    unacknowledgedBytes += changes.size();
+    unacknowledgedBytes += pending.bytes();
     link.send(stripe -> send(stripe, pending));
-    return true;
+    return null;
   }
 
   void resendAll(ToStripe stripe) {
@@ -176,7 +219,8 @@ final class Batches {
 
   void onRefused(long number, Refusal reason, boolean welcomed) {
     if (welcomed) {
-      settle(next(number), 0, Failures.refused(reason));
+      Pending pending = next(number);
+      settle(pending, 0, explain(pending, reason));
     } else {
       recalledRefusals.put(number, reason);
     }
@@ -190,7 +234,7 @@ final class Batches {
       if (reason == null) {
         create(pending, false, 0);
       }
-      settle(pending, 0, reason == null ? null : Failures.refused(reason));
+      settle(pending, 0, reason == null ? null : explain(pending, reason));
     }
   }
 
@@ -206,10 +250,18 @@ final class Batches {
     lastNumber = 0;
   }
 
-  private void send(ToStripe stripe, Pending pending) {
-    long confirmed = unacknowledged.element().batch().number - 1;
+  private Supplier<HeapException> explain(Pending pending, Refusal reason) {
+    return reason == Refusal.CONFLICT
+        ? conflicts.explain(pending.batch(), pending.edited())
+        : Failures.refused(reason);
+  }
+
+  private static void send(ToStripe stripe, Pending pending) {
     stripe.batch(
-        pending.batch().number, confirmed, pending.dependsFrom(), pending.changes().toInput());
+        pending.batch().number,
+        pending.confirmed(),
+        pending.premises(),
+        pending.changes().toInput());
   }
 
   private Pending next(long number) {
@@ -220,6 +272,9 @@ final class Batches {
 
   private void create(Pending pending, boolean followed, long stamp) {
     for (Handle handle : pending.created()) {
+      if (!followed) {
+        recent.outdating(handle);
+      }
       copies.created(handle, followed, stamp, tasks.with(dependentsOf(pending), pending.batch()));
     }
   }
@@ -238,6 +293,7 @@ final class Batches {
       stopDependents(pending);
     }
     List<Strand> dependents = tasks.with(dependentsOf(pending), pending.batch());
+    RecentChanges.Change change = recent.settled(pending.batch());
     for (Handle handle : pending.edited()) {
       Overlays overlays = Objects.requireNonNull(handle.overlays);
       Edit edit = overlays.removeOldest();
@@ -245,6 +301,7 @@ final class Batches {
         handle.overlays = null;
       }
       if (failure == null) {
+        recent.saved(handle, edit, change);
         copies.saved(handle, edit, stamp, dependents);
       }
       unpin(handle);
@@ -256,7 +313,7 @@ final class Batches {
       unpin(handle);
     }
     pending.batch().settle(failure);
-    unacknowledgedBytes -= pending.changes().size();
+    unacknowledgedBytes -= pending.bytes();
     if (!waitingForRoom.isEmpty() && unacknowledgedBytes < Limits.WINDOW_BYTES) {
       waitingForRoom.forEach(Strand::wake);
       waitingForRoom.clear();
@@ -272,13 +329,11 @@ final class Batches {
     for (Strand strand : dependentsOf(failed)) {
       failed.edited().forEach(handle -> open(strand, handle, Slots.of()));
     }
-    // A doomed batch's dependents were doomed along with it. Only its own desk depends on a run.
-    if (failed.batch().failure() == null && !failed.isRun()) {
-      long lastDoomed = failed.batch().number;
+    // A doomed batch's dependents were doomed along with it.
+    if (failed.batch().failure() == null) {
       for (Pending later : unacknowledged) {
-        if (!later.isRun() && later.dependsFrom() != 0 && later.dependsFrom() <= lastDoomed) {
+        if (later.batch().dependencies.contains(failed.batch())) {
           later.batch().doom(Failures.refused(Refusal.DEPENDS_ON_REFUSED));
-          lastDoomed = later.batch().number;
         }
       }
     }

@@ -1,7 +1,9 @@
 package io.oneheap.node;
 
 import io.oneheap.HeapException;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.List;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,10 +71,30 @@ final class Dependencies {
     return last >= 0 && !batches[last].isSettled() ? batches[last] : null;
   }
 
-  /** Returns the number of the oldest unsettled batch, or 0. */
-  long oldestUnsettledNumber() {
-    int first = firstUnsettled();
-    return first < batches.length ? batches[first].number : 0;
+  /**
+   * Returns the numbers of enough unsettled batches that one of them is refused if any is. The rest
+   * are those that they depend on in turn.
+   */
+  List<Long> frontier() {
+    if (newestUnsettled() == null) {
+      return List.of();
+    }
+    Batch newest = batches[batches.length - 1];
+    List<Long> numbers = new ArrayList<>(1);
+    int from = 0;
+    for (int i = firstUnsettled(); i < batches.length; i++) {
+      from = newest.dependencies.skipTo(batches[i], from);
+      if (!newest.dependencies.isAt(from, batches[i])) {
+        numbers.add(batches[i].number);
+      }
+    }
+    return numbers;
+  }
+
+  /** Returns when the last result came, or 0 if none has. */
+  long settledAt() {
+    int settled = firstUnsettled();
+    return settled == 0 ? 0 : batches[settled - 1].settledAt;
   }
 
   /** Returns the failure of the newest batch that has one: the thread's own, if it wrote one. */

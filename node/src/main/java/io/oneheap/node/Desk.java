@@ -88,6 +88,7 @@ final class Desk {
     Moments.restart(strand);
     worker = thread;
     servedSinceEntry = true;
+    strand.reads.begin(node.locks.recent); // A run relies on nothing that an earlier one read.
     return new Run(this, strand, lock, calls, desks.clock);
   }
 
@@ -177,7 +178,7 @@ final class Desk {
     boolean failed = false;
     try {
       if (!run.undone && !run.results.isEmpty()) {
-        if (!sections.finish(strand, sections.mayGoOn(strand) && node.batches.hasRoom(strand))) {
+        if (!sections.finish(strand, sections.mayGoOn(strand) && node.batches.isReady(strand))) {
           return false;
         }
         failed = !publishNow(run);
@@ -201,7 +202,7 @@ final class Desk {
       // An empty draft makes the batch carry the creation.
       Parcels.unsavedIn(result).forEach(made -> node.batches.draft(strand, made, Slots.of()));
     }
-    if (!node.batches.publish(strand, run.answers)) {
+    if (node.batches.publish(strand, run.answers) != null) {
       return false;
     }
     sections.taskOrder.published(strand);

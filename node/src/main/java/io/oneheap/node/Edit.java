@@ -2,10 +2,15 @@ package io.oneheap.node;
 
 import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Premises.Base;
+import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Values;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -17,6 +22,17 @@ final class Edit {
   /** Up to this many steps are searched one by one. */
   private static final int FEW_STEPS = 8;
 
+  /** Stands for all of an object's slots. */
+  static final int ANY_SLOT = -1;
+
+  /** What a step was based on: the version beneath the draft, and what its locks showed. */
+  record Basis(Slots version, Horizon locks) {}
+
+  /** Looks for a change to a slot that a step's thread never saw. */
+  interface Finder {
+    Conflicts.@Nullable Conflict find(int slot, Basis basis);
+  }
+
   private final List<Step> steps = new ArrayList<>(4);
   private int firstSinceSplice;
   private @Nullable Int2ObjectOpenHashMap<Write> writesSinceSplice;
@@ -25,9 +41,76 @@ final class Edit {
   private Slots base;
   private Slots result;
 
-  Edit(Slots base) {
+  private final Scope scope;
+
+  /** What the thread's locks show it, for the steps that follow. */
+  private Horizon locks = Horizon.NONE;
+
+  /** That of the first step that added, removed or moved a slot. */
+  private @Nullable Basis resizeBasis;
+
+  /** A set relies on the object as far as {@code scope} says. */
+  Edit(Slots base, Scope scope) {
     this.base = base;
     this.result = base;
+    this.scope = scope;
+  }
+
+  /** Says what the steps that follow are based on. */
+  void basedOn(Slots version, Horizon held) {
+    over(version);
+    locks = held;
+  }
+
+  boolean isEmpty() {
+    return steps.isEmpty();
+  }
+
+  boolean isResizing() {
+    return resizeBasis != null;
+  }
+
+  /** Returns the slots that an edit sets, unless it {@link #isResizing}. */
+  int[] slots() {
+    int[] slots = new int[steps.size()];
+    Arrays.setAll(slots, i -> ((Write) steps.get(i)).slot);
+    return slots;
+  }
+
+  /** Returns whether this may change what a slot, or {@link #ANY_SLOT}, holds. */
+  boolean changes(int slot) {
+    return slot == ANY_SLOT ? !isEmpty() : isResizing() || earlierWrite(slot) != null;
+  }
+
+  /** Puts all that the steps rely on to the finder, until it finds something. */
+  Conflicts.@Nullable Conflict findConflict(Finder finder) {
+    Conflicts.Conflict found = resizeBasis == null ? null : finder.find(ANY_SLOT, resizeBasis);
+    for (int i = 0; found == null && i < steps.size() && steps.get(i) instanceof Write write; i++) {
+      found = finder.find(write.slot, write.basis);
+      if (found == null && scope == Scope.ENTRIES && write.slot > 0) {
+        found = finder.find(write.slot - 1, write.basis);
+      }
+    }
+    return found;
+  }
+
+  /** Says what the steps were based on. There must be some. */
+  Base base(long id, long stamp) {
+    if (isResizing()) {
+      return new Base(id, stamp, Scope.WHOLE, 0);
+    }
+    Output seen = new Output();
+    if (scope != Scope.FIELDS) {
+      seen.writeVar(((Write) steps.get(0)).basis.version.length());
+    }
+    for (int slot : scope.slotsBehind(slots())) {
+      Write write = earlierWrite(slot);
+      Objects.requireNonNull(write == null ? earlierWrite(slot + 1) : write)
+          .basis
+          .version
+          .write(seen, slot);
+    }
+    return new Base(id, stamp, scope, Premises.digest(seen));
   }
 
   /** Returns the length of the last result. */
@@ -36,14 +119,17 @@ final class Edit {
   }
 
   Edit copy() {
-    Edit copy = new Edit(base);
+    Edit copy = new Edit(base, scope);
+    copy.resizeBasis = resizeBasis;
     for (Step step : steps) {
       if (step instanceof Write write) {
-        copy.set(write.slot, write.value);
+        copy.add(new Write(write.slot, write.basis)).value = write.value;
       } else if (step instanceof Splice splice) {
-        copy.splice(splice.index, splice.removed, splice.inserted);
+        copy.add(splice);
       }
     }
+    copy.result = result;
+    copy.locks = locks;
     return copy;
   }
 
@@ -62,11 +148,10 @@ final class Edit {
   void set(int slot, @Nullable Object value) {
     Write write = earlierWrite(slot);
     if (write == null) {
-      write = new Write(slot);
-      steps.add(write);
-      if (writesSinceSplice != null) {
-        writesSinceSplice.put(slot, write);
-      }
+      write = add(new Write(slot, new Basis(base, locks)));
+    }
+    if (scope != Scope.FIELDS && slot >= result.length()) {
+      resize();
     }
     write.value = value;
     result = write.applyTo(result);
@@ -74,10 +159,29 @@ final class Edit {
 
   void splice(int index, int removed, int inserted) {
     Splice splice = new Splice(index, removed, inserted);
+    add(splice);
+    resize();
+    result = splice.applyTo(result);
+  }
+
+  private Write add(Write write) {
+    steps.add(write);
+    if (writesSinceSplice != null) {
+      writesSinceSplice.put(write.slot, write);
+    }
+    return write;
+  }
+
+  private void add(Splice splice) {
     steps.add(splice);
     firstSinceSplice = steps.size();
     writesSinceSplice = null;
-    result = splice.applyTo(result);
+  }
+
+  private void resize() {
+    if (resizeBasis == null) {
+      resizeBasis = new Basis(base, locks);
+    }
   }
 
   /** Encodes the steps, and shows {@code stored} each value that they store. */
@@ -119,8 +223,12 @@ final class Edit {
     final int slot;
     @Nullable Object value;
 
-    Write(int slot) {
+    /** That of the first write to the slot. */
+    final Basis basis;
+
+    Write(int slot, Basis basis) {
       this.slot = slot;
+      this.basis = basis;
     }
 
     @Override

@@ -10,6 +10,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Refusal;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** Why a section fails. Each is a supplier, so that every throw has its own thread's trace. */
 final class Failures {
@@ -43,6 +44,11 @@ final class Failures {
               + " MiB. Share or change less under one lock, such as by adding to a shared"
               + " ConcurrentHashMap entry by entry.");
 
+  private static final String ONE_LOCK =
+      " Hold the same shared lock wherever that data is read and then written, for example by"
+          + " synchronizing on the object that has it, or use an atomic. The monitor of a class or"
+          + " of an unshared object, such as a controller, does not count.";
+
   private Failures() {}
 
   /** Repeats a failure. Throwing one object twice would break a try-with-resources that unlocks. */
@@ -71,7 +77,19 @@ final class Failures {
           case DEPENDS_ON_REFUSED ->
               "The thread may have seen another thread's changes, which were then refused. Take the"
                   + " lock again and repeat the work.";
+          case CONFLICT -> "It would overwrite a change that this thread never saw." + ONE_LOCK;
         });
+  }
+
+  /** With no {@code otherLocks}, the change came from another node. */
+  static Supplier<HeapException> conflict(String slot, String locks, @Nullable String otherLocks) {
+    return refusal(
+        "It would overwrite a change to %s that this thread never saw. This thread holds %s, and the change was made %s.%s"
+            .formatted(
+                slot,
+                locks,
+                otherLocks == null ? "on another node, under another lock" : "under " + otherLocks,
+                ONE_LOCK));
   }
 
   static Supplier<HeapException> lockInBody(String method) {

@@ -1,5 +1,6 @@
 package io.oneheap.node;
 
+import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Ref;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,9 @@ public final class Handle extends Ref {
 
   /** Whether the object has been seen to change, which makes it worth bringing with a grant. */
   boolean changes;
+
+  /** How much of the object a write to one slot relies on. */
+  Scope scope = Scope.FIELDS;
 
   @Nullable Overlays overlays;
   int drafts;
@@ -168,6 +172,11 @@ public final class Handle extends Ref {
 
   public void fieldSlots(int[] slots) {
     fieldSlots = slots;
+  }
+
+  /** Says how much of a collection a write to one slot relies on. Call it before any write. */
+  public void scope(Scope reliedOn) {
+    scope = reliedOn;
   }
 
   /** Returns whether the node's cache holds this now. The answer may be slightly out of date. */

@@ -25,6 +25,7 @@ final class Incarnation implements ToNode {
   final Cache cache;
   final Copies copies;
   final Locks locks;
+  final Conflicts conflicts;
   final Batches batches;
   final Scans scans;
   final Moments moments;
@@ -54,7 +55,8 @@ final class Incarnation implements ToNode {
     Subscriptions subscriptions = new Subscriptions(link, environment.clock());
     copies = new Copies(link, cache, subscriptions, timeline, lease, this::versionFor);
     locks = new Locks(link, cache, environment.clock(), this::servesCalls);
-    batches = new Batches(link, cache, copies, locks, taskMoments);
+    conflicts = new Conflicts(cache, locks.recent);
+    batches = new Batches(link, cache, copies, locks, taskMoments, conflicts);
     holdings = new Holdings(link, cache, environment.collector(), this::letGo);
     sections = new Sections(this, settings.timeLimit());
     moments = new Moments(link, cache, copies, timeline, lease, sections::fail);
@@ -96,6 +98,7 @@ final class Incarnation implements ToNode {
     calls.tick();
     desks.tick();
     locks.occupants.tick();
+    locks.recent.tick();
     hotLocks.tick(environment.clock().getAsLong());
   }
 
@@ -103,7 +106,9 @@ final class Incarnation implements ToNode {
   boolean letGo(Handle handle) {
     boolean idle = locks.letGo(handle);
     if (idle) {
+      locks.recent.outdating(handle);
       copies.letGo(handle);
+      locks.recent.advance();
     }
     return idle;
   }
@@ -167,7 +172,7 @@ final class Incarnation implements ToNode {
     joined = true;
     welcomed = true;
     lease.length(leaseNanos);
-    copies.unfollowAll();
+    unfollowAll();
     through(through);
     batches.settleThrough(lastBatch);
   }
@@ -183,7 +188,7 @@ final class Incarnation implements ToNode {
     link.expectActive();
     link.hangUp("ended this node's lease");
     endLease();
-    copies.unfollowAll();
+    unfollowAll();
     batches.onExpired(lastBatch);
     locks.onExpired();
     calls.onExpired(lastBatch == FORGOTTEN);
@@ -242,24 +247,29 @@ final class Incarnation implements ToNode {
   public void copy(long object, long stamp, int type, Input body) {
     shown(stamp);
     copies.onCopy(object, stamp, type, body);
+    batches.onRefreshed(object);
   }
 
   @Override
   public void unchanged(long object, long stamp) {
     shown(stamp);
     copies.onUnchanged(object, stamp);
+    batches.onRefreshed(object);
   }
 
   @Override
   public void patch(long object, long fromStamp, Input changes) {
     link.expectActive();
     shown(copies.onPatch(object, fromStamp, changes));
+    batches.onRefreshed(object);
   }
 
   @Override
   public void invalidate(long object) {
     link.expectActive();
+    locks.recent.outdating(cache.peek(object));
     copies.onInvalidate(object);
+    locks.recent.advance();
   }
 
   @Override
@@ -337,6 +347,12 @@ final class Incarnation implements ToNode {
 
   private @Nullable Slots versionFor(Strand strand, Handle handle) {
     return moments.known(strand, handle);
+  }
+
+  private void unfollowAll() {
+    locks.recent.outdatingAll();
+    copies.unfollowAll();
+    locks.recent.advance();
   }
 
   private boolean servesCalls(long lock) {

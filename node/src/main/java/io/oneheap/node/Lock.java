@@ -27,6 +27,9 @@ final class Lock {
   /** What the next holder will depend on. */
   Dependencies dependencies = Dependencies.NONE;
 
+  /** By this count of {@link RecentChanges}, all else that was published under it was saved. */
+  long handedOnAt;
+
   /** Whether another node is likely to want a write grant next, so it should not lie idle. */
   boolean passesOn;
 

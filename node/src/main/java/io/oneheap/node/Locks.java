@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Locks {
   final Occupants occupants;
+  final RecentChanges recent;
   private final Set<Lock> all = new LinkedHashSet<>();
   private final Set<Strand> heirs = new LinkedHashSet<>();
   private final StripeLink link;
@@ -31,6 +32,7 @@ final class Locks {
     this.cache = cache;
     this.clock = clock;
     this.occupants = new Occupants(clock);
+    this.recent = new RecentChanges(cache, occupants.strands());
     this.servesCalls = servesCalls;
   }
 
@@ -58,7 +60,7 @@ final class Locks {
       }
       lock.enter(strand, mode);
       strand.endProbe();
-      strand.add(new Strand.Hold(lock, mode, occupants.tickedAtNanos));
+      strand.add(hold(strand, lock, mode));
       if (lock.dependencies.newestUnsettled() != null) {
         strand.dependencies = strand.dependencies.plus(lock.dependencies);
         heirs.add(strand);
@@ -79,6 +81,19 @@ final class Locks {
     return entered;
   }
 
+  private Strand.Hold hold(Strand strand, Lock lock, Mode mode) {
+    if (strand.holdCount() == 0) {
+      strand.reads.begin(recent);
+    }
+    strand.drafted(null, null); // Its next write must start from what this lock shows it.
+    Strand.Hold hold = new Strand.Hold(lock, mode, occupants.tickedAtNanos);
+    if (mode == Mode.WRITE) {
+      long handedOnAt = Math.max(lock.handedOnAt, lock.dependencies.settledAt());
+      hold.horizon = new Horizon(handedOnAt, lock.dependencies, null);
+    }
+    return hold;
+  }
+
   boolean isFreeFor(Strand strand, Handle handle, Mode mode) {
     return handle.lock != null && handle.lock.mayEnter(strand, mode);
   }
@@ -89,14 +104,16 @@ final class Locks {
 
   void exit(Strand strand, Strand.Hold hold) {
     strand.remove(hold);
+    if (strand.holdCount() == 0) {
+      strand.reads.end();
+    }
     if (strand.holdCount() == 0 && !heirs.isEmpty()) {
       heirs.remove(strand);
     }
     hold.lock.exit();
     PartlySaved.left(link, hold);
     if (hold.mode == Mode.WRITE) {
-      // These include all that the lock had, and batches published under inner locks too.
-      hold.lock.dependencies = strand.dependencies;
+      handOn(strand, hold);
     }
     advance(hold.lock);
     hold.lock.wakeAhead();
@@ -110,8 +127,14 @@ final class Locks {
   void downgrade(Strand strand, Strand.Hold hold) {
     strand.downgrade(hold);
     hold.lock.downgrade();
-    hold.lock.dependencies = strand.dependencies;
+    handOn(strand, hold);
     advance(hold.lock);
+  }
+
+  private void handOn(Strand strand, Strand.Hold hold) {
+    // These include all that the lock had, and batches published under inner locks too.
+    hold.lock.dependencies = strand.dependencies;
+    hold.lock.handedOnAt = recent.now();
   }
 
   void stopWaiting(Strand strand, Handle handle) {
@@ -136,6 +159,7 @@ final class Locks {
   void onGrant(long id, Mode mode, long token) {
     Lock lock = lockOf(cache.handle(id));
     lock.grant(mode, token, clock.getAsLong());
+    lock.handedOnAt = recent.now();
     writeGrants += mode == Mode.WRITE ? 1 : 0;
     lock.wakeAhead();
     advance(lock);
@@ -231,6 +255,7 @@ final class Locks {
       if (handle.creation == Handle.Creation.PRIVATE) {
         // Nobody else can want it yet, and the claim goes ahead of any batch that reveals the id.
         lock.grant(Mode.WRITE, 0, clock.getAsLong());
+        lock.handedOnAt = recent.now();
         link.send(stripe -> stripe.claim(handle.id(), Mode.WRITE, 0));
       }
     }

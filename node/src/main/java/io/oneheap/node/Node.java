@@ -425,6 +425,11 @@ public final class Node implements AutoCloseable {
     new Workers(runner, strands::set, bodies).hire();
   }
 
+  /** Says what errors call slots and locks. */
+  public void names(Names names) {
+    runner.run(() -> core.names(names));
+  }
+
   public HotLocks hotLocks() {
     return core.hotLocks();
   }

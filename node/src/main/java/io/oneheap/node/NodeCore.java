@@ -205,6 +205,10 @@ public final class NodeCore {
     return node.desks.nextRun(worker, ended);
   }
 
+  void names(Names names) {
+    node.conflicts.names = names;
+  }
+
   public HotLocks hotLocks() {
     return node.hotLocks;
   }
@@ -409,6 +413,8 @@ public final class NodeCore {
       }
       if (!sections.finish(strand, version != null)) {
         strand.fetched = null; // After a lapse it could be any age.
+      } else {
+        strand.reads.add(handle, strand.dependencies);
       }
       return version == null ? null : strand.parents.over(handle, version, slot);
     } catch (HeapException | MomentLostException e) {

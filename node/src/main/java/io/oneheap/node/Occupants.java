@@ -4,6 +4,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.NodeReport.Use;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -32,6 +33,11 @@ final class Occupants {
   Occupants(LongSupplier clock) {
     this.clock = clock;
     this.tickedAtNanos = clock.getAsLong();
+  }
+
+  /** Returns a view of those strands, and of some that have just left their locks. */
+  List<Strand> strands() {
+    return Collections.unmodifiableList(strands);
   }
 
   void add(Strand strand) {

@@ -1,7 +1,10 @@
 package io.oneheap.node;
 
+import io.oneheap.node.RecentChanges.Change;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
 
 /** This node's unacknowledged edits of one object, oldest first. Only dependents see them. */
 final class Overlays {
@@ -16,6 +19,23 @@ final class Overlays {
   /** Results come in order, so the batch that has one is always the oldest. */
   Edit removeOldest() {
     return chain.remove(0).edit();
+  }
+
+  Edit oldest() {
+    return chain.get(0).edit();
+  }
+
+  /** Returns a change to a slot, or to any, that is not {@code seen} and may yet be saved. */
+  @Nullable Change unseen(int slot, Predicate<Change> seen) {
+    for (Overlay overlay : chain) {
+      if (overlay.batch().failure() == null && overlay.edit().changes(slot)) {
+        Change change = new Change(Long.MAX_VALUE, overlay.batch());
+        if (!seen.test(change)) {
+          return change;
+        }
+      }
+    }
+    return null;
   }
 
   boolean isEmpty() {

@@ -121,6 +121,7 @@ final class Parents {
       Strand parent = strandOf(link);
       Edit draft = parent == null ? null : parent.drafts.get(handle);
       if (draft != null) {
+        task.reads.add(link.parent.drafts());
         Slots beneath = version;
         version = draft.over(beneath);
         if (differ(beneath, version, slot) && (link.read == null || !link.read.isLost())) {

@@ -108,14 +108,15 @@ final class Sections {
     if ((writes || leaving == null) && !taskOrder.mayPublish(strand)) {
       return false;
     }
-    if (writes && !node.batches.hasRoom(strand)) {
+    if (writes && !node.batches.isReady(strand)) {
       return false;
     }
     if (writes && leaving != null) {
       PartlySaved.publishing(node.link, strand, leaving);
     }
-    if (writes && !node.batches.publish(strand)) {
-      throw fail(strand, Failures.TOO_LARGE);
+    Supplier<HeapException> refused = writes ? node.batches.publish(strand) : null;
+    if (refused != null) {
+      throw fail(strand, refused);
     }
     if (writes) {
       taskOrder.published(strand);

@@ -137,6 +137,18 @@ public final class Slots {
     }
   }
 
+  /** Writes one slot as the body has it. Past the end it is null or zero. */
+  void write(Output out, int slot) {
+    if (width == Body.VALUES) {
+      Values.write(out, get(slot));
+      return;
+    }
+    long bits = slot < length ? bits(slot) : 0;
+    for (int i = 0; i < width; i++) {
+      out.writeByte((int) (bits >> (i * Byte.SIZE)));
+    }
+  }
+
   public int length() {
     return length;
   }
@@ -208,8 +220,8 @@ public final class Slots {
   }
 
   /**
-   * Reports, in order, each slot where two bodies of values differ or that only one has. Its cost
-   * follows the parts that they do not share.
+   * Reports, in order, each slot where two bodies of one width differ or that only one has. Its
+   * cost follows the parts that they do not share.
    */
   public void diff(Slots other, IntConsumer changed) {
     diff(other, Math.max(shift, other.shift), 0, changed);
@@ -225,10 +237,16 @@ public final class Slots {
     for (int at = start; at < end; at += 1 << level) {
       if (level > 0) {
         diff(other, level - BITS, at, changed);
-      } else if (at >= length || at >= other.length || !Objects.equals(get(at), other.get(at))) {
+      } else if (at >= length || at >= other.length || !isSameAt(at, other)) {
         changed.accept(at);
       }
     }
+  }
+
+  boolean isSameAt(int slot, Slots other) {
+    return width == Body.VALUES
+        ? Objects.equals(get(slot), other.get(slot))
+        : bits(slot) == other.bits(slot);
   }
 
   /** Estimates the heap that this keeps alive. */

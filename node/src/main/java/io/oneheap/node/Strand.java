@@ -31,6 +31,9 @@ public final class Strand {
     /** The strand's count of {@link Writes} when it took the lock. */
     long writesBefore;
 
+    /** What had been published under a write lock when the strand took it. */
+    Horizon horizon = Horizon.NONE;
+
     // What only PartlySaved uses.
     @Nullable String splitAt;
     boolean isPartlySaved;
@@ -47,6 +50,7 @@ public final class Strand {
   private int writeHolds;
   private final Writes writes = new Writes();
 
+  final Reads reads = new Reads();
   final Map<Handle, Edit> drafts = new LinkedHashMap<>();
 
   /** The latest of the drafts. Only the strand's own calls change these. */
@@ -117,7 +121,7 @@ public final class Strand {
 
   Strand(Runnable wake, Incarnation node) {
     this.wake = wake;
-    this.viewpoint = new Viewpoint(node.timeline, node.lease, () -> !holds.isEmpty());
+    this.viewpoint = new Viewpoint(node.timeline, node.lease, reads, () -> !holds.isEmpty());
   }
 
   public boolean holdsWriteLock() {

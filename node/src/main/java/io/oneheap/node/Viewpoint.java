@@ -23,6 +23,7 @@ public final class Viewpoint {
 
   private final Timeline timeline;
   private final Lease lease;
+  private final Reads reads;
   private final BooleanSupplier holdsLock;
 
   boolean inSnapshot;
@@ -38,7 +39,8 @@ public final class Viewpoint {
   /** What the stripe has been asked about this moment, if anything. */
   @Nullable Moment moment;
 
-  Viewpoint(Timeline timeline, Lease lease, BooleanSupplier holdsLock) {
+  Viewpoint(Timeline timeline, Lease lease, Reads reads, BooleanSupplier holdsLock) {
+    this.reads = reads;
     this.timeline = timeline;
     this.lease = lease;
     this.holdsLock = holdsLock;
@@ -132,6 +134,7 @@ public final class Viewpoint {
   }
 
   void open(long nowNanos) {
+    reads.catchUp();
     stamp = timeline.through();
     openedNanos = nowNanos;
   }
@@ -151,6 +154,7 @@ public final class Viewpoint {
    */
   private long limit() {
     if (!isInMoment()) {
+      reads.catchUp();
       // The release of a lock checks the lease, and so vouches for what was read under it.
       return holdsLock.getAsBoolean() || lease.isValid() ? LATEST : NOT_OPEN;
     }
@@ -170,6 +174,7 @@ public final class Viewpoint {
     boolean suits = handle.since <= limit;
     if (suits) {
       shown |= Timeline.bitOf(handle.id());
+      reads.add(handle.id());
     }
     return suits;
   }

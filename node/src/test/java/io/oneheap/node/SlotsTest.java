@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises.Scope;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -116,7 +117,7 @@ class SlotsTest {
 
   @Test
   void anEditShipsOnlyTheLastValueOfEachSlotAndReplaysOverANewVersion() {
-    Edit edit = new Edit(Slots.values(100, slot -> 0L));
+    Edit edit = new Edit(Slots.values(100, slot -> 0L), Scope.ELEMENTS);
     for (long round = 0; round < 1_000; round++) {
       for (int slot = 0; slot < 20; slot++) {
         edit.set(slot, round);

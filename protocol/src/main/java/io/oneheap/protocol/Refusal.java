@@ -6,10 +6,12 @@ public enum Refusal {
   STORE_FULL,
   /** An object would pass {@link Limits#OBJECT_BYTES}. */
   OBJECT_TOO_LARGE,
-  /** The batch may depend on one that was refused. */
+  /** The batch depends on one that was refused. */
   DEPENDS_ON_REFUSED,
   /** The batch stores or changes an object that was collected, or never was in this heap. */
-  COLLECTED;
+  COLLECTED,
+  /** The batch would overwrite another node's change, which its writer never saw. */
+  CONFLICT;
 
   private static final Refusal[] ALL = values();
 

@@ -29,11 +29,10 @@ public interface ToStripe {
    *
    * @param number counts this incarnation's batches from 1, without gaps
    * @param confirmed the node has the results of all batches up to this number
-   * @param dependsFrom the lowest unacknowledged batch that this one depends on, or 0. The stripe
-   *     refuses this batch if it refused that one or any since.
+   * @param premises the stripe refuses the batch unless they hold. They name no confirmed batch.
    * @param changes as {@link Changes} defines them
    */
-  void batch(long number, long confirmed, long dependsFrom, Input changes);
+  void batch(long number, long confirmed, Premises premises, Input changes);
 
   /**
    * Queues the node for a lock, or raises the mode it is queued for. It may still have a read

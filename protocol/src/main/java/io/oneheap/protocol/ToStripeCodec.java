@@ -56,7 +56,7 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
       case CHECKED_IN -> to.checkedIn();
       case BATCH -> {
         long number = in.readVar();
-        to.batch(number, number - in.readVar(), in.readVar(), in.readSized());
+        to.batch(number, number - in.readVar(), Premises.read(in), in.readSized());
       }
       case ACQUIRE -> to.acquire(Ids.read(in), Mode.read(in), readWants(in));
       case WITHDRAW -> to.withdraw(Ids.read(in));
@@ -119,12 +119,8 @@ public final class ToStripeCodec extends FrameWriter implements ToStripe {
   }
 
   @Override
-  public void batch(long number, long confirmed, long dependsFrom, Input changes) {
-    begin(BATCH)
-        .writeVar(number)
-        .writeVar(number - confirmed)
-        .writeVar(dependsFrom)
-        .writeSized(changes);
+  public void batch(long number, long confirmed, Premises premises, Input changes) {
+    premises.write(begin(BATCH).writeVar(number).writeVar(number - confirmed)).writeSized(changes);
   }
 
   @Override

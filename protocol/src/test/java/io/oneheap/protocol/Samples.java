@@ -102,7 +102,11 @@ final class Samples {
     to.checkIn(new CheckIn(1, -2, true, 3, Long.MAX_VALUE, "pid 7 on hôte"));
     to.claim(ID, Mode.WRITE, 4);
     to.checkedIn();
-    to.batch(900, 5, 6, new Input(changes()));
+    to.batch(
+        900,
+        5,
+        new Premises(List.of(6L), List.of(new Premises.Base(7, 8, Premises.Scope.ENTRIES, -9))),
+        new Input(changes()));
     to.acquire(ID, Mode.READ, List.of(new Want(7, Want.NO_COPY), new Want(8, 9)));
     to.withdraw(ID);
     to.lend(ID, List.of(new Want(7, 8)));

@@ -86,6 +86,7 @@ public final class Installation {
     ConnectedHeap joined = heap;
     if (joined == null) {
       Node node = Node.connect(NodeSettings.load());
+      node.names(new HeapNames());
       joined = new ConnectedHeap(node);
       CallMoments.start(node);
       heap = joined;

@@ -3,6 +3,7 @@ package io.oneheap.server;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.CheckIn;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.ToNode;
 import io.oneheap.store.ObjectStore;
@@ -194,7 +195,7 @@ final class Active implements SavedState.Observer {
     locks.forgetRequests(member);
   }
 
-  void batch(Member member, long number, long confirmed, long dependsFrom, Input changes) {
+  void batch(Member member, long number, long confirmed, Premises premises, Input changes) {
     if (member.hasLogged(number)) {
       return; // A resend. The welcome gives its result.
     }
@@ -206,7 +207,7 @@ final class Active implements SavedState.Observer {
     boolean full = Capacity.isFull(settings, saved.store(), log.unsavedBytes());
     var batch =
         new Records.Batch(
-            member.incarnation, number, confirmed, dependsFrom, ++lastLoggedStamp, full, changes);
+            member.incarnation, number, confirmed, premises, ++lastLoggedStamp, full, changes);
     collector.logging(changes);
     log.append(out -> Records.batch(out, batch));
   }

@@ -5,6 +5,7 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.ToNode;
 import java.util.ArrayDeque;
+import java.util.List;
 
 /** What is saved about one incarnation: enough to give the result of every batch it may resend. */
 final class Incarnation {
@@ -15,7 +16,7 @@ final class Incarnation {
   private final ArrayDeque<Refused> unconfirmed = new ArrayDeque<>(0);
   private long lastBatch;
 
-  /** Outlives its confirmation, since a batch that depends on it may be resent after that. */
+  /** Decides the batches in an earlier release's log, which depend on whole ranges. */
   private long lastRefused;
 
   Incarnation(long id, String name) {
@@ -29,6 +30,12 @@ final class Incarnation {
 
   boolean hasRefusedSince(long batch) {
     return lastRefused >= batch;
+  }
+
+  /** Returns whether any of these unconfirmed batches was refused. */
+  boolean hasRefusedAny(List<Long> batches) {
+    return !unconfirmed.isEmpty()
+        && unconfirmed.stream().anyMatch(refused -> batches.contains(refused.batch()));
   }
 
   /** Counts the next batch, and forgets the refusals up to {@code confirmed}. */

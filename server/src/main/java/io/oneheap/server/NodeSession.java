@@ -5,6 +5,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Role;
 import io.oneheap.protocol.ToNode;
 import io.oneheap.protocol.ToStripe;
@@ -193,11 +194,13 @@ final class NodeSession implements ToStripe {
   }
 
   @Override
-  public void batch(long number, long confirmed, long dependsFrom, Input changes) {
+  public void batch(long number, long confirmed, Premises premises, Input changes) {
     expect(confirmed >= 0 && confirmed < number, "a confirmation");
-    expect(dependsFrom >= 0 && dependsFrom < number, "a dependency");
+    for (long dependency : premises.dependencies()) {
+      expect(dependency > confirmed && dependency < number, "a dependency");
+    }
     Member sender = checkedInMember();
-    active().batch(sender, number, confirmed, dependsFrom, changes);
+    active().batch(sender, number, confirmed, premises, changes);
   }
 
   @Override

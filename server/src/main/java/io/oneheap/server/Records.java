@@ -3,6 +3,7 @@ package io.oneheap.server;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
 import org.jspecify.annotations.Nullable;
 
 /** The records in a stripe's log. Each begins with the format's version and its kind. */
@@ -14,7 +15,7 @@ final class Records {
 
   private static final int NO_OP = 0;
   private static final int JOIN = 1;
-  private static final int BATCH = 2;
+  private static final int RANGED_BATCH = 2; // Only earlier releases write it.
   private static final int EXPIRY = 3;
   private static final int TOKEN_ERA = 4;
   private static final int DOUBT = 5;
@@ -23,12 +24,15 @@ final class Records {
   private static final int GRACE = 8;
   private static final int LEASE = 9;
   private static final int CALLS = 20;
+  private static final int BATCH = 21;
 
   private Records() {}
 
   /**
    * A node's batch, with all that decides its result.
    *
+   * @param dependsFrom 0, or in an earlier release's record the first of a range of batches that
+   *     this one may depend on
    * @param storeFull whether the active's store was full when it logged the batch
    */
   record Batch(
@@ -36,9 +40,21 @@ final class Records {
       long number,
       long confirmed,
       long dependsFrom,
+      Premises premises,
       long stamp,
       boolean storeFull,
-      Input changes) {}
+      Input changes) {
+    Batch(
+        long incarnation,
+        long number,
+        long confirmed,
+        Premises premises,
+        long stamp,
+        boolean storeFull,
+        Input changes) {
+      this(incarnation, number, confirmed, 0, premises, stamp, storeFull, changes);
+    }
+  }
 
   /** Hears the records that change something. */
   interface Visitor {
@@ -75,8 +91,10 @@ final class Records {
     begin(out, BATCH)
         .writeFixed(batch.incarnation())
         .writeVar(batch.number())
-        .writeVar(batch.number() - batch.confirmed())
-        .writeVar(batch.dependsFrom())
+        .writeVar(batch.number() - batch.confirmed());
+    batch
+        .premises()
+        .write(out)
         .writeVar(batch.stamp())
         .writeBoolean(batch.storeFull())
         .writeBytes(batch.changes());
@@ -120,7 +138,7 @@ final class Records {
     switch (kind) {
       case NO_OP -> {}
       case JOIN -> to.join(in.readFixed(), in.readText());
-      case BATCH -> to.batch(readBatch(in));
+      case BATCH, RANGED_BATCH -> to.batch(readBatch(in, kind));
       case EXPIRY -> to.expiry(in.readFixed());
       case TOKEN_ERA -> to.tokenEra(in.readVar());
       case DOUBT -> to.doubt(in.readBoolean(), Ids.readAll(in));
@@ -136,17 +154,19 @@ final class Records {
   /** Returns the changes of a record that is a batch, without consuming it. */
   static @Nullable Input changesIn(Input record) {
     Input in = record.duplicate();
-    return readKind(in) == BATCH ? readBatch(in).changes() : null;
+    int kind = readKind(in);
+    return kind == BATCH || kind == RANGED_BATCH ? readBatch(in, kind).changes() : null;
   }
 
-  private static Batch readBatch(Input in) {
+  private static Batch readBatch(Input in, int kind) {
     long incarnation = in.readFixed();
     long number = in.readVar();
     return new Batch(
         incarnation,
         number,
         number - in.readVar(),
-        in.readVar(),
+        kind == RANGED_BATCH ? in.readVar() : 0,
+        kind == RANGED_BATCH ? Premises.NONE : Premises.read(in),
         in.readVar(),
         in.readBoolean(),
         in);

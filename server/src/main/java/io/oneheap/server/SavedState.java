@@ -7,6 +7,8 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.replication.StateMachine;
 import io.oneheap.store.ObjectStore;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
@@ -23,6 +25,7 @@ final class SavedState implements Records.Visitor {
   private static final int ROSTER_CHUNK = 1;
   private static final int OBJECTS_CHUNK = 2;
   private static final int ANSWERS_CHUNK = 20;
+  private static final int TRAILS_CHUNK = 21;
   private static final int CHUNK_BYTES = 1 << 20;
 
   /**
@@ -49,6 +52,7 @@ final class SavedState implements Records.Visitor {
   private final ObjectStore store;
   private final Counters counters;
   private final LongList foreseen = new LongArrayList();
+  private final Long2ObjectMap<Trail> trails = new Long2ObjectLinkedOpenHashMap<>();
   private Roster roster = new Roster();
   private SavedAnswers answers = new SavedAnswers(roster);
   private long lastStamp;
@@ -126,11 +130,7 @@ final class SavedState implements Records.Visitor {
     lastStamp = batch.stamp();
     sender.advance(batch.confirmed());
     boolean isRun = Answers.isRun(batch.changes());
-    ObjectStore.Outcome outcome =
-        (batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom()))
-                || (isRun && !answers.admits(batch))
-            ? ObjectStore.Outcome.refused(Refusal.DEPENDS_ON_REFUSED)
-            : store.apply(batch.changes(), batch.stamp(), batch.storeFull());
+    ObjectStore.Outcome outcome = outcomeOf(batch, sender, isRun);
     Refusal refusal = outcome.refusal();
     if (refusal != null) {
       sender.refuseLast(refusal, isRun);
@@ -142,6 +142,18 @@ final class SavedState implements Records.Visitor {
     if (isRun) {
       answers.settle(batch, refusal == null, this::answered);
     }
+  }
+
+  private ObjectStore.Outcome outcomeOf(Records.Batch batch, Incarnation sender, boolean isRun) {
+    boolean wellBased = trails.computeIfAbsent(sender.id, first -> new Trail()).add(batch, store);
+    if (sender.hasRefusedAny(batch.premises().dependencies())
+        || (batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom()))
+        || (isRun && !answers.admits(batch))) {
+      return ObjectStore.Outcome.refused(Refusal.DEPENDS_ON_REFUSED);
+    }
+    return wellBased
+        ? store.apply(batch.changes(), batch.stamp(), batch.storeFull())
+        : ObjectStore.Outcome.refused(Refusal.CONFLICT);
   }
 
   @Override
@@ -159,6 +171,7 @@ final class SavedState implements Records.Visitor {
   public void expiry(long incarnation) {
     Incarnation expired = roster.expire(incarnation);
     answers.expired(incarnation);
+    trails.remove(incarnation);
     if (observer != null) {
       observer.expired(expired);
     }
@@ -209,6 +222,8 @@ final class SavedState implements Records.Visitor {
     copied.getLast().writeVar(graceNanos).writeVar(leaseNanos);
     roster.write(chunksOf(ROSTER_CHUNK, copied));
     answers.write(chunksOf(ANSWERS_CHUNK, copied));
+    Supplier<Output> trailsChunk = chunksOf(TRAILS_CHUNK, copied);
+    trails.forEach((id, trail) -> trail.write(trailsChunk.get().writeFixed(id)));
     store.beginSnapshot();
     return new StateMachine.Snapshot() {
       private final Output chunk = new Output();
@@ -246,6 +261,7 @@ final class SavedState implements Records.Visitor {
 
   void reset() {
     store.clear();
+    trails.clear();
     roster = new Roster();
     answers = new SavedAnswers(roster);
     lastStamp = 0;
@@ -265,6 +281,11 @@ final class SavedState implements Records.Visitor {
       }
       case ROSTER_CHUNK -> roster.restore(chunk);
       case ANSWERS_CHUNK -> calls(chunk);
+      case TRAILS_CHUNK -> {
+        while (chunk.hasRemaining()) {
+          trails.put(chunk.readFixed(), Trail.read(chunk));
+        }
+      }
       case OBJECTS_CHUNK -> store.restore(chunk);
       default -> throw new IllegalStateException("A snapshot has a chunk of unknown kind " + kind);
     }

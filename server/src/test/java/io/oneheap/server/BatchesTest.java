@@ -7,6 +7,7 @@ import static io.oneheap.server.Edits.id;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.ToStripe;
 import io.oneheap.protocol.Want;
 import io.oneheap.replication.ReplicaSettings;
@@ -35,13 +36,13 @@ class BatchesTest {
   @Test
   void aFullStoreRefusesGrowthAndWhatDependsOnItButNothingElse() {
     a.save(edits().create(1, "x".repeat(100_000)));
-    a.say(s -> s.batch(2, 1, 0, edits().create(2).build()));
-    a.say(s -> s.batch(3, 1, 2, edits().set(id(1), "dependent").build()));
+    a.say(s -> s.batch(2, 1, Premises.NONE, edits().create(2).build()));
+    a.say(s -> s.batch(3, 1, TestNode.after(2), edits().set(id(1), "dependent").build()));
     a.hears("refused 2 STORE_FULL", "refused 3 DEPENDS_ON_REFUSED");
     assertThat(stripe.status().warnings()).anyMatch(warning -> warning.contains("store is full"));
 
-    a.say(s -> s.batch(4, 1, 0, edits().set(id(1), "small").build()));
-    a.say(s -> s.batch(5, 1, 4, edits().create(2).build()));
+    a.say(s -> s.batch(4, 1, Premises.NONE, edits().set(id(1), "small").build()));
+    a.say(s -> s.batch(5, 1, TestNode.after(4), edits().create(2).build()));
     a.hears("saved 4", "saved 5");
   }
 
@@ -57,13 +58,17 @@ class BatchesTest {
   }
 
   @Test
-  void aConfirmedRefusalIsNotToldAgainButStillRefusesItsDependents() {
+  void aRefusalTakesOnlyTheBatchesThatNameItAndIsNotToldAgainOnceConfirmed() {
     a.save(edits().create(1, "x"));
     a.publish(edits().prepend(1, Limits.OBJECT_SLOTS));
     a.hears("refused 2 OBJECT_TOO_LARGE");
 
-    a.checkIn(s -> s.batch(3, 2, 2, edits().create(2).build()));
-    a.hears("refused 3 DEPENDS_ON_REFUSED", "welcome 3");
+    a.say(s -> s.batch(3, 0, TestNode.after(1), edits().create(2).build()));
+    a.say(s -> s.batch(4, 1, TestNode.after(2), edits().create(3).build()));
+    a.hears("saved 3", "refused 4 DEPENDS_ON_REFUSED");
+
+    a.checkIn(s -> s.batch(5, 3, TestNode.after(4), edits().create(3).build()));
+    a.hears("refused 4 DEPENDS_ON_REFUSED", "refused 5 DEPENDS_ON_REFUSED", "welcome 5");
   }
 
   @Test

@@ -49,7 +49,7 @@ class CallsTest {
     Output list = new Output();
     Answers.add(list, CALLER, call, parcel(result));
     Input changes = Answers.before(list.toInput(), edits.build()).toInput();
-    holder.say(s -> s.batch(++holder.lastBatch, 0, dependsFrom, changes));
+    holder.say(s -> s.batch(++holder.lastBatch, 0, TestNode.after(dependsFrom), changes));
   }
 
   @Test
@@ -77,7 +77,8 @@ class CallsTest {
 
     run(1, "late", 0, edits().set(id(LOCK), 1));
     run(2, "behind", 2, edits().set(id(LOCK), 2));
-    holder.say(s -> s.batch(++holder.lastBatch, 0, 1, edits().create(2, 0).build()));
+    holder.say(
+        s -> s.batch(++holder.lastBatch, 0, TestNode.after(1), edits().create(2, 0).build()));
     holder.hears("refused 2 DEPENDS_ON_REFUSED", "refused 3 DEPENDS_ON_REFUSED", "saved 4");
     caller.hears("declined 2");
   }

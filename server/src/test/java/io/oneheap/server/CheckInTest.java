@@ -9,6 +9,7 @@ import static io.oneheap.server.Edits.id;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.CheckIn;
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.ToStripe;
 import io.oneheap.protocol.Want;
 import org.junit.jupiter.api.Test;
@@ -38,7 +39,7 @@ class CheckInTest {
     stripe.holdDisks();
     a.publish(edits().prepend(1, 1));
     Pipe old = a.pipe;
-    a.checkIn(s -> s.batch(2, 1, 0, edits().prepend(1, 1).build()));
+    a.checkIn(s -> s.batch(2, 1, Premises.NONE, edits().prepend(1, 1).build()));
     assertThat(old.isClosed()).isTrue();
 
     stripe.releaseDisks();
@@ -104,7 +105,7 @@ class CheckInTest {
     a.take(1, WRITE);
     b.acquire(1, WRITE);
     a.heard();
-    a.checkIn(s -> s.batch(2, 0, 0, edits().create(1).build()));
+    a.checkIn(s -> s.batch(2, 0, Premises.NONE, edits().create(1).build()));
     b.hears("grant #1 WRITE");
 
     a.checkIn(s -> {});
@@ -138,7 +139,7 @@ class CheckInTest {
   void aNodeThatHasSeenMoreIsRejectedOnceTheViewIsConfirmed() {
     a.highestStamp = 7;
     stripe.holdDisks();
-    a.checkIn(s -> s.batch(8, 7, 0, edits().create(1).build()));
+    a.checkIn(s -> s.batch(8, 7, Premises.NONE, edits().create(1).build()));
     a.hearsNothing();
 
     stripe.releaseDisks();
@@ -150,7 +151,7 @@ class CheckInTest {
   void anUnknownIncarnationThatHadJoinedIsToldItIsForgotten() {
     TestNode ancient = stripe.stranger();
     ancient.joined = true;
-    ancient.checkIn(s -> s.batch(1, 0, 0, edits().create(1).build()));
+    ancient.checkIn(s -> s.batch(1, 0, Premises.NONE, edits().create(1).build()));
     ancient.hears("expired and forgotten");
     assertThat(stripe.status().contents().objects()).isZero();
   }

@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.protocol.CheckIn;
 import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Role;
 import io.oneheap.protocol.ToStripe;
 import java.util.List;
@@ -30,11 +31,14 @@ class ConnectionsTest {
   static Stream<Named<Consumer<ToStripe>>> breaches() {
     Input one = edits().create(1).build();
     return Stream.of(
-        Named.of("a gap in numbers", s -> s.batch(2, 0, 0, one)),
-        Named.of("confirming the batch itself", s -> s.batch(1, 1, 0, one)),
-        Named.of("depending on a later batch", s -> s.batch(1, 0, 2, one)),
-        Named.of("an object twice", s -> s.batch(1, 0, 0, edits().create(1).create(1).build())),
-        Named.of("changes cut short", s -> s.batch(1, 0, 0, new Input(one.array(), 0, 4))),
+        Named.of("a gap in numbers", s -> s.batch(2, 0, Premises.NONE, one)),
+        Named.of("confirming the batch itself", s -> s.batch(1, 1, Premises.NONE, one)),
+        Named.of("depending on a later batch", s -> s.batch(1, 0, TestNode.after(2), one)),
+        Named.of(
+            "an object twice",
+            s -> s.batch(1, 0, Premises.NONE, edits().create(1).create(1).build())),
+        Named.of(
+            "changes cut short", s -> s.batch(1, 0, Premises.NONE, new Input(one.array(), 0, 4))),
         Named.of("a return behind no batch", s -> s.giveBack(id(1), 0, NONE, 1)),
         Named.of("a request for no mode", s -> s.acquire(id(1), NONE, List.of())),
         Named.of("a late claim", s -> s.claim(id(1), READ, 5)),

@@ -10,6 +10,7 @@ import static io.oneheap.server.TestStripe.LEASE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Role;
 import io.oneheap.protocol.Want;
 import java.util.ArrayList;
@@ -32,8 +33,8 @@ class FailoverTest {
 
     a.checkIn(
         s -> {
-          s.batch(2, 1, 0, edits().prepend(1, 1).build());
-          s.batch(3, 1, 2, edits().prepend(1, 1).build());
+          s.batch(2, 1, Premises.NONE, edits().prepend(1, 1).build());
+          s.batch(3, 1, TestNode.after(2), edits().prepend(1, 1).build());
         });
     a.fetch(id(1), NO_COPY);
     a.hears("welcome 3", "copy #1 [null, null]");
@@ -46,7 +47,7 @@ class FailoverTest {
     a.publish(edits().prepend(1, Limits.OBJECT_SLOTS));
     stripe.failOver();
 
-    a.checkIn(s -> s.batch(3, 1, 2, edits().create(2).build()));
+    a.checkIn(s -> s.batch(3, 1, TestNode.after(2), edits().create(2).build()));
     a.hears("refused 2 OBJECT_TOO_LARGE", "refused 3 DEPENDS_ON_REFUSED", "welcome 3");
   }
 
@@ -121,7 +122,7 @@ class FailoverTest {
     b.checkIn(s -> {});
     a.acquire(1, WRITE, new Want(id(1), NO_COPY));
     stripe.holdDisks();
-    c.checkIn(s -> s.batch(1, 0, 0, edits().create(1, "returned behind this").build()));
+    c.checkIn(s -> s.batch(1, 0, Premises.NONE, edits().create(1, "returned behind this").build()));
     a.hears("welcome 0");
 
     stripe.releaseDisks();

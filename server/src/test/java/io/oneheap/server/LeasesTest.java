@@ -9,6 +9,7 @@ import static io.oneheap.server.TestStripe.LEASE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.ToStripe;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -75,7 +76,7 @@ class LeasesTest {
     stripe.holdDisks();
     a.publish(edits().prepend(1, Limits.OBJECT_SLOTS));
     a.say(ToStripe::leave);
-    a.checkIn(s -> s.batch(3, 1, 0, edits().create(2).build()));
+    a.checkIn(s -> s.batch(3, 1, Premises.NONE, edits().create(2).build()));
     a.hearsNothing();
 
     stripe.releaseDisks();

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
 import io.oneheap.replication.StateMachine;
 import io.oneheap.store.ObjectStore;
 import java.nio.ByteBuffer;
@@ -47,11 +48,12 @@ class SavedStateTest {
     apply(state, out -> Records.join(out, 7, "n"));
     apply(state, out -> Records.tokenEra(out, 3));
     apply(state, out -> Records.grace(out, 5));
-    var first = new Records.Batch(7, 1, 0, 0, 10, false, edits().create(1, 0).build());
+    var first = new Records.Batch(7, 1, 0, Premises.NONE, 10, false, edits().create(1, 0).build());
     apply(state, out -> Records.batch(out, first));
 
     StateMachine.Snapshot snapshot = state.snapshot();
-    var second = new Records.Batch(7, 2, 1, 0, 11, false, edits().set(id(1), 1).build());
+    var second =
+        new Records.Batch(7, 2, 1, Premises.NONE, 11, false, edits().set(id(1), 1).build());
     apply(state, out -> Records.batch(out, second));
     apply(state, out -> Records.expiry(out, 7));
 

@@ -11,6 +11,7 @@ import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Patches;
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Role;
 import io.oneheap.protocol.ToNode;
@@ -113,7 +114,7 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   void publish(Edits edits) {
-    say(s -> s.batch(++lastBatch, 0, 0, edits.build()));
+    say(s -> s.batch(++lastBatch, 0, Premises.NONE, edits.build()));
   }
 
   /** Publishes a batch, and hears that it is saved. */
@@ -338,5 +339,10 @@ final class TestNode implements Connection.Listener, ToNode {
   @Override
   public void answersForgotten() {
     heard.add("answers forgotten");
+  }
+
+  /** Returns the premises of a batch that depends on another, or with 0 on none. */
+  static Premises after(long batch) {
+    return batch == 0 ? Premises.NONE : new Premises(List.of(batch), List.of());
   }
 }

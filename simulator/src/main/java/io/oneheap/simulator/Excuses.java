@@ -63,8 +63,10 @@ final class Excuses {
   void checkFailure(HeapException failure, SimulatedNode node, int incarnation, long sinceNanos) {
     boolean justified;
     if (failure instanceof BatchRefusedException) {
-      // A refusal also takes the node's later batches that depend on any earlier one.
-      justified = simulation.storeMayFill() || node.storedGarbage;
+      // These threads keep to each cell's lock, so none of them overwrites an unseen change.
+      justified =
+          (simulation.storeMayFill() || node.storedGarbage)
+              && !String.valueOf(failure.getMessage()).contains("never saw");
     } else if (failure instanceof LeaseExpiredException) {
       justified = node.incarnation() != incarnation;
     } else {

@@ -39,6 +39,10 @@ final class Layout {
   /** The first image of each object that exists before any program runs. */
   final Map<Long, List<@Nullable Object>> images = new LinkedHashMap<>();
 
+  // What no lock guards: a slot in the first group's lock object, and a list of one item.
+  final int racedSlot;
+  final long racedList;
+
   private final Map<Long, Cell> newObjects = new HashMap<>();
   private final Map<Long, List<Cell>> guarded = new HashMap<>();
   private final Batch origin;
@@ -72,6 +76,11 @@ final class Layout {
       guarded.put(id, List.of(bucket)); // The tally is only ever written with it.
       buckets.add(bucket);
     }
+    List<@Nullable Object> raced = Objects.requireNonNull(images.get(locks[0]));
+    racedSlot = raced.size();
+    raced.add(Races.FIRST_VALUE);
+    racedList = newId();
+    images.put(racedList, new ArrayList<>(List.of(Races.FIRST_VALUE)));
   }
 
   /** Adds the one cell of an object that a thread makes. The object's own lock guards it. */

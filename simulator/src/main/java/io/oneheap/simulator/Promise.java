@@ -17,6 +17,8 @@ enum Promise {
   NEVER_NEW_THEN_OLD,
   MOMENT_IS_ONE_STATE,
   ONE_WRITER,
+  /** No batch overwrites a change that its thread never saw, whichever locks it holds. */
+  NO_LOST_UPDATE,
   TOKENS_RISE,
   /** A batch whose thread was told that it is not saved never takes effect. */
   HONEST_FAILURES,

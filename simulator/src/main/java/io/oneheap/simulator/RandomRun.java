@@ -29,6 +29,9 @@ final class RandomRun {
     if (world.oneIn(2)) {
       simulation.tills.open();
     }
+    if (world.oneIn(2)) {
+      simulation.races.open();
+    }
     Workload workload = new Workload(simulation);
     for (long count = world.between(2, 4); count > 0; count--) {
       workload.startNode("n" + count);

@@ -32,6 +32,7 @@ final class Simulation {
   final Faults faults;
   final Garden garden = new Garden(this);
   final Tills tills = new Tills(this);
+  final Races races = new Races(this);
   final Claims claims = new Claims();
   final Cues cues = new Cues();
   final Wire.Decoder decoder = new Wire.Decoder();

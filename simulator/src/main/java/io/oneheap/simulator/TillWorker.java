@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** A thread that can run the body of a call on one of the {@link Tills}. */
+/** A thread with no cells, which can run the body of a call on one of the {@link Tills}. */
 abstract class TillWorker {
   final SimulatedNode node;
   final Simulation simulation;

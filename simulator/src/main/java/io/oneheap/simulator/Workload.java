@@ -63,6 +63,7 @@ final class Workload {
     SimulatedNode node = simulation.node(host, cacheBytes);
     simulation.garden.tend(node);
     simulation.tills.staff(node);
+    simulation.races.staff(node);
     for (long count = world.between(1, 4); count > 0; count--) {
       SimulatedThread thread = node.thread();
       thread.drive(this::drawPauseNanos, () -> next(thread));
@@ -74,11 +75,13 @@ final class Workload {
     rushEndNanos = Math.max(rushEndNanos, world.nowNanos() + nanos);
     List.copyOf(dozing).forEach(this::rouse);
     simulation.tills.rush(nanos);
+    simulation.races.rush(nanos);
   }
 
   /** Lets each thread end the program that it is in. */
   void stop() {
     stopped = true;
+    simulation.races.close();
   }
 
   private void next(SimulatedThread thread) {

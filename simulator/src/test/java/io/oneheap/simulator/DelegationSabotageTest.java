@@ -11,7 +11,7 @@ class DelegationSabotageTest {
   @Test
   void withoutRefusingASecondAnswerACallTakesEffectTwice() throws Exception {
     assertBreaks(
-        Promise.CALLED_ONCE, new Sabotage.Cut("server.SavedState", "batch", "admits", true));
+        Promise.CALLED_ONCE, new Sabotage.Cut("server.SavedState", "outcomeOf", "admits", true));
   }
 
   @Test

@@ -52,6 +52,8 @@ class RandomRunTest {
             "gardener follows an old reference",
             "gardener reads garbage",
             "gardener stores garbage",
+            "racer saves",
+            "racer is refused",
             "call is answered",
             "cashier undoes a run",
             "customer reads a result",

@@ -83,7 +83,7 @@ class SabotageTest {
   void withoutTheDependencyCheckARefusedBatchTakesEffectThroughTheNext() throws Exception {
     assertBreaks(
         Promise.HONEST_FAILURES,
-        new Sabotage.Cut("server.SavedState", "batch", "hasRefusedSince", false));
+        new Sabotage.Cut("server.SavedState", "outcomeOf", "hasRefusedAny", false));
   }
 
   @Test

@@ -7,6 +7,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -135,6 +136,11 @@ public final class ObjectStore {
     marking.keepMentioned(changes);
     plan.forEach(rewrite -> commit(rewrite, stamp, outcome));
     return outcome;
+  }
+
+  /** Returns whether these objects hold what a checked batch's writer saw, in each base's scope. */
+  public boolean stillHas(Input changes, List<Premises.Base> bases) {
+    return BaseCheck.holds(changes, bases, cells, landmarks);
   }
 
   private Outcome overwrite(long stamp) {

@@ -7,6 +7,7 @@ import io.oneheap.node.Slots;
 import io.oneheap.node.StackRoom;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.Shared;
 import org.jspecify.annotations.Nullable;
@@ -27,6 +28,7 @@ final class Contents {
   /** Errors call the collection by {@code name}. */
   Contents(Handle handle, String name) {
     this(handle, name, null);
+    handle.scope(Scope.ELEMENTS);
   }
 
   private Contents(Handle handle, String name, @Nullable Slots onlyVersion) {

@@ -2,6 +2,7 @@ package io.oneheap.runtime.collections;
 
 import io.oneheap.node.Slots;
 import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Premises.Scope;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
@@ -22,6 +23,7 @@ abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Object>
 
   SlotMap(Contents contents, int headerSlots, int entrySlots) {
     super(contents);
+    contents.handle().scope(Scope.ENTRIES);
     this.headerSlots = headerSlots;
     this.entrySlots = entrySlots;
   }
