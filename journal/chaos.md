@@ -94,3 +94,12 @@ Each cut below was run in a scratch copy with seed 1, and only connection resets
 
 With nothing cut, three minutes of the whole deck with seed 11 broke nothing in 31 faults.
 `LongAdder`, latches and semaphores are not in the load.
+
+## Moments, wrong locks and overflows
+
+Three kinds of wrong answer had passed every run, because the load never tried them. It now reads a group of
+accounts twice in one call, increments a counter under a lock that only its own node takes, and overflows its
+stack inside sections. Explicit locks are read from their fields again for `unlock`.
+
+The checks were run before the fixes, to see them fail. In 15 s, `moment` was broken in 6,379 of 108,808 cases, and
+`counted` in 588 of 1,893. Unlocked reads now check the lease, so `recent` no longer excuses a reader's own pauses.

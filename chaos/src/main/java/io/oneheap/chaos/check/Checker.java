@@ -14,6 +14,7 @@ public final class Checker {
     Evidence evidence = new Evidence(history);
     new WriteCheck(evidence, verdicts).run();
     new ReadCheck(evidence, verdicts).run();
+    new CountCheck(evidence, verdicts).run();
     new EntryCheck(evidence, verdicts).run();
     new QueueCheck(evidence, verdicts).run();
     new FaultCheck(history, verdicts).run();

@@ -1,14 +1,12 @@
 package io.oneheap.chaos.check;
 
 import io.oneheap.chaos.history.Call;
-import io.oneheap.chaos.history.Fault;
 import io.oneheap.chaos.history.History;
 import io.oneheap.chaos.history.Kind;
 import io.oneheap.chaos.history.Outcome;
 import io.oneheap.chaos.history.Sighting;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -20,7 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class Evidence {
   final History history;
   final List<Ledger> ledgers = new ArrayList<>();
-  final List<Fault.Freeze> freezesLatestFirst = new ArrayList<>();
   private final Map<Long, Call> changes = new HashMap<>();
   private final Map<Long, List<Call>> threads = new TreeMap<>();
 
@@ -29,8 +26,6 @@ final class Evidence {
   Evidence(History history) {
     this.history = history;
     history.heap().ledgers().forEach(writers -> ledgers.add(new Ledger(ledgers.size(), writers)));
-    history.faults().forEach(fault -> freezesLatestFirst.addAll(fault.freezes()));
-    Collections.reverse(freezesLatestFirst);
     for (Call call : history.calls()) {
       threads.computeIfAbsent(call.thread(), unused -> new ArrayList<>()).add(call);
       if (!call.targets().isEmpty()) {

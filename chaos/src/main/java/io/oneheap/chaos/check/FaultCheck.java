@@ -4,6 +4,7 @@ import io.oneheap.chaos.history.Call;
 import io.oneheap.chaos.history.Fault;
 import io.oneheap.chaos.history.History;
 import io.oneheap.chaos.history.Kind;
+import io.oneheap.chaos.history.Outcome;
 import io.oneheap.chaos.history.Span;
 import java.util.concurrent.TimeUnit;
 
@@ -15,7 +16,7 @@ record FaultCheck(History history, Verdicts verdicts) {
         checkWake(call);
       }
       boolean metFault = false;
-      boolean excused = false;
+      boolean excused = call.kind() == Kind.INCREMENT && call.outcome() == Outcome.REFUSED;
       for (Fault fault : history.faults()) {
         if (fault.span().overlaps(call.span())) {
           metFault = true;
@@ -49,7 +50,7 @@ record FaultCheck(History history, Verdicts verdicts) {
       case LEASE_EXPIRED, REFUSED -> true;
       case UNAVAILABLE, OUTCOME_UNKNOWN ->
           waitedMicros >= TimeUnit.MICROSECONDS.convert(history.timeout());
-      case RETURNED, UNFINISHED, ABANDONED, COLLECTED, UNEXPECTED -> false;
+      case RETURNED, UNFINISHED, ABANDONED, OVERFLOWED, COLLECTED, UNEXPECTED -> false;
     };
   }
 

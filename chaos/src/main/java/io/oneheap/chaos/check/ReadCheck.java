@@ -1,10 +1,8 @@
 package io.oneheap.chaos.check;
 
 import io.oneheap.chaos.history.Call;
-import io.oneheap.chaos.history.Fault;
 import io.oneheap.chaos.history.Kind;
 import io.oneheap.chaos.history.Sighting;
-import io.oneheap.chaos.history.Span;
 
 /**
  * Checks each read against the versions that were saved, and against its thread's earlier reads.
@@ -40,6 +38,9 @@ record ReadCheck(Evidence evidence, Verdicts verdicts) {
         horizon.see(read.target(), read.writer());
       }
     }
+    if (call.kind() == Kind.MOMENT) {
+      checkMoment(call, horizon);
+    }
     if ((call.kind() == Kind.READ || call.kind() == Kind.WRITE) && call.returned()) {
       verdicts.expect(
           Promise.EXCLUSIVE,
@@ -51,30 +52,30 @@ record ReadCheck(Evidence evidence, Verdicts verdicts) {
     }
   }
 
+  /** The horizon now has all the call's reads, so each must agree with the later ones too. */
+  private void checkMoment(Call call, Horizon horizon) {
+    for (Sighting read : Evidence.reliableReads(call)) {
+      Ledger ledger = evidence.ledger(read.target());
+      int version = ledger.versionOf(read.writer());
+      int due = horizon.due[ledger.number];
+      verdicts.expect(
+          Promise.MOMENT,
+          version == Ledger.ABSENT || version >= due,
+          () -> call + ": " + read + " lacks batch " + ledger.writer(due) + ", which it saw too");
+    }
+  }
+
   private void checkAge(Call call, Sighting read) {
     Ledger ledger = evidence.ledger(read.target());
     int version = ledger.versionOf(read.writer());
     if (version != Ledger.ABSENT) {
-      boolean current = call.kind() != Kind.WATCH;
-      long sinceMicros = current ? call.span().fromMicros() : leaseBefore(call);
+      boolean current = call.kind() != Kind.WATCH && call.kind() != Kind.MOMENT;
+      long sinceMicros = call.span().fromMicros() - (current ? 0 : Checker.LEASE_MICROS);
       verdicts.expect(
           current ? Promise.FRESH : Promise.RECENT,
           !ledger.wasReplacedBefore(version, sinceMicros),
           () -> call + ", but " + ledger.replacement(version));
     }
-  }
-
-  /** An unlocked read consults no clock, so its node cannot count the time that it was frozen. */
-  private long leaseBefore(Call call) {
-    long beganMicros = call.span().fromMicros();
-    long sinceMicros = beganMicros - Checker.LEASE_MICROS;
-    for (Fault.Freeze freeze : evidence.freezesLatestFirst) {
-      Span frozen = freeze.span();
-      if (freeze.node() == call.node() && frozen.overlaps(new Span(sinceMicros, beganMicros))) {
-        sinceMicros -= frozen.untilMicros() - frozen.fromMicros();
-      }
-    }
-    return sinceMicros;
   }
 
   /** What one thread has seen of each ledger, and so what it must see from now on. */

@@ -2,6 +2,7 @@ package io.oneheap.chaos.check;
 
 import io.oneheap.chaos.history.Call;
 import io.oneheap.chaos.history.Kind;
+import io.oneheap.chaos.history.Outcome;
 import io.oneheap.chaos.history.Sighting;
 import io.oneheap.chaos.history.Span;
 import java.util.HashMap;
@@ -27,7 +28,8 @@ record WriteCheck(Evidence evidence, Verdicts verdicts) {
     long effects = call.targets().stream().filter(t -> evidence.ledger(t).has(call.id())).count();
     boolean all = effects == call.targets().size();
     if (call.isAcknowledged()) {
-      verdicts.expect(Promise.SAVED, all, () -> call + " is missing from the final heap");
+      Promise promise = call.outcome() == Outcome.OVERFLOWED ? Promise.SOUND : Promise.SAVED;
+      verdicts.expect(promise, all, () -> call + " is missing from the final heap");
     }
     if (call.isDenied()) {
       verdicts.expect(Promise.TRUTHFUL, effects == 0, () -> call + " is in the final heap");

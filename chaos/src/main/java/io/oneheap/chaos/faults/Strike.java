@@ -40,7 +40,6 @@ final class Strike {
   private final List<Seat> emptySeats = new ArrayList<>();
   private final List<Runnable> thaws = new ArrayList<>();
   private final Set<Integer> endangered = new TreeSet<>();
-  private final List<Fault.Freeze> freezes = new ArrayList<>();
   private Span blackout = Span.NONE;
 
   Strike(Stage stage, Random random) {
@@ -167,13 +166,8 @@ final class Strike {
   void freeze(Seat seat) {
     steps.add("freeze node " + seat.node());
     endanger(List.of(seat));
-    long fromMicros = stage.clock.micros();
     seat.process().freeze();
-    thaws.add(
-        () -> {
-          seat.process().thaw();
-          freezes.add(new Fault.Freeze(seat.node(), new Span(fromMicros, stage.clock.micros())));
-        });
+    thaws.add(() -> seat.process().thaw());
   }
 
   void cut(LocalServer from, LocalServer to) {
@@ -261,8 +255,7 @@ final class Strike {
   /** The fault so far. */
   Fault toFault() {
     Span span = new Span(beganMicros, stage.clock.micros());
-    return new Fault(
-        String.join(", ", steps), span, Set.copyOf(endangered), blackout, List.copyOf(freezes));
+    return new Fault(String.join(", ", steps), span, Set.copyOf(endangered), blackout);
   }
 
   /** Killing a process that has already crashed would hide the crash. */

@@ -14,12 +14,14 @@ import java.util.Map;
  * @param balances by ledger, for those that have one
  * @param entries by key, the id of the call whose put is still there
  * @param queue the ids of the parcels that are still in the queue
+ * @param count what the increments under the wrong lock came to
  */
 public record FinalHeap(
     List<List<Long>> ledgers,
     Map<Integer, Long> balances,
     Map<Integer, Long> entries,
-    List<Long> queue) {
+    List<Long> queue,
+    long count) {
   private static final String FILE = "final-heap.json";
 
   public static FinalHeap read(Path directory) throws IOException {

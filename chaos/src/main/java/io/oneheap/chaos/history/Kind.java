@@ -10,6 +10,10 @@ public enum Kind {
   READ,
   /** Reads ledgers with no lock. */
   WATCH,
+  /** Reads ledgers in one call on a shared object, with no lock or with an unrelated one. */
+  MOMENT,
+  /** Adds one to the count under a lock that other nodes do not take, and sees the result. */
+  INCREMENT,
   /** Reads ledgers as of one moment, with {@code Heap.snapshot}. */
   SNAPSHOT,
   /** Puts its id in a concurrent map or an atomic, and sees what that displaced. */
@@ -29,7 +33,7 @@ public enum Kind {
   public static final Duration WAIT_LIMIT = Duration.ofSeconds(60);
 
   public boolean usesLedgers() {
-    return !usesEntries() && this != OFFER && this != TAKE && this != OPEN;
+    return !usesEntries() && this != OFFER && this != TAKE && this != OPEN && this != INCREMENT;
   }
 
   public boolean usesEntries() {

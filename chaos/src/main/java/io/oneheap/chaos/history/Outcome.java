@@ -7,6 +7,8 @@ public enum Outcome {
   UNFINISHED,
   /** The caller threw from the body of {@code Heap.atomically}, or gave up on a try. */
   ABANDONED,
+  /** A stack overflow unwound its section, and the release threw nothing in its place. */
+  OVERFLOWED,
   LEASE_EXPIRED,
   UNAVAILABLE,
   REFUSED,
@@ -18,7 +20,7 @@ public enum Outcome {
 
   /** Returns whether OneHeap threw. */
   public boolean isException() {
-    return this != RETURNED && this != UNFINISHED && this != ABANDONED;
+    return this != RETURNED && this != UNFINISHED && this != ABANDONED && this != OVERFLOWED;
   }
 
   /** Returns whether the exception tells the caller that its unsaved changes are dropped. */

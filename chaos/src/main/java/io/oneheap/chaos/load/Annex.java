@@ -12,6 +12,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
 
 /** The part of the bank that is kept in order by anything but plain monitors and maps. */
 final class Annex {
@@ -39,7 +40,19 @@ final class Annex {
 
   volatile Page volatilePage = new Page(null, Call.NOBODY);
 
+  /** By seat. Each takes its own to change the counter, which is wrong. */
+  final Object[] wrongLocks = Stream.generate(Object::new).limit(LoadMain.SEATS).toArray();
+
+  /** By seat. They guard nothing. */
+  final Object[] unrelatedLocks = Stream.generate(Object::new).limit(LoadMain.SEATS).toArray();
+
+  final Counter counter = new Counter();
+
   private final Account[] accounts = new Account[ATOMIC - EXPLICIT];
+
+  static final class Counter {
+    long count;
+  }
 
   /** Where one thread waits. It is signalled once for each request, so no later signal helps. */
   static final class Bell {

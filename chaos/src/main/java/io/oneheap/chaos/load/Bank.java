@@ -45,6 +45,16 @@ final class Bank {
     return heap.root(ROOT, Bank::new);
   }
 
+  /** Goes twice round a group's accounts, in a different view each time, and takes no lock. */
+  long[] lastWriters(int group, int firstView) {
+    long[] writers = new long[2 * GROUP_SIZE];
+    for (int i = 0; i < writers.length; i++) {
+      Account account = accounts[group * GROUP_SIZE + i % GROUP_SIZE];
+      writers[i] = account.lastWriter((firstView + i) % Account.VIEWS);
+    }
+    return writers;
+  }
+
   /** Reads everything, under the locks. */
   FinalHeap audit() {
     List<List<Long>> ledgers = new ArrayList<>();
@@ -64,6 +74,6 @@ final class Bank {
     remaining.put(Annex.SWAP_KEY, annex.lastSwapper.get());
     annex.audit(ledgers);
     List<Long> queue = annex.queue.stream().map(parcel -> parcel.id).toList();
-    return new FinalHeap(ledgers, balances, remaining, queue);
+    return new FinalHeap(ledgers, balances, remaining, queue, annex.counter.count);
   }
 }

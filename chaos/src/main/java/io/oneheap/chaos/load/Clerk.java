@@ -29,10 +29,10 @@ final class Clerk {
 
   void mix() {
     switch (random.nextInt(12)) {
-      case 0 -> deposit(Annex.EXPLICIT, annex.explicit);
-      case 1 -> deposit(Annex.NAMED, heap.lock("ledger"));
-      case 2 -> deposit(Annex.READ_WRITE, annex.readWrite.writeLock());
-      case 3, 4, 5 -> readTwice(Annex.READ_WRITE, annex.readWrite.readLock());
+      case 0 -> write(Annex.EXPLICIT, this::depositUnderExplicitLock);
+      case 1 -> write(Annex.NAMED, this::depositUnderNamedLock);
+      case 2 -> write(Annex.READ_WRITE, this::depositUnderWriteLock);
+      case 3, 4, 5 -> read(this::readTwice);
       case 6 -> compareAndSet();
       case 7 -> read(call -> call.saw(Annex.ATOMIC, annex.readAtomic().last()));
       case 8 -> writeVolatile();
@@ -65,6 +65,20 @@ final class Clerk {
                 }));
   }
 
+  /** Holds a lock that keeps no other node from the count. */
+  void incrementUnderWrongLock() {
+    recorder.call(
+        Kind.INCREMENT,
+        List.of(),
+        call -> {
+          synchronized (annex.wrongLocks[seat]) {
+            call.saw(0, ++annex.counter.count);
+            call.publishing();
+          }
+          call.acknowledged();
+        });
+  }
+
   private void setBell(int number, boolean requested) {
     Annex.Bell bell = annex.bells[number];
     write(
@@ -93,7 +107,11 @@ final class Clerk {
     Annex.Bell bell = annex.bells[number];
     if (hasCondition(number)) {
       bell.lock.lock();
-      thenUnlock(bell.lock, call, body);
+      try {
+        body.run(call);
+      } finally {
+        bell.lock.unlock();
+      }
     } else {
       synchronized (bell) {
         body.run(call);
@@ -101,52 +119,57 @@ final class Clerk {
     }
   }
 
-  private void deposit(int ledger, Lock lock) {
-    write(
-        ledger,
-        call -> {
-          take(lock);
-          thenUnlock(
-              lock,
-              call,
-              held -> {
-                call.fenced(heap.fencingToken(lock));
-                pay(call, ledger);
-              });
-        });
+  /** It reads its lock from a shared field to unlock it, also when the section has failed. */
+  private void depositUnderExplicitLock(Attempt call) throws InterruptedException {
+    take(annex.explicit);
+    try {
+      call.fenced(heap.fencingToken(annex.explicit));
+      pay(call, Annex.EXPLICIT);
+    } finally {
+      annex.explicit.unlock();
+    }
+  }
+
+  private void depositUnderNamedLock(Attempt call) throws InterruptedException {
+    Lock lock = heap.lock("ledger");
+    take(lock);
+    try {
+      call.fenced(heap.fencingToken(lock));
+      pay(call, Annex.NAMED);
+    } finally {
+      lock.unlock();
+    }
+  }
+
+  private void depositUnderWriteLock(Attempt call) throws InterruptedException {
+    take(annex.readWrite.writeLock());
+    try {
+      call.fenced(heap.fencingToken(annex.readWrite.writeLock()));
+      pay(call, Annex.READ_WRITE);
+    } finally {
+      annex.readWrite.writeLock().unlock();
+    }
   }
 
   /** Stays long enough for a writer to get in, if the lock would let it. */
-  private void readTwice(int ledger, Lock lock) {
-    read(
-        call -> {
-          take(lock);
-          thenUnlock(
-              lock,
-              call,
-              held -> {
-                inspect(call, ledger);
-                Thread.sleep(random.nextInt(8));
-                inspect(call, ledger);
-              });
-        });
+  private void readTwice(Attempt call) throws InterruptedException {
+    take(annex.readWrite.readLock());
+    try {
+      inspect(call, Annex.READ_WRITE);
+      Thread.sleep(random.nextInt(8));
+      inspect(call, Annex.READ_WRITE);
+    } finally {
+      annex.readWrite.readLock().unlock();
+    }
   }
 
-  @SuppressWarnings("LockNotBeforeTry") // The caller's next step is thenUnlock.
+  @SuppressWarnings("LockNotBeforeTry") // The caller's try comes next.
   private void take(Lock lock) throws InterruptedException {
     int way = random.nextInt(4);
     if (way > 1) {
       lock.lock();
     } else if (!(way == 0 ? lock.tryLock() : lock.tryLock(5, TimeUnit.MILLISECONDS))) {
       throw new CancellationException();
-    }
-  }
-
-  private static void thenUnlock(Lock lock, Attempt call, Body body) throws InterruptedException {
-    try {
-      body.run(call);
-    } finally {
-      lock.unlock();
     }
   }
 

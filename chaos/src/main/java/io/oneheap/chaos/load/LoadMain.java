@@ -23,6 +23,7 @@ public final class LoadMain {
   public static final int SEATS = 4;
 
   private static final Duration READER_PAUSE = Duration.ofMillis(4);
+  private static final Duration SLOW_PAUSE = Duration.ofMillis(50);
   private static final Duration POLL = Duration.ofMillis(10);
   private static final List<Job<?>> JOBS =
       List.of(
@@ -33,6 +34,13 @@ public final class LoadMain {
           new Job<>("own-reader", 1, READER_PAUSE, Teller::new, Teller::readOwnAccount),
           new Job<>("own-watcher", 1, READER_PAUSE, Teller::new, Teller::watchOwnAccount),
           new Job<>("watcher", 1, READER_PAUSE, Teller::new, Teller::watchAnyGroup),
+          new Job<>("moment-reader", 2, READER_PAUSE, Teller::new, Teller::readOneMoment),
+          new Job<>(
+              "overflower",
+              1,
+              SLOW_PAUSE,
+              (heap, recorder, random, seat) -> new Overflower(heap, recorder, random),
+              Overflower::work),
           new Job<>("clerk", 3, Duration.ZERO, Clerk::new, Clerk::mix),
           new Job<>("waiter", 1, Duration.ZERO, Clerk::new, Clerk::awaitBell),
           new Job<>(

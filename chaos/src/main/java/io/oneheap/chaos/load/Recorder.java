@@ -46,6 +46,9 @@ final class Recorder {
       body.run(attempt);
     } catch (CancellationException e) {
       outcome = Outcome.ABANDONED;
+    } catch (StackOverflowError e) {
+      attempt.acknowledged();
+      outcome = Outcome.OVERFLOWED;
     } catch (InterruptedException e) {
       throw new AssertionError("Nothing interrupts the load", e);
     } catch (RuntimeException e) {
@@ -56,7 +59,7 @@ final class Recorder {
       }
     }
     attempt.write(outcome, clock.micros());
-    if (outcome == Outcome.RETURNED) {
+    if (outcome == Outcome.RETURNED || outcome == Outcome.OVERFLOWED) {
       servedSinceMicros = attempt.beganMicros;
     }
   }

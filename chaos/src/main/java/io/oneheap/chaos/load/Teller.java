@@ -22,6 +22,7 @@ final class Teller {
   private final Bank bank;
   private final Recorder recorder;
   private final Random random;
+  private final int seat;
   private final int homeGroup;
   private final int ownQuietAccount;
 
@@ -30,6 +31,7 @@ final class Teller {
     this.bank = Bank.of(heap);
     this.recorder = recorder;
     this.random = random;
+    this.seat = seat;
     this.homeGroup = Bank.FIRST_HOME_GROUP + seat;
     this.ownQuietAccount = Bank.QUIET_GROUP * Bank.GROUP_SIZE + seat;
   }
@@ -111,6 +113,28 @@ final class Teller {
         call -> {
           for (int i = 0; i < READS_PER_WATCH; i++) {
             glance(call, accountIn(group));
+          }
+        });
+  }
+
+  /** Half of these calls hold a lock that guards none of what they read, as a web request does. */
+  void readOneMoment() {
+    int group = anyGroup();
+    int view = random.nextInt(Account.VIEWS);
+    recorder.call(
+        Kind.MOMENT,
+        List.of(),
+        call -> {
+          long[] writers;
+          if (random.nextBoolean()) {
+            writers = bank.lastWriters(group, view);
+          } else {
+            synchronized (bank.annex.unrelatedLocks[seat]) {
+              writers = bank.lastWriters(group, view);
+            }
+          }
+          for (int i = 0; i < writers.length; i++) {
+            call.saw(group * Bank.GROUP_SIZE + i % Bank.GROUP_SIZE, writers[i]);
           }
         });
   }

@@ -25,6 +25,9 @@ class CheckerTest {
     story.balances.put(B, Call.payment(transfer.id, false));
     story.read(2, transfer.in(A));
     story.watch(3, empty(A), transfer.in(B), transfer.in(A));
+    story.moment(3, transfer.in(A), transfer.in(B));
+    story.increment(1);
+    story.overflow(2, A);
     story.swap(1, Kind.PUT);
     story.swap(2, Kind.REMOVE);
     Step offer = story.offer(1);
@@ -37,6 +40,66 @@ class CheckerTest {
     assertThat(EnumSet.complementOf(EnumSet.of(Promise.RECOVERING, Promise.FREED)))
         .allMatch(promise -> verdicts.cases(promise) > 0);
     assertBroken();
+  }
+
+  @Test
+  void aCallThatReadsBeforeAndAfterABatch() {
+    Step transfer = story.write(1, A, B);
+    story.moment(2, empty(A), transfer.in(B));
+    assertBroken(Promise.MOMENT);
+  }
+
+  @Test
+  void aCallThatSeesOneLedgerChange() {
+    story.moment(2, empty(A), story.write(1, A).in(A));
+    assertBroken(Promise.MOMENT);
+  }
+
+  @Test
+  void aMomentMayLagByALeaseAndNoMore() {
+    story.write(1, A, B);
+    story.moment(2, empty(A), empty(B));
+    assertBroken();
+    story.pass(Duration.ofMillis(3100));
+    story.moment(2, empty(A), empty(B));
+    assertBroken(Promise.RECENT);
+  }
+
+  @Test
+  void twoIncrementsWithOneResult() {
+    story.increment(1);
+    story.count--;
+    story.increment(2);
+    assertBroken(Promise.COUNTED);
+  }
+
+  @Test
+  void anIncrementThatTheFinalCountLacks() {
+    story.increment(1);
+    story.count--;
+    assertBroken(Promise.COUNTED);
+  }
+
+  @Test
+  void anIncrementMayBeRefusedWithNoFaultButThenMustNotCount() {
+    story.increment(1).ending(Outcome.REFUSED);
+    assertBroken(Promise.TRUTHFUL);
+    story.count--;
+    assertBroken();
+  }
+
+  @Test
+  void aRefusedIncrementExcusesNoOtherRefusal() {
+    story.increment(1).ending(Outcome.REFUSED);
+    story.count--;
+    story.write(1, A).ending(Outcome.REFUSED).undone();
+    assertBroken(Promise.QUIET);
+  }
+
+  @Test
+  void aSectionThatAnOverflowLeftUnsaved() {
+    story.overflow(1, A).undone();
+    assertBroken(Promise.SOUND);
   }
 
   @Test
@@ -218,20 +281,18 @@ class CheckerTest {
   }
 
   @Test
-  void theTimeThatAReaderWasFrozenDoesNotCountAndNoOther() {
+  void noFaultExcusesAnOlderUnlockedRead() {
     story.write(1, A);
-    story.freeze(2, Duration.ofSeconds(8));
-    story.watch(2, empty(A));
-    assertBroken();
-    story.pass(Duration.ofMillis(3100));
+    story.endanger(2);
+    story.pass(Duration.ofSeconds(8));
     story.watch(2, empty(A));
     assertBroken(Promise.RECENT);
   }
 
   @Test
-  void aFreezeExcusesNoStaleReadUnderALock() {
+  void aFaultExcusesNoStaleReadUnderALock() {
     story.write(1, A);
-    story.freeze(2, Duration.ofSeconds(8));
+    story.endanger(2);
     story.read(2, empty(A));
     assertBroken(Promise.FRESH);
   }

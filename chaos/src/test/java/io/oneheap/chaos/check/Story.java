@@ -31,6 +31,7 @@ final class Story {
   final Map<Integer, Long> balances = new HashMap<>();
   final List<Long> queue = new ArrayList<>();
   long entry = Call.NOBODY;
+  long count;
   long nowMicros;
   private final List<Step> steps = new ArrayList<>();
   private final List<Fault> faults = new ArrayList<>();
@@ -101,6 +102,22 @@ final class Story {
     return new Step(node, Kind.SNAPSHOT, List.of(), List.of(seen));
   }
 
+  Step moment(int node, Sighting... seen) {
+    return new Step(node, Kind.MOMENT, List.of(), List.of(seen));
+  }
+
+  Step increment(int node) {
+    Step step = new Step(node, Kind.INCREMENT, List.of(), List.of(new Sighting(0, ++count)));
+    step.acknowledged = true;
+    return step;
+  }
+
+  Step overflow(int node, int target) {
+    Step step = write(node, target);
+    step.outcome = Outcome.OVERFLOWED;
+    return step;
+  }
+
   Step swap(int node, Kind kind) {
     Step step = new Step(node, kind, List.of(KEY), List.of(new Sighting(KEY, entry)));
     entry = kind == Kind.PUT ? step.id : Call.NOBODY;
@@ -135,27 +152,18 @@ final class Story {
 
   /** Starts a fault that lasts a minute. */
   void endanger(Integer... nodes) {
-    faults.add(new Fault("a fault", nextMinute(), Set.of(nodes), Span.NONE, List.of()));
+    faults.add(new Fault("a fault", nextMinute(), Set.of(nodes), Span.NONE));
   }
 
   /** Starts a blackout that lasts a minute. */
   void blackOut(Integer... nodes) {
-    faults.add(new Fault("a blackout", nextMinute(), Set.of(nodes), nextMinute(), List.of()));
-  }
-
-  void freeze(int node, Duration time) {
-    long fromMicros = nowMicros;
-    pass(time);
-    Span span = new Span(fromMicros, nowMicros);
-    faults.add(
-        new Fault(
-            "a freeze", span, Set.of(node), Span.NONE, List.of(new Fault.Freeze(node, span))));
+    faults.add(new Fault("a blackout", nextMinute(), Set.of(nodes), nextMinute()));
   }
 
   Verdicts verdicts() {
     Verdicts verdicts = new Verdicts();
     List<Call> calls = steps.stream().map(Step::toCall).toList();
-    FinalHeap heap = new FinalHeap(ledgers, balances, Map.of(KEY, entry), queue);
+    FinalHeap heap = new FinalHeap(ledgers, balances, Map.of(KEY, entry), queue, count);
     Checker.check(new History(calls, faults, heap, TIMEOUT), verdicts);
     return verdicts;
   }

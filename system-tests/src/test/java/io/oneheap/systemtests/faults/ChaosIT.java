@@ -28,6 +28,8 @@ class ChaosIT {
             "saved",
             "once",
             "whole",
+            "moment",
+            "sound",
             "fresh",
             "exclusive",
             "queued",
