@@ -36,6 +36,11 @@ public final class Carriers {
     }
   }
 
+  /** Has the wake-ups of a strand that another thread made come to this one. */
+  public static void takeOver(Strand strand) {
+    strand.thread = Thread.currentThread();
+  }
+
   /** Waits for the heap. Like {@link LockSupport#park}, it may return for no reason. */
   static void park(Object blocker) {
     if (mayPin(Thread.currentThread())) {

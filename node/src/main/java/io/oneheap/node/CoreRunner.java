@@ -1,5 +1,7 @@
 package io.oneheap.node;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.transport.SocketNetwork;
@@ -133,8 +135,10 @@ final class CoreRunner {
   }
 
   Strand newStrand() {
-    Thread thread = Thread.currentThread();
-    return core.newStrand(() -> woken.add(thread));
+    Thread maker = Thread.currentThread();
+    Strand[] strand = new Strand[1];
+    strand[0] = core.newStrand(() -> woken.add(requireNonNullElse(strand[0].thread, maker)));
+    return strand[0];
   }
 
   <T extends @Nullable Object> T call(Supplier<T> action) {

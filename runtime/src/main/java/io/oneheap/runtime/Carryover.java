@@ -1,5 +1,6 @@
 package io.oneheap.runtime;
 
+import io.oneheap.node.Carriers;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Mode;
@@ -137,6 +138,7 @@ final class Carryover {
 
   private void release() {
     if (isProxy()) {
+      Carriers.takeOver(holder); // In an outage the release sleeps.
       Shared.node().releaseSpent(holder, handle); // Each thread's pass has told it the outcome.
     } else {
       Shared.node().release(holder, handle);

@@ -51,6 +51,36 @@ class OutageIT {
   }
 
   @Test
+  void aThreadThatWasInsideAMonitorAsItWasSharedLeavesItInAnOutage() {
+    TestNode node = cluster.node("-Doneheap.timeout=1s");
+    Pending<Void> inside =
+        node.start(
+            heap -> {
+              Tally tally = new Tally();
+              synchronized (tally) {
+                watched = tally;
+                Cue.give("inside");
+                Cue.await("may leave");
+              }
+            });
+    Cue.awaitFrom(node, inside, "inside");
+    node.run(heap -> heap.root("shared meanwhile", () -> watched));
+
+    cluster.servers().servers().forEach(LocalServer::kill);
+    assertThat(Await.within(Duration.ofMinutes(1), () -> !readsUnlocked(node))).isTrue();
+    node.run(heap -> Cue.give("may leave"));
+    assertThatThrownBy(inside::get).isInstanceOf(HeapUnavailableException.class);
+  }
+
+  private static boolean readsUnlocked(TestNode node) {
+    try {
+      return node.call(heap -> watched.count == 0);
+    } catch (HeapUnavailableException lapsed) {
+      return false;
+    }
+  }
+
+  @Test
   void aNodeShutsDownThoughNoServerAnswersAndABatchIsUnsaved() {
     TestNode node = cluster.node("-Doneheap.timeout=60min");
     Holder.enter(node, "unsaved");
