@@ -21,6 +21,7 @@ import java.net.URLClassLoader;
 import java.nio.file.Path;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.LongAdder;
@@ -172,6 +173,14 @@ class Probes {
   @GetMapping("/verdict")
   String verdict(HttpSession session) {
     return verdict;
+  }
+
+  @GetMapping("/helpers")
+  String helpers(HttpSession session) {
+    Cart cart = (Cart) session.getAttribute(CART);
+    int before = heap.snapshot(cart::count);
+    cart.increment();
+    return before + " " + CompletableFuture.supplyAsync(cart::count).join();
   }
 
   @GetMapping("/hold")

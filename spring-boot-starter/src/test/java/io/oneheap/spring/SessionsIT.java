@@ -125,6 +125,13 @@ class SessionsIT {
   }
 
   @Test
+  void aRequestCanTakeASnapshot_andItsTasksSeeItsChanges() {
+    user.get(a, "/increment");
+    assertThat(user.get(b, "/helpers")).isEqualTo("1 2");
+    assertThat(user.get(a, "/count")).isEqualTo("2");
+  }
+
+  @Test
   void concurrentRequestsOnTwoNodesLoseNothing() {
     user.get(a, "/open?lines=0");
     for (int round = 0; round < 10; round++) {
