@@ -5,6 +5,7 @@ import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapUnavailableException;
+import io.oneheap.node.Handle;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 
@@ -71,19 +72,24 @@ class MomentScenariosTest extends Story {
 
   private void assertFreshAfter(Function<SimulatedNode, Faults.Fault> standstill) {
     var unlocked = ran(a.thread().readLocked(one.field())).sleep(SECOND).read(one.field());
-    var caller = a.thread().sleep(SECOND);
-    caller.call(() -> caller.read(one.field()));
     var locked = a.thread().sleep(SECOND).readLocked(one.field());
     aWhile();
     Faults.Fault held = holdMessagesTo(a);
+    a.core.read(a.core.newStrand(() -> {}), a.handle(one.field().object)); // Opens the fast path.
     Faults.Fault stopped = standstill.apply(a);
     succeeds(b.thread().increment(one.field()));
     stopped.heal();
+    // An application's thread may run before the node's timer does.
+    Handle cached = a.handle(one.field().object);
+    var view = a.core.newStrand(() -> {}).viewpoint();
+    assertThat(cached.clean()).as("the copy from before").isNotNull();
+    assertThat(view.clean(cached)).as("a lone read").isNull();
+    view.enterCall();
+    assertThat(view.clean(cached)).as("a call's first read").isNull();
     sim.world.runFor(2 * SECOND);
     held.heal();
 
     sees(unlocked, one.field(), 1);
-    sees(caller, one.field(), 1);
     sees(locked, one.field(), 1);
   }
 }
