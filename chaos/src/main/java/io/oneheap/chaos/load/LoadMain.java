@@ -35,6 +35,7 @@ public final class LoadMain {
           new Job<>("own-watcher", 1, READER_PAUSE, Teller::new, Teller::watchOwnAccount),
           new Job<>("watcher", 1, READER_PAUSE, Teller::new, Teller::watchAnyGroup),
           new Job<>("moment-reader", 2, READER_PAUSE, Teller::new, Teller::readOneMoment),
+          new Job<>("counter", 2, SLOW_PAUSE, Clerk::new, Clerk::incrementUnderWrongLock),
           new Job<>(
               "overflower",
               1,

@@ -29,6 +29,7 @@ class ChaosIT {
             "once",
             "whole",
             "moment",
+            "counted",
             "sound",
             "fresh",
             "exclusive",
