@@ -83,6 +83,8 @@ over three JVMs of the best of 15 rounds.
 | A future with one stage under a lock | 59-63 ns | 260-400 ns |
 | A parallel stream over drafted objects, for each | 350-380 ns, and wrong | 460-550 ns |
 
+These were taken before calls had moments and before forks shared them.
+
 A serial stream over those objects takes 80-220 ns for each. Reads of drafts take turns at the node's
 mutex, so a parallel stream gains only if its own work outweighs them.
 

@@ -40,7 +40,9 @@ final class Teller {
   void mix() {
     int key = random.nextInt(Bank.MAP_KEYS);
     switch (random.nextInt(14)) {
-      case 0, 1, 2 -> deposit(accountIn(anyGroup()), unused -> {});
+      case 0, 1 -> deposit(accountIn(anyGroup()), unused -> {});
+      case 2 ->
+          deposit(accountIn(anyGroup()), paid -> Tasks.requireDraftSeen(paid, paid.lastWriter(0)));
       case 3, 4, 5 -> transfer(anyGroup());
       case 6 -> read(accountIn(anyGroup()));
       case 7 -> watchAnyGroup();
@@ -230,7 +232,11 @@ final class Teller {
         List.of(),
         call -> {
           synchronized (bank.accounts[number]) {
-            inspect(call, number);
+            if (random.nextInt(4) == 0) {
+              Tasks.await(() -> inspect(call, number));
+            } else {
+              inspect(call, number);
+            }
           }
         });
   }
