@@ -69,7 +69,14 @@ final class PartlySaved {
     return frames
         .filter(frame -> NOT_THE_PROGRAM.stream().noneMatch(frame.getClassName()::startsWith))
         .findFirst()
-        .map(frame -> frame.toStackTraceElement().toString())
+        .map(PartlySaved::describe)
         .orElse("an unknown place");
+  }
+
+  /** Leaves out the package, because every section that publishes in parts sends this. */
+  private static String describe(StackFrame frame) {
+    int packageChars = frame.getClassName().lastIndexOf('.') + 1;
+    String whole = frame.toStackTraceElement().toString();
+    return whole.substring(whole.indexOf(frame.getClassName()) + packageChars);
   }
 }
