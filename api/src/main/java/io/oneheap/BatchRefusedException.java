@@ -1,7 +1,8 @@
 package io.oneheap;
 
 /**
- * A batch passed a limit, met a full store, or depended on a refused batch. None of it is saved.
+ * A batch would overwrite a change that its thread never saw, passed a limit, met a full store, or
+ * depended on a refused batch. None of it is saved.
  */
 public final class BatchRefusedException extends HeapException {
   private static final long serialVersionUID = 1;

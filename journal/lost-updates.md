@@ -1,0 +1,69 @@
+# Refusing lost updates
+
+## The problem
+
+A write needs some shared lock, and any will do. A web request always holds its session's, so
+`++show.sold` in a controller's own `synchronized` method passed that check. Eight threads on one node
+left the counter at about 260 of 1,600, and two nodes at about 520 of 1,000, with no error.
+
+A second fault would have made any cure painful. A batch named only its oldest dependency, and the stripe
+refused it if it had refused *any* batch of that node since. 50 refusals of one thread failed others over 1,000 times.
+
+## Options
+
+Only the last was built and measured. The others fail on a case that can be worked out by hand.
+
+| Option | Why not |
+|---|---|
+| Require the written object's own lock | Breaks correct programs: a session's lock guards its cart |
+| Remember each slot's lock, and refuse another | Refuses data that passes between owners, and stores a lock for each slot |
+| Compare the object's stamp | Refuses two locks that guard parts of one object |
+| A stamp for each slot | Adds 8 bytes to each slot and changes the store's format. It also misses a copy that is refreshed between the read and the write |
+| Send the old values | Misses that refresh too, and doubles a batch that replaces long strings |
+| **The node judges by what the thread read, and the stripe by a stamp and a checksum** | Chosen |
+
+The node must take part, because only it knows what a thread read. The stripe must too, because a change
+may still be on its way. The stripe's decision uses only the log record and saved state, so all servers agree.
+
+A node builds on its own batches before it knows their stamps. So the stripe keeps the stamps of each
+node's unconfirmed batches, in snapshots too, and counts only others' changes against a base. A resize
+cannot be checked by a few slots, so for that the stamp alone decides.
+
+A batch now names its dependencies, leaving out those that the newest one implies. That is usually one
+number or none. The first release's records keep their kind and their range rule, so its logs replay to the same results.
+
+## Wrong guesses
+
+- **That a thread needs no list of its reads.** The first design gave a section one time, which each lock
+  that it took moved forward. Any atomic or map call between a read and its write then hid the change.
+  Keeping the time fixed instead refuses an object that was taken from a queue inside a section. So each section lists
+  the objects that it reads, and a lock vouches only for writes that are made while it is held.
+- **That a read shows all that the node has heard.** Inside a call it may show an older moment. So the node
+  also compares the version beneath each write with its latest copy. One gap remains: a read from an older moment of a change
+  that the node never dated, followed by a new moment before the write.
+- **That a task's view is its own.** It reads its parent's drafts, so the batch that those become counts as seen.
+
+The list is by object, not by slot, since collections read whole versions. So a section that reads one field,
+waits for another thread to change a second under a different lock, and then updates that, is refused.
+
+## Cost
+
+A change to a collection grew by 8 to 15 bytes: an `ArrayList`'s `add` from 22 to 30, and a `HashMap`'s
+replacement from 20 to 34. Three fields of a session still take at most 100.
+
+A thread reuses its list of reads, which holds only numbers. The node forgets a change at the first 25 ms tick
+with no older section open, and a request stores no new reference in a `Handle` or a `Lock`.
+
+These are two runs each of `./oneheap bench booking --plain --nodes 3 --sessions 20000 --rate 10000`. The machine had 32
+cores and a load of 70 to 90 from other work, so the times show only that the cost is not large. All four passed their audits.
+
+| For each request | Before | After |
+|---|---|---|
+| Bytes on all links | 1,141, 1,141 | 1,180, 1,179 |
+| Node CPU, µs | 171, 167 | 176, 180 |
+| Server CPU, µs | 120, 120 | 143, 122 |
+
+Under contention most updates under the wrong lock are refused: 167 of 1,600 returned on one node, and 601
+of 1,000 on two, and both counters were exact. The 50 refusals of one thread now fail no other.
+
+In the simulator 4,400 seeds passed. The first 400 saved 7,833 racing writes and refused 4,134.
