@@ -41,6 +41,8 @@ number or none. The first release's records keep their kind and their range rule
 - **That a read shows all that the node has heard.** Inside a call it may show an older moment. So the node
   also compares the version beneath each write with its latest copy. One gap remains: a read from an older moment of a change
   that the node never dated, followed by a new moment before the write.
+- **That old copies are harmless to keep.** While a thread held a lock for good, they kept expired web sessions
+  from being collected. Within a second they now become bytes, which refer to nothing.
 - **That a task's view is its own.** It reads its parent's drafts, so the batch that those become counts as seen.
 
 The list is by object, not by slot, since collections read whole versions. So a section that reads one field,

@@ -2,6 +2,7 @@ package io.oneheap.node;
 
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises.Scope;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -25,6 +26,8 @@ final class RecentChanges {
   /** The same, while a section is open that has read too many objects to list. */
   private static final int MAX_UNLISTED = 1 << 17;
 
+  private static final int TICKS_BETWEEN_ENCODINGS = 40;
+
   /** A change, with its batch if this node made it. */
   record Change(long time, @Nullable Batch batch) {}
 
@@ -38,6 +41,26 @@ final class RecentChanges {
     @Nullable Change outdating;
 
     @Nullable Slots expected;
+
+    /**
+     * Replaces an old {@link #expected}, which would keep what it refers to from being collected.
+     */
+    @Nullable Output encoded;
+
+    void encode() {
+      if (expected != null) {
+        encoded = new Output();
+        expected.write(encoded);
+        expected = null;
+      }
+    }
+
+    void decode(Handles handles) {
+      if (encoded != null) {
+        expected = Slots.read(encoded.toInput(), handles::find);
+        encoded = null;
+      }
+    }
   }
 
   /** By object, in the order of their last changes. */
@@ -46,6 +69,7 @@ final class RecentChanges {
   private final Cache cache;
   private final List<Strand> strands;
   private volatile long now;
+  private long ticks;
 
   /** {@code strands} is a view that includes every strand with an open section. */
   RecentChanges(Cache cache, List<Strand> strands) {
@@ -83,6 +107,7 @@ final class RecentChanges {
         entry.bySlot.put(slot, change);
       }
     }
+    entry.decode(cache.handles);
     if (entry.expected != null) {
       entry.expected = edit.over(entry.expected);
     }
@@ -98,6 +123,7 @@ final class RecentChanges {
       Entry entry = touch(handle, change);
       entry.outdating = change;
       entry.expected = handle.copy;
+      entry.encoded = null;
     }
   }
 
@@ -118,7 +144,11 @@ final class RecentChanges {
     Entry entry = entries.get(id);
     Handle handle = entry == null ? null : cache.peek(id);
     Slots after = handle == null ? null : handle.goodCopy();
-    if (entry == null || handle == null || after == null || entry.expected == null) {
+    if (entry == null || handle == null || after == null) {
+      return;
+    }
+    entry.decode(cache.handles);
+    if (entry.expected == null) {
       return;
     }
     Slots before = entry.expected;
@@ -175,6 +205,9 @@ final class RecentChanges {
           oldest.remove();
         }
       }
+    }
+    if (++ticks % TICKS_BETWEEN_ENCODINGS == 0) {
+      entries.values().forEach(Entry::encode);
     }
   }
 
