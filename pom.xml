@@ -16,29 +16,29 @@
   </licenses>
 
   <modules>
-    <module>api</module>
-    <module>protocol</module>
-    <module>settings</module>
-    <module>transport</module>
-    <module>store</module>
-    <module>replication</module>
-    <module>server</module>
-    <module>node</module>
-    <module>runtime</module>
-    <module>agent</module>
-    <module>simulator</module>
-    <module>larkspur</module>
-    <module>cluster</module>
-    <module>bench</module>
-    <module>chaos</module>
-    <module>cli</module>
-    <module>micrometer</module>
-    <module>junit</module>
-    <module>spring-boot-starter</module>
-    <module>web-shop</module>
-    <module>stress-tests</module>
-    <module>system-tests</module>
-    <module>compatibility-tests</module>
+    <module>common/protocol</module>
+    <module>common/settings</module>
+    <module>common/transport</module>
+    <module>client/api</module>
+    <module>client/node</module>
+    <module>client/runtime</module>
+    <module>client/agent</module>
+    <module>server/store</module>
+    <module>server/replication</module>
+    <module>server/process</module>
+    <module>tools/cluster</module>
+    <module>tools/cli</module>
+    <module>integrations/micrometer</module>
+    <module>integrations/junit</module>
+    <module>integrations/spring-boot-starter</module>
+    <module>verification/simulator</module>
+    <module>verification/chaos</module>
+    <module>verification/stress-tests</module>
+    <module>verification/system-tests</module>
+    <module>verification/compatibility-tests</module>
+    <module>benchmarks/bench</module>
+    <module>examples/larkspur</module>
+    <module>examples/web-shop</module>
   </modules>
 
   <properties>
@@ -159,7 +159,7 @@
         <directory>src/main/resources</directory>
       </resource>
       <resource>
-        <directory>..</directory>
+        <directory>../..</directory>
         <targetPath>META-INF</targetPath>
         <includes>
           <include>LICENSE</include>
@@ -222,14 +222,14 @@
       <!-- Other products for `oneheap bench` to compare with. Their libraries are large. -->
       <id>peers</id>
       <modules>
-        <module>peers</module>
+        <module>benchmarks/peers</module>
       </modules>
     </profile>
     <profile>
-      <!-- What release/build adds: the server archive, sources and Javadoc. -->
+      <!-- What tools/release/build adds: the server archive, sources and Javadoc. -->
       <id>release</id>
       <modules>
-        <module>release</module>
+        <module>tools/release</module>
       </modules>
       <build>
         <plugins>

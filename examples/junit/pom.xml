@@ -1,5 +1,5 @@
 <?xml version="1.0" encoding="UTF-8"?>
-<!-- After `release/build DIR`: mvn test -Doneheap.repository=file://DIR/maven -->
+<!-- After `tools/release/build DIR`: mvn test -Doneheap.repository=file://DIR/maven -->
 <project xmlns="http://maven.apache.org/POM/4.0.0">
   <modelVersion>4.0.0</modelVersion>
   <groupId>com.example</groupId>
