@@ -7,6 +7,10 @@
   <module name="TreeWalker">
     <module name="AvoidStarImport"/>
     <module name="UnusedImports"/>
+    <module name="ImportControl">
+      <property name="file" value="${config}/import-control.xml"/>
+      <property name="path" value="/src/main/java/io/oneheap/"/>
+    </module>
     <module name="UnusedLocalVariable"/>
     <module name="NeedBraces"/>
     <module name="EmptyCatchBlock"/>

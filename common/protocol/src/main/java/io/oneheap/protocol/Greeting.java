@@ -6,7 +6,7 @@ public enum Greeting {
   SERVER,
   OPERATOR;
 
-  public static final int WIRE_VERSION = 2;
+  public static final int WIRE_VERSION = 3;
   private static final long MAGIC = 0x0A70_6165_4865_6E4FL; // "OneHeap\n"
 
   public byte[] frame() {
