@@ -1,12 +1,12 @@
 package io.oneheap.node;
 
-import io.oneheap.protocol.CheckIn;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
-import io.oneheap.protocol.Role;
-import io.oneheap.protocol.ToNode;
-import io.oneheap.protocol.ToStripe;
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToStripe;
 import org.jspecify.annotations.Nullable;
 
 /**

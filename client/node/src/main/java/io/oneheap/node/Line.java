@@ -1,8 +1,8 @@
 package io.oneheap.node;
 
-import io.oneheap.protocol.Greeting;
-import io.oneheap.protocol.ToStripe;
-import io.oneheap.protocol.ToStripeCodec;
+import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import java.util.function.Consumer;

@@ -1,7 +1,7 @@
 package io.oneheap.node;
 
 import io.oneheap.protocol.Mode;
-import io.oneheap.protocol.ToStripe;
+import io.oneheap.protocol.message.ToStripe;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;

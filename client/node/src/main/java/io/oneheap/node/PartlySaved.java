@@ -2,7 +2,7 @@ package io.oneheap.node;
 
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
-import io.oneheap.protocol.ToStripe;
+import io.oneheap.protocol.message.ToStripe;
 import java.lang.StackWalker.StackFrame;
 import java.util.List;
 import java.util.stream.Stream;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
-import io.oneheap.protocol.Role;
-import io.oneheap.protocol.ToNodeCodec;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.transport.Security;

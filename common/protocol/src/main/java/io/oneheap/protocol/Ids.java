@@ -20,11 +20,20 @@ public final class Ids {
    */
   public static final long WELL_KNOWN_SERIALS = 1 << 18;
 
-  /** The bucket of the type table, where a place has a meaning. No map may use it. */
-  public static final long TYPE_TABLE = bucket(of(5, 0));
+  /** The owner of the counter for serial numbers. It exists only as the owner of that entry. */
+  public static final long COUNTERS = of(2, 0);
+
+  /** The bucket whose first entry is the counter for serial numbers. */
+  public static final long SERIAL_COUNTER = bucket(COUNTERS);
 
   /** The map of roots. It exists only as the owner of entries in buckets. */
   public static final long ROOTS = of(3, 0);
+
+  /** The owner of the type table's entries. It exists only as that. */
+  public static final long TYPES = of(4, 0);
+
+  /** The bucket that holds the {@linkplain TypeTableFormat type table}. No map may use it. */
+  public static final long TYPE_TABLE = bucket(of(5, 0));
 
   private Ids() {}
 
@@ -35,8 +44,8 @@ public final class Ids {
 
   /**
    * Returns the id of the bucket for a hash of a map and a key. Every bucket exists without being
-   * created, and an empty one takes no room. Its slots are triples of map, key and value, so keys
-   * whose hashes collide share a bucket and its lock, and nothing else.
+   * created, and an empty one takes no room. Each {@linkplain BucketLayout entry} names its map and
+   * key, so keys whose hashes collide share a bucket and its lock, and nothing else.
    */
   public static long bucket(long hash) {
     return (hash | BUCKET) & Long.MAX_VALUE;

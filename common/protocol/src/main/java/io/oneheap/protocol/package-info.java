@@ -1,6 +1,6 @@
 /**
- * The wire format: ids, values, changes and the messages between nodes and stripes. It is the one
- * definition that both sides use.
+ * The format of ids, values and changes, on the wire and on disk. It is the one definition that
+ * both sides use.
  */
 @NullMarked
 package io.oneheap.protocol;

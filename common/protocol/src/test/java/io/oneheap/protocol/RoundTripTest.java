@@ -3,6 +3,11 @@ package io.oneheap.protocol;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToNodeCodec;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Connection;
 import java.lang.reflect.Method;
 import java.util.ArrayList;

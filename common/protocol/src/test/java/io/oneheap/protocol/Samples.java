@@ -1,5 +1,11 @@
 package io.oneheap.protocol;
 
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToNodeCodec;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import java.lang.reflect.Proxy;

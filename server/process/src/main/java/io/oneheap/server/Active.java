@@ -1,11 +1,11 @@
 package io.oneheap.server;
 
 import io.oneheap.protocol.Answers;
-import io.oneheap.protocol.CheckIn;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
-import io.oneheap.protocol.ToNode;
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.ToNode;
 import io.oneheap.store.ObjectStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;

@@ -3,7 +3,7 @@ package io.oneheap.server;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
-import io.oneheap.protocol.ToNode;
+import io.oneheap.protocol.message.ToNode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -1,8 +1,8 @@
 package io.oneheap.server;
 
 import io.oneheap.protocol.Input;
-import io.oneheap.protocol.ToNode;
 import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.ToNode;
 import io.oneheap.server.Outboxes.Outbox;
 import io.oneheap.store.ObjectStore;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;

@@ -2,8 +2,8 @@ package io.oneheap.server;
 
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
-import io.oneheap.protocol.ToNode;
 import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.ToNode;
 import io.oneheap.server.Outboxes.Outbox;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;

@@ -1,8 +1,8 @@
 package io.oneheap.server;
 
-import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.MalformedException;
-import io.oneheap.protocol.ToNodeCodec;
+import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Party;
 import java.util.HashSet;
@@ -50,7 +50,7 @@ final class Gate implements Connection.Listener {
     String refusal;
     try {
       Greeting claim = Greeting.read(frame);
-      if (party.mayGreetAs(claim)) {
+      if (claim.isOpenTo(party)) {
         return true;
       }
       refusal = "the " + party.label() + "'s certificate does not allow a link as " + claim;

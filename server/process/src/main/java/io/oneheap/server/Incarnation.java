@@ -3,7 +3,7 @@ package io.oneheap.server;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Refusal;
-import io.oneheap.protocol.ToNode;
+import io.oneheap.protocol.message.ToNode;
 import java.util.ArrayDeque;
 import java.util.List;
 

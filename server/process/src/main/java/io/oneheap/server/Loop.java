@@ -1,6 +1,6 @@
 package io.oneheap.server;
 
-import io.oneheap.protocol.Greeting;
+import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.transport.PolledNetwork;

@@ -1,16 +1,16 @@
 package io.oneheap.server;
 
-import io.oneheap.protocol.CheckIn;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Premises;
-import io.oneheap.protocol.Role;
-import io.oneheap.protocol.ToNode;
-import io.oneheap.protocol.ToStripe;
-import io.oneheap.protocol.ToStripeCodec;
 import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.server.Outboxes.Outbox;
 import java.util.ArrayDeque;

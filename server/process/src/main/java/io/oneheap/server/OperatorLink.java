@@ -1,9 +1,9 @@
 package io.oneheap.server;
 
-import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.transport.Security;
 import java.io.BufferedOutputStream;

@@ -2,8 +2,8 @@ package io.oneheap.server;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
-import io.oneheap.protocol.ToNode;
-import io.oneheap.protocol.ToNodeCodec;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.net.Connection;
 import java.util.ArrayDeque;
 

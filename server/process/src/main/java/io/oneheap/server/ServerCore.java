@@ -1,10 +1,10 @@
 package io.oneheap.server;
 
-import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
-import io.oneheap.protocol.Role;
-import io.oneheap.protocol.ToNodeCodec;
+import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.Replica;
 import io.oneheap.replication.ReplicaStatus;

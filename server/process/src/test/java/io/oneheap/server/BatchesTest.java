@@ -8,8 +8,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Premises;
-import io.oneheap.protocol.ToStripe;
 import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.replication.ReplicaSettings;
 import org.junit.jupiter.api.Test;
 

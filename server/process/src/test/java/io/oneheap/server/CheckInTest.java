@@ -8,10 +8,10 @@ import static io.oneheap.server.Edits.edits;
 import static io.oneheap.server.Edits.id;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.protocol.CheckIn;
 import io.oneheap.protocol.Premises;
-import io.oneheap.protocol.ToStripe;
 import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.ToStripe;
 import org.junit.jupiter.api.Test;
 
 class CheckInTest {

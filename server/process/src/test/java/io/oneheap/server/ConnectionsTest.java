@@ -8,12 +8,12 @@ import static io.oneheap.server.Edits.edits;
 import static io.oneheap.server.Edits.id;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.protocol.CheckIn;
-import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Premises;
-import io.oneheap.protocol.Role;
-import io.oneheap.protocol.ToStripe;
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToStripe;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;

@@ -11,8 +11,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Premises;
-import io.oneheap.protocol.Role;
 import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.Role;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;

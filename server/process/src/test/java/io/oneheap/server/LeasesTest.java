@@ -10,7 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Premises;
-import io.oneheap.protocol.ToStripe;
+import io.oneheap.protocol.message.ToStripe;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 

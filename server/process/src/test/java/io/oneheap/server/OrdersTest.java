@@ -3,9 +3,9 @@ package io.oneheap.server;
 import static io.oneheap.server.Edits.edits;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.Export.Piece;
 import java.io.IOException;

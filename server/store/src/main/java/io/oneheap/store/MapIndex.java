@@ -1,6 +1,7 @@
 package io.oneheap.store;
 
 import io.oneheap.protocol.Body;
+import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.Values;
@@ -11,8 +12,6 @@ import java.util.TreeMap;
 
 /** Knows each map's buckets, and how many entries they hold. */
 final class MapIndex {
-  private static final int ENTRY_SLOTS = 3;
-
   /** A tree, since it never pauses to rehash. */
   private final TreeMap<Long, Contents> maps = new TreeMap<>();
 
@@ -27,7 +26,7 @@ final class MapIndex {
     Body.readWidth(body);
     int length = Body.readLength(body);
     for (int slot = 0; slot < length; slot++) {
-      if (slot % ENTRY_SLOTS != 0) {
+      if (!BucketLayout.isOwner(slot)) {
         Values.skip(body);
       } else if (Values.read(body) instanceof Ref map) {
         maps.add(map.id());

@@ -1,7 +1,7 @@
 package io.oneheap.simulator;
 
-import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.server.Orders;
 import io.oneheap.simulator.world.FakeProcess;

@@ -1,10 +1,10 @@
 package io.oneheap.simulator;
 
 import io.oneheap.protocol.Input;
-import io.oneheap.protocol.ToNode;
-import io.oneheap.protocol.ToNodeCodec;
-import io.oneheap.protocol.ToStripe;
-import io.oneheap.protocol.ToStripeCodec;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToNodeCodec;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;

@@ -14,7 +14,7 @@ import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsExchange;
 import com.sun.net.httpserver.HttpsParameters;
 import com.sun.net.httpserver.HttpsServer;
-import io.oneheap.protocol.Greeting;
+import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.transport.Security;
 import java.io.IOException;
@@ -121,7 +121,7 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private boolean isOperator(HttpExchange exchange) throws IOException {
     return !(exchange instanceof HttpsExchange secured)
-        || security.peer(secured.getSSLSession()).mayGreetAs(Greeting.OPERATOR);
+        || Greeting.OPERATOR.isOpenTo(security.peer(secured.getSSLSession()));
   }
 
   private Reply answer(String method, String path) {

@@ -1,7 +1,7 @@
 package io.oneheap.simulator.replication;
 
-import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.Replica;

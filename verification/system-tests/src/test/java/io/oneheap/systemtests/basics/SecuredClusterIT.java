@@ -8,7 +8,7 @@ import io.oneheap.cluster.Await;
 import io.oneheap.cluster.CredentialFiles;
 import io.oneheap.cluster.NodeSpec;
 import io.oneheap.cluster.Ports;
-import io.oneheap.protocol.Greeting;
+import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
 import io.oneheap.server.StatusClient;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.TestNode;
-import io.oneheap.protocol.Greeting;
 import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.message.Greeting;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.io.OutputStream;

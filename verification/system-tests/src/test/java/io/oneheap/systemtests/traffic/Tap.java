@@ -1,8 +1,8 @@
 package io.oneheap.systemtests.traffic;
 
 import io.oneheap.protocol.Input;
-import io.oneheap.protocol.ToStripe;
-import io.oneheap.protocol.ToStripeCodec;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Address;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;

@@ -1,9 +1,11 @@
-package io.oneheap.protocol;
+package io.oneheap.protocol.message;
 
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Connection;
 
 /** Gathers messages into frames for one connection. Nothing need leave until {@link #flush}. */
-public abstract class FrameWriter {
+public abstract class FrameWriter implements MessageSink {
   private final Output frame = new Output(256);
   private final Connection connection;
   private long bytesSent;
@@ -29,7 +31,8 @@ public abstract class FrameWriter {
     }
   }
 
-  final Output begin(int tag) {
+  @Override
+  public final Output begin(int tag) {
     if (frame.size() >= Limits.FRAME_TARGET_BYTES) {
       flush();
     }

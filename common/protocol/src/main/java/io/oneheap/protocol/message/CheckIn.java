@@ -1,4 +1,4 @@
-package io.oneheap.protocol;
+package io.oneheap.protocol.message;
 
 /**
  * How a node opens its work on a connection.

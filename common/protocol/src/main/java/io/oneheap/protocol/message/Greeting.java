@@ -1,4 +1,9 @@
-package io.oneheap.protocol;
+package io.oneheap.protocol.message;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.net.Party;
 
 /** The first frame on every connection. It gives the wire version and says who is calling. */
 public enum Greeting {
@@ -11,6 +16,16 @@ public enum Greeting {
 
   public byte[] frame() {
     return new Output().writeFixed(MAGIC).writeVar(WIRE_VERSION).writeText(name()).toArray();
+  }
+
+  /** Returns whether the holder of a certificate may greet this way. */
+  public boolean isOpenTo(Party party) {
+    return switch (this) {
+      case NODE -> party == Party.APPLICATION;
+      case SERVER -> party == Party.SERVER;
+      // A server's console asks the others as an operator. It has all their data anyway.
+      case OPERATOR -> party == Party.OPERATOR || party == Party.SERVER;
+    };
   }
 
   /** Reads a first frame. The exception's message is fit to show the caller. */

@@ -1,4 +1,4 @@
-package io.oneheap.protocol;
+package io.oneheap.protocol.message;
 
 import io.oneheap.protocol.net.Address;
 import java.util.List;

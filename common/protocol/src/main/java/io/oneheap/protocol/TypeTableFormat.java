@@ -1,0 +1,62 @@
+package io.oneheap.protocol;
+
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The format of the heap's list of types, which is the bucket {@link Ids#TYPE_TABLE}. Entry
+ * <i>n</i>, counting from 1, has the name of type <i>n</i> as its key and the type's fields as its
+ * value. A field's place in that list is its slot.
+ */
+public final class TypeTableFormat {
+  /** The version of a list of fields, which it carries as its composite's type. */
+  private static final int VERSION = 1;
+
+  /** A field's name, and the name of its declared type. */
+  public record Field(String name, String type) {}
+
+  private TypeTableFormat() {}
+
+  /** Returns the slot that refers to {@link Ids#TYPES}. */
+  public static int ownerSlot(int type) {
+    return slot(type, BucketLayout.OWNER);
+  }
+
+  public static int nameSlot(int type) {
+    return slot(type, BucketLayout.KEY);
+  }
+
+  public static int fieldsSlot(int type) {
+    return slot(type, BucketLayout.VALUE);
+  }
+
+  /** For a type that no table could hold, it returns a slot beyond the end of any table. */
+  private static int slot(int type, int offset) {
+    long slot = (type - 1L) * BucketLayout.ENTRY_SLOTS + offset;
+    return type > 0 && slot < Limits.OBJECT_SLOTS ? (int) slot : Limits.OBJECT_SLOTS;
+  }
+
+  public static Composite encode(List<Field> fields) {
+    List<String> parts = new ArrayList<>();
+    fields.forEach(field -> parts.addAll(List.of(field.name(), field.type())));
+    return new Composite(VERSION, parts.toArray());
+  }
+
+  /** Returns whether the value of a {@link #fieldsSlot} was written by a newer release. */
+  public static boolean isNewer(@Nullable Object value) {
+    return value instanceof Composite list && list.type() != VERSION;
+  }
+
+  /** Returns a new list of the fields in the value of a {@link #fieldsSlot}, which may be null. */
+  public static List<Field> decode(@Nullable Object value) {
+    List<Field> fields = new ArrayList<>();
+    if (value instanceof Composite list) {
+      List<@Nullable Object> parts = list.parts();
+      for (int i = 0; i + 1 < parts.size(); i += 2) {
+        fields.add(new Field(String.valueOf(parts.get(i)), String.valueOf(parts.get(i + 1))));
+      }
+    }
+    return fields;
+  }
+}

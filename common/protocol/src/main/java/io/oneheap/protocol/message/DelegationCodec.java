@@ -1,0 +1,70 @@
+package io.oneheap.protocol.message;
+
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+
+/** Writes and reads {@link DelegationMessages}. */
+public final class DelegationCodec {
+  private static final int CALL = Tags.DELEGATION + 1;
+  private static final int DECLINE = Tags.DELEGATION + 2;
+  private static final int CONFIRM_CALLS = Tags.DELEGATION + 3;
+  private static final int SERVE = Tags.DELEGATION + 4;
+  private static final int ANSWERED = Tags.DELEGATION + 5;
+  private static final int ANSWERS_FORGOTTEN = Tags.DELEGATION + 6;
+
+  private DelegationCodec() {}
+
+  /** Writes what a node sends. */
+  public interface ToStripeWriter extends DelegationMessages.ToStripe, MessageSink {
+    @Override
+    default void call(long lock, long number, Input parcel) {
+      begin(CALL).writeVar(lock).writeVar(number).writeSized(parcel);
+    }
+
+    @Override
+    default void decline(long caller, long number) {
+      begin(DECLINE).writeFixed(caller).writeVar(number);
+    }
+
+    @Override
+    default void confirmCalls(long through, long[] open) {
+      Ids.writeAll(begin(CONFIRM_CALLS).writeVar(through), open);
+    }
+  }
+
+  static void readToStripe(int tag, Input in, DelegationMessages.ToStripe to) {
+    switch (tag) {
+      case CALL -> to.call(Ids.read(in), in.readVar(), in.readSized());
+      case DECLINE -> to.decline(in.readFixed(), in.readVar());
+      case CONFIRM_CALLS -> to.confirmCalls(in.readVar(), Ids.readAll(in));
+      default -> throw Tags.unknown(tag);
+    }
+  }
+
+  /** Writes what a server sends. */
+  public interface ToNodeWriter extends DelegationMessages.ToNode, MessageSink {
+    @Override
+    default void serve(long lock, long caller, long number, Input parcel) {
+      begin(SERVE).writeVar(lock).writeFixed(caller).writeVar(number).writeSized(parcel);
+    }
+
+    @Override
+    default void answered(long number, Input parcel) {
+      begin(ANSWERED).writeVar(number).writeSized(parcel);
+    }
+
+    @Override
+    default void answersForgotten() {
+      begin(ANSWERS_FORGOTTEN);
+    }
+  }
+
+  static void readToNode(int tag, Input in, DelegationMessages.ToNode to) {
+    switch (tag) {
+      case SERVE -> to.serve(Ids.read(in), in.readFixed(), in.readVar(), in.readSized());
+      case ANSWERED -> to.answered(in.readVar(), in.readSized());
+      case ANSWERS_FORGOTTEN -> to.answersForgotten();
+      default -> throw Tags.unknown(tag);
+    }
+  }
+}

@@ -1,0 +1,48 @@
+package io.oneheap.protocol.message;
+
+import io.oneheap.protocol.Input;
+
+/** The messages about delegated calls and their answers. */
+public final class DelegationMessages {
+  private DelegationMessages() {}
+
+  /** From a node to a server. */
+  public interface ToStripe {
+    /**
+     * Asks for a delegated call to be run by the node that has the lock. It is sent once only.
+     *
+     * @param number rises with each of this node's calls
+     * @param parcel as {@code Answers} defines it
+     */
+    void call(long lock, long number, Input parcel);
+
+    /**
+     * Declines a call unless it has an answer. Either way, the caller is told the answer that is
+     * saved. A node does this for a call that it will not run, and after a check-in for its own.
+     */
+    void decline(long caller, long number);
+
+    /**
+     * Says that the node has the answer to each of its calls up to a number, except {@code open}.
+     */
+    void confirmCalls(long through, long[] open);
+  }
+
+  /** From a server to a node. */
+  public interface ToNode {
+    /** Asks the node to run another's call, or its own, and to answer it in a batch. */
+    void serve(long lock, long caller, long number, Input parcel);
+
+    /**
+     * Gives a call's only answer, after the invalidations that it caused. It may come more than
+     * once. An expiry follows all the answers, and the calls that are then left never take effect.
+     */
+    void answered(long number, Input parcel);
+
+    /**
+     * Comes before {@link SessionMessages.ToNode#expired} if the stripe has dropped answers that
+     * were not confirmed.
+     */
+    void answersForgotten();
+  }
+}

@@ -1,0 +1,50 @@
+package io.oneheap.protocol.message;
+
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
+
+/** Writes and reads {@link GarbageMessages}. */
+public final class GarbageCodec {
+  private static final int HOLDS = Tags.GARBAGE + 1;
+  private static final int REPORT = Tags.GARBAGE + 2;
+  private static final int UNREACHABLE = Tags.GARBAGE + 3;
+
+  private GarbageCodec() {}
+
+  /** Writes what a node sends. */
+  public interface ToStripeWriter extends GarbageMessages.ToStripe, MessageSink {
+    @Override
+    default void holds(long[] ids, boolean more) {
+      Ids.writeAll(begin(HOLDS), ids).writeBoolean(more);
+    }
+  }
+
+  static void readToStripe(int tag, Input in, GarbageMessages.ToStripe to) {
+    switch (tag) {
+      case HOLDS -> to.holds(Ids.readAll(in), in.readBoolean());
+      default -> throw Tags.unknown(tag);
+    }
+  }
+
+  /** Writes what a server sends. */
+  public interface ToNodeWriter extends GarbageMessages.ToNode, MessageSink {
+    @Override
+    default void report(int pieceIds, long gainBytes) {
+      begin(REPORT).writeVar(pieceIds).writeVar(gainBytes);
+    }
+
+    @Override
+    default void unreachable(long[] ids) {
+      Ids.writeAll(begin(UNREACHABLE), ids);
+    }
+  }
+
+  static void readToNode(int tag, Input in, GarbageMessages.ToNode to) {
+    switch (tag) {
+      case REPORT -> to.report(in.readInt(Limits.IDS_PER_MESSAGE), in.readVar());
+      case UNREACHABLE -> to.unreachable(Ids.readAll(in));
+      default -> throw Tags.unknown(tag);
+    }
+  }
+}

@@ -1,0 +1,27 @@
+package io.oneheap.protocol.message;
+
+/** The messages about what a node holds, for garbage collection. */
+public final class GarbageMessages {
+  private GarbageMessages() {}
+
+  /** From a node to a server. */
+  public interface ToStripe {
+    /** Gives a piece of a {@link ToNode#report}. The next waits for {@link ToNode#unreachable}. */
+    void holds(long[] ids, boolean more);
+  }
+
+  /** From a server to a node. */
+  public interface ToNode {
+    /**
+     * Asks for every {@linkplain Ids#isMortal mortal} id that the node could use at this point in
+     * the stream. It answers with {@link ToStripe#holds}.
+     *
+     * @param pieceIds the most ids in one answer
+     * @param gainBytes what the stripe hopes to gain if nodes let go of what no root reaches
+     */
+    void report(int pieceIds, long gainBytes);
+
+    /** Answers each piece of a report with those of its ids that no root reached. It is a hint. */
+    void unreachable(long[] ids);
+  }
+}

@@ -1,0 +1,75 @@
+package io.oneheap.protocol.message;
+
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Want;
+import java.util.List;
+
+/** The messages about grants and recalls. */
+public final class LockMessages {
+  private LockMessages() {}
+
+  /** From a node to a server. */
+  public interface ToStripe {
+    /**
+     * Declares a grant that the node has. After the check-in it declares the write grant of an
+     * object that the node has made and not yet told anyone of; the token is then 0.
+     */
+    void claim(long lock, Mode mode, long token);
+
+    /**
+     * Queues the node for a lock, or raises the mode it is queued for. It may still have a read
+     * grant. Just before the grant, the stripe answers each of {@code wants} that it does not
+     * follow then.
+     */
+    void acquire(long lock, Mode mode, List<Want> wants);
+
+    /**
+     * Says that the section which holds a lock is publishing part of its work, at this place in the
+     * program. An empty place says that the section has ended. A check-in repeats the open ones.
+     */
+    void partlySaved(long lock, String site);
+
+    /** Takes the node out of a lock's queue. A grant may cross this. */
+    void withdraw(long lock);
+
+    /**
+     * Comes before a return: the node would like the write grant again after its next holder, with
+     * {@code wants} as in {@link #acquire}. The stripe may ignore this.
+     */
+    void lend(long lock, List<Want> wants);
+
+    /**
+     * Gives up a grant down to {@code keep}, unless the stripe has since granted another token.
+     *
+     * @param afterBatch the lock passes on only once this batch's result is saved; 0 for none
+     */
+    void giveBack(long lock, long token, Mode keep, long afterBatch);
+
+    /**
+     * Asks whether a thread is using a lock that this node is queued for. The answer is the grant
+     * or {@link ToNode#busy}, and the node stays queued either way.
+     */
+    void probe(long lock, int number);
+
+    /** Answers {@link ToNode#probe} if a thread keeps the node from returning the lock. */
+    void busy(long lock, long ticket);
+  }
+
+  /** From a server to a node. */
+  public interface ToNode {
+    /** The token rises with every grant, across views too. */
+    void grant(long lock, Mode mode, long token);
+
+    /** Asks for a grant back, down to {@code keep}. With WRITE it calls off earlier recalls. */
+    void recall(long lock, Mode keep);
+
+    /** Follows a grant: its lender expects it back once it is idle. This is only a hint. */
+    void lent(long lock);
+
+    /** Asks, after a recall, whether a thread is the reason that the grant has not come back. */
+    void probe(long lock, long ticket);
+
+    /** A thread on another node was using the lock after the probe of this number was sent. */
+    void busy(long lock, int number);
+  }
+}

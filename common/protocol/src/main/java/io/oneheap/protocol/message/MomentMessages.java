@@ -1,0 +1,32 @@
+package io.oneheap.protocol.message;
+
+import io.oneheap.protocol.Input;
+
+/** The messages about reads of an earlier saved state. */
+public final class MomentMessages {
+  private MomentMessages() {}
+
+  /** From a node to a server. */
+  public interface ToStripe {
+    /** Asks how far the saved state has come. The stripe keeps nothing for the moment. */
+    void openMoment(long moment);
+
+    /** Asks for objects as they were at a stamp. The answers carry the moment's number. */
+    void fetchAt(long moment, long stamp, long[] ids);
+
+    /** A {@link CopyMessages.ToStripe#scan} as of a stamp. */
+    void scanAt(long moment, long stamp, long request, long map, long afterBucket, int limit);
+  }
+
+  /** From a server to a node. */
+  public interface ToNode {
+    /** The moment is the saved state at this point in the stream. */
+    void momentOpened(long moment);
+
+    /** Gives an object as it was at a moment. It is not followed. */
+    void pastCopy(long moment, long id, long stamp, int type, Input body);
+
+    /** Answers a request for a moment that the stripe can no longer show. */
+    void momentLost(long moment);
+  }
+}

@@ -1,0 +1,149 @@
+package io.oneheap.protocol.message;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.net.Address;
+import java.util.ArrayList;
+import java.util.List;
+
+/** Writes and reads {@link SessionMessages}. */
+public final class SessionCodec {
+  private static final int PING = Tags.SESSION + 1;
+  private static final int CHECK_IN = Tags.SESSION + 2;
+  private static final int CHECKED_IN = Tags.SESSION + 3;
+  private static final int RENEW = Tags.SESSION + 4;
+  private static final int LEAVE = Tags.SESSION + 5;
+  private static final int INSPECTED = Tags.SESSION + 6;
+  private static final int ROLE = Tags.SESSION + 7;
+  private static final int REJECTED = Tags.SESSION + 8;
+  private static final int WELCOME = Tags.SESSION + 9;
+  private static final int EXPIRED = Tags.SESSION + 10;
+  private static final int RENEWED = Tags.SESSION + 11;
+  private static final int INSPECT = Tags.SESSION + 12;
+  private static final int MAX_SERVERS = 3;
+
+  private SessionCodec() {}
+
+  /** Writes what a node sends. */
+  public interface ToStripeWriter extends SessionMessages.ToStripe, MessageSink {
+    @Override
+    default void ping() {
+      begin(PING);
+    }
+
+    @Override
+    default void checkIn(CheckIn checkIn) {
+      begin(CHECK_IN)
+          .writeVar(checkIn.view())
+          .writeFixed(checkIn.incarnation())
+          .writeBoolean(checkIn.joining())
+          .writeVar(checkIn.connection())
+          .writeVar(checkIn.highestStamp())
+          .writeText(checkIn.name());
+    }
+
+    @Override
+    default void checkedIn() {
+      begin(CHECKED_IN);
+    }
+
+    @Override
+    default void renew(long sentAt) {
+      begin(RENEW).writeFixed(sentAt);
+    }
+
+    @Override
+    default void leave() {
+      begin(LEAVE);
+    }
+
+    @Override
+    default void inspected(long ticket, Input report) {
+      begin(INSPECTED).writeVar(ticket).writeSized(report);
+    }
+  }
+
+  static void readToStripe(int tag, Input in, SessionMessages.ToStripe to) {
+    switch (tag) {
+      case PING -> to.ping();
+      case CHECK_IN ->
+          to.checkIn(
+              new CheckIn(
+                  in.readVar(),
+                  in.readFixed(),
+                  in.readBoolean(),
+                  in.readVar(),
+                  in.readVar(),
+                  in.readText()));
+      case CHECKED_IN -> to.checkedIn();
+      case RENEW -> to.renew(in.readFixed());
+      case LEAVE -> to.leave();
+      case INSPECTED -> to.inspected(in.readVar(), in.readSized());
+      default -> throw Tags.unknown(tag);
+    }
+  }
+
+  /** Writes what a server sends. */
+  public interface ToNodeWriter extends SessionMessages.ToNode, MessageSink {
+    @Override
+    default void role(Role role) {
+      Output out = begin(ROLE).writeFixed(role.heap()).writeVar(role.view());
+      out.writeBoolean(role.active()).writeVar(role.servers().size());
+      role.servers().forEach(server -> out.writeText(server.toString()));
+      out.writeVar(role.self());
+    }
+
+    @Override
+    default void rejected(String reason) {
+      begin(REJECTED).writeText(reason);
+    }
+
+    @Override
+    default void welcome(long lastBatch, long leaseNanos, long through) {
+      begin(WELCOME).writeVar(lastBatch).writeVar(leaseNanos).writeVar(through);
+    }
+
+    @Override
+    default void expired(long lastBatch) {
+      begin(EXPIRED).writeSigned(lastBatch);
+    }
+
+    @Override
+    default void renewed(long sentAt) {
+      begin(RENEWED).writeFixed(sentAt);
+    }
+
+    @Override
+    default void inspect(long ticket, boolean threads) {
+      begin(INSPECT).writeVar(ticket).writeBoolean(threads);
+    }
+  }
+
+  static void readToNode(int tag, Input in, SessionMessages.ToNode to) {
+    switch (tag) {
+      case ROLE -> to.role(readRole(in));
+      case REJECTED -> to.rejected(in.readText());
+      case WELCOME -> to.welcome(in.readVar(), in.readVar(), in.readVar());
+      case EXPIRED -> to.expired(in.readSigned());
+      case RENEWED -> to.renewed(in.readFixed());
+      case INSPECT -> to.inspect(in.readVar(), in.readBoolean());
+      default -> throw Tags.unknown(tag);
+    }
+  }
+
+  private static Role readRole(Input in) {
+    long heap = in.readFixed();
+    long view = in.readVar();
+    boolean active = in.readBoolean();
+    List<Address> servers = new ArrayList<>();
+    for (int count = in.readInt(MAX_SERVERS); count > 0; count--) {
+      try {
+        servers.add(Address.parse(in.readText()));
+      } catch (IllegalArgumentException e) {
+        throw new MalformedException("a server's address is malformed");
+      }
+    }
+    return new Role(heap, view, active, in.readInt(servers.size() - 1), servers);
+  }
+}

@@ -1,0 +1,66 @@
+package io.oneheap.protocol.message;
+
+import io.oneheap.protocol.Input;
+
+/**
+ * The messages about finding the active, checking in, the lease, and an operator's look at a node.
+ */
+public final class SessionMessages {
+  private SessionMessages() {}
+
+  /** From a node to a server. */
+  public interface ToStripe {
+    /** Asks for the server's {@link Role}, and shows that the node can reach it. */
+    void ping();
+
+    void checkIn(CheckIn checkIn);
+
+    /**
+     * Ends the check-in. Grants that it did not claim are taken back once its batches are saved.
+     */
+    void checkedIn();
+
+    /** Asks to extend the lease. The stripe echoes {@code sentAt} and never reads it. */
+    void renew(long sentAt);
+
+    /** Ends the incarnation at once. The stripe answers as for any expiry. */
+    void leave();
+
+    /** Answers {@link ToNode#inspect} with a {@code NodeReport}. */
+    void inspected(long ticket, Input report);
+  }
+
+  /** From a server to a node. */
+  public interface ToNode {
+    /** Sent after the greeting, on every change, and in answer to a ping. */
+    void role(Role role);
+
+    /** The server will not work with this node, and closes the connection. */
+    void rejected(String reason);
+
+    /**
+     * The incarnation is live, and its join is saved. No copy is followed yet.
+     *
+     * @param lastBatch every batch up to this one is saved, unless it was just named as refused
+     * @param through as in {@link CopyMessages.ToNode#through}
+     */
+    void welcome(long lastBatch, long leaseNanos, long through);
+
+    /** The stripe no longer knows what became of an expired incarnation's batches. */
+    long FORGOTTEN = -1;
+
+    /**
+     * The incarnation has ended, and that is saved. Batches above {@code lastBatch} never take
+     * effect.
+     *
+     * @param lastBatch as in {@link #welcome}, or {@link #FORGOTTEN}
+     */
+    void expired(long lastBatch);
+
+    /** A mirror has confirmed the view since the renewal that carried {@code sentAt} arrived. */
+    void renewed(long sentAt);
+
+    /** Asks for a {@code NodeReport}, with or without threads, for an operator. */
+    void inspect(long ticket, boolean threads);
+  }
+}

@@ -1,0 +1,24 @@
+package io.oneheap.protocol.message;
+
+import io.oneheap.protocol.MalformedException;
+
+/** A message starts with a tag of one byte. Its high four bits name the feature. */
+final class Tags {
+  static final int SESSION = 0x00;
+  static final int COMMIT = 0x10;
+  static final int LOCK = 0x20;
+  static final int COPY = 0x30;
+  static final int DELEGATION = 0x40;
+  static final int MOMENT = 0x50;
+  static final int GARBAGE = 0x60;
+
+  private Tags() {}
+
+  static int feature(int tag) {
+    return tag & 0xF0;
+  }
+
+  static MalformedException unknown(int tag) {
+    return new MalformedException("unknown message " + tag);
+  }
+}

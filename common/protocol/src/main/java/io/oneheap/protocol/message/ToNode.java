@@ -1,0 +1,19 @@
+package io.oneheap.protocol.message;
+
+/**
+ * What a server says to a node.
+ *
+ * <p>After a check-in, the active first sends the refusals that the node has not confirmed and then
+ * {@link #welcome} or {@link #expired}. From the welcome on, the stream shows saved state only, in
+ * stamp order. A copy contains exactly those batches of the node's whose results came before it.
+ * And every invalidation that a batch causes comes before any grant, copy or result that is as late
+ * as that batch.
+ */
+public interface ToNode
+    extends SessionMessages.ToNode,
+        CommitMessages.ToNode,
+        LockMessages.ToNode,
+        CopyMessages.ToNode,
+        DelegationMessages.ToNode,
+        MomentMessages.ToNode,
+        GarbageMessages.ToNode {}

@@ -1,0 +1,34 @@
+package io.oneheap.protocol.message;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.net.Connection;
+
+/** Writes and reads a server's messages to a node. Each feature has its own part. */
+public final class ToNodeCodec extends FrameWriter
+    implements ToNode,
+        SessionCodec.ToNodeWriter,
+        CommitCodec.ToNodeWriter,
+        LockCodec.ToNodeWriter,
+        CopyCodec.ToNodeWriter,
+        DelegationCodec.ToNodeWriter,
+        MomentCodec.ToNodeWriter,
+        GarbageCodec.ToNodeWriter {
+  public ToNodeCodec(Connection connection) {
+    super(connection);
+  }
+
+  /** Reads one message and passes it on. */
+  public static void read(Input in, ToNode to) {
+    int tag = in.readByte();
+    switch (Tags.feature(tag)) {
+      case Tags.SESSION -> SessionCodec.readToNode(tag, in, to);
+      case Tags.COMMIT -> CommitCodec.readToNode(tag, in, to);
+      case Tags.LOCK -> LockCodec.readToNode(tag, in, to);
+      case Tags.COPY -> CopyCodec.readToNode(tag, in, to);
+      case Tags.DELEGATION -> DelegationCodec.readToNode(tag, in, to);
+      case Tags.MOMENT -> MomentCodec.readToNode(tag, in, to);
+      case Tags.GARBAGE -> GarbageCodec.readToNode(tag, in, to);
+      default -> throw Tags.unknown(tag);
+    }
+  }
+}

@@ -1,0 +1,8 @@
+/**
+ * The messages between nodes and stripes. Each feature has a class that defines its messages in
+ * both directions, and a codec. {@code ToStripe} and {@code ToNode} join them.
+ */
+@NullMarked
+package io.oneheap.protocol.message;
+
+import org.jspecify.annotations.NullMarked;
