@@ -19,7 +19,7 @@ public final class BookingService {
   private final SeatStep seatStep;
 
   public BookingService(Heap heap) {
-    this(heap, SeatStep.DELEGATED);
+    this(heap, SeatStep.PLAIN);
   }
 
   public BookingService(Heap heap, SeatStep seatStep) {

@@ -7,7 +7,7 @@ import io.oneheap.bench.node.Phase;
 import io.oneheap.bench.rig.Machine;
 import io.oneheap.bench.rig.Node;
 import io.oneheap.bench.rig.Rig;
-import io.oneheap.bench.rig.Workspace;
+import io.oneheap.bench.servers.Workspace;
 import io.oneheap.bench.workload.Findings;
 import io.oneheap.bench.workload.Ledgers;
 import java.time.Duration;

@@ -1,6 +1,6 @@
 package io.oneheap.bench;
 
-import io.oneheap.bench.rig.Servers;
+import io.oneheap.bench.servers.Servers;
 import io.oneheap.cluster.ClusterException;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -51,13 +51,25 @@ public final class Report {
         phase.smallestNodeShare(),
         phase.nodeShares().stream().max(Double::compare).orElseThrow(),
         100 * phase.compilerShare());
+    PauseFigures pauses = phase.pauses();
+    print(
+        "Pauses:      %d, median %d ms, longest %d ms, %.2f%% of the time; %,d KB survived each",
+        pauses.count(),
+        pauses.medianMillis(),
+        pauses.longestMillis(),
+        100 * pauses.share(),
+        pauses.survivedBytes() >> 10);
     print(
         "Misses:      %,d unserved, %,d exceptions %s",
         phase.unserved(), phase.errors(), phase.errors() == 0 ? "" : phase.exceptions());
     if (phase.hitRate() != null) {
       print("Cache:       hitRate %.3f", phase.hitRate());
     }
-    phase.readings().forEach((name, value) -> print("             %s %,.3f", name, value));
+    phase.readings().forEach((name, value) -> print("             %s %s", name, plain(value)));
+  }
+
+  private static String plain(double value) {
+    return String.format(Locale.ROOT, value == Math.rint(value) ? "%,.0f" : "%,.3f", value);
   }
 
   private void printLatencies(Figures phase) {

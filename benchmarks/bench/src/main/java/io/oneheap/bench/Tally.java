@@ -1,10 +1,13 @@
 package io.oneheap.bench;
 
+import io.oneheap.bench.node.Pauses.Pause;
 import io.oneheap.bench.node.Second;
 import io.oneheap.bench.node.Usage;
 import io.oneheap.bench.workload.RequestClass;
+import java.util.ArrayList;
 import java.util.EnumMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
@@ -22,6 +25,7 @@ final class Tally {
   private final Map<RequestClass, Histogram> choreMicros = new EnumMap<>(RequestClass.class);
   private final Histogram staleMicros = new Histogram(SIGNIFICANT_DIGITS);
   private final Map<String, Long> exceptions = new TreeMap<>();
+  private final List<Pause> pauses = new ArrayList<>();
   private long failed;
   private long unserved;
   private long longestMicros;
@@ -35,6 +39,7 @@ final class Tally {
     unserved += second.unserved();
     staleMicros.add(second.staleMicros());
     usage = usage.plus(second.usage());
+    pauses.addAll(second.pauses());
   }
 
   private void addServed(RequestClass kind, Histogram micros) {
@@ -105,6 +110,10 @@ final class Tally {
 
   long unserved() {
     return unserved;
+  }
+
+  List<Pause> pauses() {
+    return pauses;
   }
 
   Usage usage() {

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.bench.node.Second;
 import io.oneheap.bench.node.Usage;
 import io.oneheap.bench.workload.RequestClass;
+import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
 import org.junit.jupiter.api.Test;
@@ -46,6 +47,7 @@ class TimelineTest {
         new Histogram(2),
         Map.of(),
         unserved,
-        Usage.NONE);
+        Usage.NONE,
+        List.of());
   }
 }

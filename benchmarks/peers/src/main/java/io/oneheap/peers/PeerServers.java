@@ -1,6 +1,6 @@
 package io.oneheap.peers;
 
-import io.oneheap.bench.rig.Servers;
+import io.oneheap.bench.servers.Servers;
 import io.oneheap.protocol.net.Address;
 import java.util.List;
 import java.util.stream.Collectors;

@@ -1,8 +1,8 @@
 package io.oneheap.peers;
 
-import io.oneheap.bench.rig.Peer;
-import io.oneheap.bench.rig.Servers;
-import io.oneheap.bench.rig.Workspace;
+import io.oneheap.bench.servers.Peer;
+import io.oneheap.bench.servers.Servers;
+import io.oneheap.bench.servers.Workspace;
 import io.oneheap.bench.workload.Desk;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.Jvm;

@@ -1,7 +1,7 @@
 package io.oneheap.peers;
 
-import io.oneheap.bench.rig.Servers;
-import io.oneheap.bench.rig.Workspace;
+import io.oneheap.bench.servers.Servers;
+import io.oneheap.bench.servers.Workspace;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterException;

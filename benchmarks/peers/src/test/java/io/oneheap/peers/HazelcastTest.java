@@ -4,7 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.hazelcast.client.HazelcastClient;
 import com.hazelcast.core.HazelcastInstance;
-import io.oneheap.bench.rig.Peer;
+import io.oneheap.bench.servers.Peer;
 import io.oneheap.bench.workload.Desk;
 import io.oneheap.bench.workload.Findings;
 import io.oneheap.bench.workload.Ledger;

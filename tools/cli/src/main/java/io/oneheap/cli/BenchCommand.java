@@ -7,8 +7,8 @@ import io.oneheap.bench.Report;
 import io.oneheap.bench.Result;
 import io.oneheap.bench.Settings;
 import io.oneheap.bench.Settings.WarmUp;
-import io.oneheap.bench.rig.Peer;
 import io.oneheap.bench.rig.Subject;
+import io.oneheap.bench.servers.Peer;
 import io.oneheap.bench.workload.Scale;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.Jvm;
@@ -86,10 +86,7 @@ final class BenchCommand extends Subcommand {
       description = "Decides the data and the requests. Default: a fresh one.")
   long seed = ThreadLocalRandom.current().nextInt(Integer.MAX_VALUE);
 
-  @Option(
-      names = "--plain",
-      description = "Changes seat maps under plain `synchronized`, not with @Delegated methods.")
-  boolean plain;
+  @Mixin final SeatStepOptions seatStep = new SeatStepOptions();
 
   @Option(names = "--tls", description = "Puts mutual TLS on every link of the run's own cluster.")
   boolean tls;
@@ -154,7 +151,8 @@ final class BenchCommand extends Subcommand {
     counts.forEach(count -> requireRange("--threads", count, 1, 10_000));
     requireRange("--seconds", seconds, 1, MAX_SECONDS);
     requireRange("--sessions", sessions, nodeCount, 100_000_000);
-    Scale scale = new Scale(nodeCount, Collections.max(counts), sessions, seed, plain);
+    Scale scale =
+        new Scale(nodeCount, Collections.max(counts), sessions, seed, seatStep.isPlain(this));
     Subject subject = subject();
     Jvm jvm =
         NodeMachineOptions.pinned(this, "--server-cpus", serverCpus).plusOptions(serverOptions);

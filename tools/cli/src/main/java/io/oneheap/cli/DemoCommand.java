@@ -3,6 +3,7 @@ package io.oneheap.cli;
 import io.oneheap.bench.Demo;
 import java.nio.file.Path;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -15,13 +16,10 @@ final class DemoCommand extends Subcommand {
       description = "Where to make the temporary directory. Default: ${DEFAULT-VALUE}.")
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
-  @Option(
-      names = "--plain",
-      description = "Changes seat maps under plain `synchronized`, not with @Delegated methods.")
-  boolean plain;
+  @Mixin final SeatStepOptions seatStep = new SeatStepOptions();
 
   @Override
   boolean run() {
-    return Demo.run(parent, plain, this::print);
+    return Demo.run(parent, seatStep.isPlain(this), this::print);
   }
 }

@@ -1,5 +1,7 @@
 package io.oneheap.cli;
 
+import io.oneheap.bench.node.ClientThreads;
+import io.oneheap.bench.node.Survivors;
 import io.oneheap.bench.rig.Machine;
 import io.oneheap.bench.rig.NodeOptions;
 import io.oneheap.cluster.Jvm;
@@ -7,6 +9,7 @@ import io.oneheap.protocol.Units;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.settings.Configuration;
 import io.oneheap.transport.Security;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,6 +29,22 @@ final class NodeMachineOptions {
       paramLabel = "SIZE",
       description = "Each node's Java heap. Default: 2g, or less if they would not fit.")
   @Nullable String heap;
+
+  @Option(
+      names = "--node-jdk",
+      paramLabel = "DIR",
+      description = "The home of the JDK that runs the nodes. Default: this command's.")
+  Path jdk = Jvm.current().javaHome();
+
+  @Option(
+      names = "--virtual-threads",
+      description = "Makes requests on virtual threads, which need JDK 21 or later.")
+  boolean virtualThreads;
+
+  @Option(
+      names = "--survivors",
+      description = "Counts the objects that survive a young collection. It lengthens the pauses.")
+  boolean survivors;
 
   @Option(
       names = "--node-option",
@@ -48,7 +67,13 @@ final class NodeMachineOptions {
         heap == null
             ? NodeOptions.heapBytes(nodes)
             : command.parse("--node-heap", heap, Units::parseBytes);
-    Jvm jvm = pinned(command, "--node-cpus", cpus).plusOptions(NodeOptions.of(nodes, heapBytes));
+    Jvm jvm =
+        pinned(command, "--node-cpus", cpus)
+            .withJavaHome(jdk)
+            .plusOptions(NodeOptions.of(nodes, heapBytes))
+            .plusOptions(virtualThreads ? List.of(ClientThreads.VIRTUAL) : List.of())
+            .plusOptions(survivors ? Survivors.JVM_OPTIONS : List.of());
+    command.require(Files.isExecutable(jvm.java()), "--node-jdk: there is no " + jvm.java());
     return new Machine(servers, jvm.plusOptions(options), parent, keep);
   }
 

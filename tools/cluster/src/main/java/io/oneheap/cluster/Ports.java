@@ -6,6 +6,7 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Finds ports on the loopback address. */
 public final class Ports {
@@ -13,16 +14,27 @@ public final class Ports {
   public static final String HOST = "127.0.0.1";
 
   // Below Linux's ephemeral range, so no outgoing connection takes a stopped server's port.
-  private static final int LOWEST = 12_000;
-  private static final int HIGHEST = 32_000;
+  private static final String DEFAULT_RANGE = "12000-32000";
   private static final int TRIES = 100;
 
   private Ports() {}
 
-  /** Returns the first of {@code count} consecutive ports that are free now. */
+  /**
+   * Returns the first of {@code count} consecutive ports that are free now. The variable {@code
+   * LOCAL_PORTS}, such as {@code 20000-20499}, limits the choice.
+   */
   public static int free(int count) {
+    String range = System.getenv().getOrDefault("LOCAL_PORTS", DEFAULT_RANGE);
+    int[] ends =
+        range.matches("\\d{1,5}-\\d{1,5}")
+            ? Stream.of(range.split("-")).mapToInt(Integer::parseInt).toArray()
+            : new int[2];
+    if (ends[0] < 1 || ends[1] > 65_535 || ends[1] - ends[0] + 1 < count) {
+      throw new ClusterException(
+          "LOCAL_PORTS must span " + count + " ports or more, as " + DEFAULT_RANGE + " does");
+    }
     return ThreadLocalRandom.current()
-        .ints(TRIES, LOWEST, HIGHEST)
+        .ints(TRIES, ends[0], ends[1] - count + 2)
         .filter(first -> IntStream.range(first, first + count).allMatch(Ports::isFree))
         .findFirst()
         .orElseThrow(() -> new ClusterException("Found no " + count + " free ports on " + HOST));

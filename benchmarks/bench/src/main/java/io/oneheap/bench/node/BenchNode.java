@@ -1,7 +1,7 @@
 package io.oneheap.bench.node;
 
 import io.oneheap.Heap;
-import io.oneheap.bench.rig.Peer;
+import io.oneheap.bench.servers.Peer;
 import io.oneheap.bench.workload.Desk;
 import io.oneheap.bench.workload.Findings;
 import io.oneheap.bench.workload.Ledger;
@@ -15,8 +15,10 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.SplittableRandom;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.IntConsumer;
 import java.util.stream.Stream;
@@ -35,6 +37,8 @@ public final class BenchNode {
   private final Assignment assignment;
   private final Workload workload;
   private final Meter meter;
+  private final Survivors survivors = new Survivors();
+  private final ThreadFactory threads = ClientThreads.factory();
   private final Post post;
   private final SplittableRandom random;
 
@@ -80,7 +84,9 @@ public final class BenchNode {
   private String obey(Order order) throws InterruptedException {
     if (order instanceof Order.Start start) {
       run(start.startEpochMillis(), start.phase());
-      return Messages.write(new Readings(workload.readings()));
+      Map<String, Double> readings = survivors.take();
+      readings.putAll(workload.readings());
+      return Messages.write(new Readings(readings));
     }
     if (order instanceof Order.Audit audit) {
       return Messages.write(audit(Ledgers.fromText(audit.ledgers())));
@@ -97,7 +103,7 @@ public final class BenchNode {
 
   private void run(long startEpochMillis, Phase phase) throws InterruptedException {
     double stagger = (double) assignment.index() / assignment.count();
-    new Run(meter, startEpochMillis, phase.seconds(), stagger)
+    new Run(meter, threads, startEpochMillis, phase.seconds(), stagger)
         .execute(
             clients.subList(0, phase.threads()),
             phase.ratePerSecond() / assignment.count(),
@@ -128,9 +134,9 @@ public final class BenchNode {
           }
         };
     int count = Math.min(MOST_ITEM_THREADS_PER_NODE, 1 + ITEM_THREADS / assignment.count());
-    List<Thread> threads = Stream.generate(() -> new Thread(work)).limit(count).toList();
-    threads.forEach(Thread::start);
-    for (Thread thread : threads) {
+    List<Thread> workers = Stream.generate(() -> new Thread(work)).limit(count).toList();
+    workers.forEach(Thread::start);
+    for (Thread thread : workers) {
       thread.join();
     }
   }

@@ -35,6 +35,7 @@ final class Meter {
 
   private final Supplier<Usage> usage;
   private final Slot[] ring = new Slot[RING_SECONDS];
+  private final Pauses pauses = new Pauses();
   private final Recorder stale = recorder();
   private Map<String, Long> exceptions = new TreeMap<>(); // Guarded by this.
   private int stackTraces; // Guarded by this.
@@ -48,6 +49,7 @@ final class Meter {
   /** Leaves what the node has used so far out of the next second. */
   synchronized void restart() {
     before = usage.get();
+    pauses.take();
   }
 
   void served(int second, RequestClass kind, long nanos) {
@@ -81,7 +83,8 @@ final class Meter {
             stale.getIntervalHistogram(),
             exceptions,
             unserved,
-            now.minus(before));
+            now.minus(before),
+            pauses.take());
     before = now;
     exceptions = new TreeMap<>();
     return collected;

@@ -9,6 +9,7 @@ import io.oneheap.bench.workload.Workload.Chore;
 import io.oneheap.bench.workload.Workload.Client;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.Consumer;
@@ -33,6 +34,7 @@ final class Run {
   private static final long STUCK_NANOS = SECONDS.toNanos(60);
 
   private final Meter meter;
+  private final ThreadFactory factory;
   private final int seconds;
   private final double stagger;
   private final long startNanos;
@@ -43,8 +45,9 @@ final class Run {
    * @param stagger from 0 to 1: when in each gap this node's requests fall due. If all nodes had
    *     the same, an open loop would arrive in bursts.
    */
-  Run(Meter meter, long startEpochMillis, int seconds, double stagger) {
+  Run(Meter meter, ThreadFactory factory, long startEpochMillis, int seconds, double stagger) {
     this.meter = meter;
+    this.factory = factory;
     this.seconds = seconds;
     this.stagger = stagger;
     long delayMillis = startEpochMillis - System.currentTimeMillis();
@@ -80,7 +83,8 @@ final class Run {
 
   private void start(String name, List<Client> clients, Consumer<Client> loop) {
     for (Client client : clients) {
-      Thread thread = new Thread(() -> loop.accept(client), name);
+      Thread thread = factory.newThread(() -> loop.accept(client));
+      thread.setName(name);
       threads.add(thread);
       thread.start();
     }

@@ -1,6 +1,7 @@
 package io.oneheap.bench.node;
 
 import io.oneheap.bench.workload.RequestClass;
+import java.util.List;
 import java.util.Map;
 import org.HdrHistogram.Histogram;
 
@@ -21,4 +22,5 @@ public record Second(
     Histogram staleMicros,
     Map<String, Long> exceptions,
     long unserved,
-    Usage usage) {}
+    Usage usage,
+    List<Pauses.Pause> pauses) {}

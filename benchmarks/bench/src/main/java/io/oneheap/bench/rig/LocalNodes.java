@@ -3,6 +3,7 @@ package io.oneheap.bench.rig;
 import io.oneheap.bench.node.Assignment;
 import io.oneheap.bench.node.BenchNode;
 import io.oneheap.bench.node.Messages;
+import io.oneheap.bench.servers.Workspace;
 import io.oneheap.cluster.Jvm;
 import io.oneheap.cluster.NodeProcess;
 import io.oneheap.cluster.NodeSpec;

@@ -2,6 +2,8 @@ package io.oneheap.bench.rig;
 
 import io.oneheap.bench.node.Assignment;
 import io.oneheap.bench.node.Assignment.Role;
+import io.oneheap.bench.servers.Servers;
+import io.oneheap.bench.servers.Workspace;
 import io.oneheap.bench.workload.Scale;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.ClusterSpec;

@@ -1,5 +1,6 @@
 package io.oneheap.bench.rig;
 
+import io.oneheap.bench.servers.Servers;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.net.Address;

@@ -1,5 +1,6 @@
 package io.oneheap.bench.rig;
 
+import io.oneheap.bench.servers.Peer;
 import io.oneheap.protocol.net.Address;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

@@ -2,6 +2,7 @@ package io.oneheap.bench.rig;
 
 import io.oneheap.bench.node.Assignment;
 import io.oneheap.bench.node.Messages;
+import io.oneheap.bench.servers.Workspace;
 import io.oneheap.bench.workload.Ledgers;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.net.Address;

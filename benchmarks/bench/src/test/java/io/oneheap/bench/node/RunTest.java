@@ -47,7 +47,7 @@ class RunTest {
   /** Returns the reports as the driver reads them. */
   private static List<Second> runOneSecond(double rate, Client client) throws InterruptedException {
     List<String> lines = new ArrayList<>();
-    new Run(new Meter(() -> Usage.NONE), System.currentTimeMillis(), 1, 0)
+    new Run(new Meter(() -> Usage.NONE), Thread::new, System.currentTimeMillis(), 1, 0)
         .execute(List.of(client), rate, List.of(), second -> lines.add(Messages.write(second)));
     return lines.stream().map(line -> Messages.read(line, Second.class)).toList();
   }

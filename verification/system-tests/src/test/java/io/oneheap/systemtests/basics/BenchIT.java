@@ -8,7 +8,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.condition.EnabledForJreRange;
+import org.junit.jupiter.api.condition.JRE;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -36,11 +39,30 @@ class BenchIT {
 
   @Test
   void hotMovesOneLockBetweenNodesAndPassesItsAudit() {
-    JsonObject result = bench("hot --seconds 2 --warm-up 0");
+    JsonObject result = bench("hot --delegated --seconds 2 --warm-up 0");
 
     assertThat(result.get("errors").getAsLong()).isZero();
     assertThat(result.get("handOffsPerSecond").getAsDouble()).isPositive();
     assertThat(result.get("acquisitionsPerSecond")).isEqualTo(result.get("requestsPerSecond"));
+  }
+
+  @Test
+  void pausesAndTheirSurvivorsAreCounted() {
+    JsonObject result = bench("roaming --seconds 3 --warm-up 0 --survivors --node-option=-Xmn4m");
+
+    assertThat(result.getAsJsonObject("scale").get("plain").getAsBoolean()).isTrue();
+    assertThat(result.getAsJsonObject("pauses").get("count").getAsInt()).isPositive();
+    assertThat(result.getAsJsonObject("pauses").get("survivedBytes").getAsLong()).isPositive();
+    assertThat(result.getAsJsonObject("readings").get("survivors").getAsDouble()).isPositive();
+  }
+
+  @Test
+  @Tag("newer-java")
+  @EnabledForJreRange(min = JRE.JAVA_21)
+  void requestsCanRunOnVirtualThreads() {
+    JsonObject result = bench("booking --seconds 2 --warm-up 0 --virtual-threads");
+
+    assertThat(result.get("errors").getAsLong()).isZero();
   }
 
   @Test

@@ -1,4 +1,4 @@
-package io.oneheap.bench.rig;
+package io.oneheap.bench.servers;
 
 import io.oneheap.bench.workload.Desk;
 import io.oneheap.bench.workload.WorkloadKind;

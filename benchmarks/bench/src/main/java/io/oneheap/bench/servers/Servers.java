@@ -1,4 +1,4 @@
-package io.oneheap.bench.rig;
+package io.oneheap.bench.servers;
 
 import java.util.List;
 

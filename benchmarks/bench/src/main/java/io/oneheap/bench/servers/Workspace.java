@@ -1,4 +1,4 @@
-package io.oneheap.bench.rig;
+package io.oneheap.bench.servers;
 
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.cluster.Directories;
