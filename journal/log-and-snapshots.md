@@ -42,7 +42,7 @@ creation to its being applied on the active.
 Both held the rate. Ending a block at every pass was about 0.4 ms quicker at like load, and cost about
 0.2 core more. It was kept: callers wait for the delay, and a busy loop makes longer passes, and so
 fewer blocks, by itself. If the active's thread proves to be the limit, the other rule is one line in
-`Active.seal`.
+`ActiveRole.seal`.
 
 At 1,000 records/s the median was 0.7 to 1.05 ms. An empty server caught up under the full load with one
 snapshot every time: in 1.1 to 3.3 s, and in 7 to 28 s at load 82.

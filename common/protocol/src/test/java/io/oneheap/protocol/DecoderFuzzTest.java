@@ -35,14 +35,19 @@ class DecoderFuzzTest {
   }
 
   static List<Decoder> decoders() {
-    byte[] value = Samples.encode(new Composite(1, Samples.values().toArray()));
+    byte[] value = ProtocolSamples.encode(new Composite(1, ProtocolSamples.values().toArray()));
     return List.of(
         new Decoder(
-            "ToStripe", Samples.toStripeFrame(), in -> ToStripeCodec.read(in, any(ToStripe.class))),
-        new Decoder("ToNode", Samples.toNodeFrame(), in -> ToNodeCodec.read(in, any(ToNode.class))),
+            "ToStripe",
+            ProtocolSamples.toStripeFrame(),
+            in -> ToStripeCodec.read(in, any(ToStripe.class))),
         new Decoder(
-            "Changes", Samples.changes(), in -> Changes.read(in, any(Changes.Visitor.class))),
-        new Decoder("Body", Samples.body(), in -> Body.skip(in, id -> {})),
+            "ToNode", ProtocolSamples.toNodeFrame(), in -> ToNodeCodec.read(in, any(ToNode.class))),
+        new Decoder(
+            "Changes",
+            ProtocolSamples.changes(),
+            in -> Changes.read(in, any(Changes.Visitor.class))),
+        new Decoder("Body", ProtocolSamples.body(), in -> Body.skip(in, id -> {})),
         new Decoder("Values", value, DecoderFuzzTest::readWhatIsSkipped),
         new Decoder(
             "Greeting",
@@ -54,7 +59,7 @@ class DecoderFuzzTest {
   }
 
   private static <T> T any(Class<T> receiver) {
-    return Samples.recorder(receiver, new ArrayList<>());
+    return ProtocolSamples.recorder(receiver, new ArrayList<>());
   }
 
   /** A server only skips values, so a node must be able to read whatever can be skipped. */
@@ -89,7 +94,7 @@ class DecoderFuzzTest {
   @Test
   void nestedCountsCannotEachClaimTheWholeInput() {
     int padding = 1 << 20;
-    int compositeTag = Samples.encode(new Composite(1))[0];
+    int compositeTag = ProtocolSamples.encode(new Composite(1))[0];
     Output out = new Output();
     for (int depth = 0; depth <= Limits.VALUE_DEPTH; depth++) {
       out.writeByte(compositeTag).writeVar(1).writeVar(padding);

@@ -24,26 +24,31 @@ class RoundTripTest {
   @Test
   void everyMessageToAStripe() {
     assertRoundTrip(
-        ToStripe.class, Samples::messages, Samples.toStripeFrame(), ToStripeCodec::read);
+        ToStripe.class,
+        ProtocolSamples::messages,
+        ProtocolSamples.toStripeFrame(),
+        ToStripeCodec::read);
   }
 
   @Test
   void everyMessageToANode() {
-    assertRoundTrip(ToNode.class, Samples::messages, Samples.toNodeFrame(), ToNodeCodec::read);
+    assertRoundTrip(
+        ToNode.class, ProtocolSamples::messages, ProtocolSamples.toNodeFrame(), ToNodeCodec::read);
   }
 
   @Test
   void everyStep() {
-    assertRoundTrip(Changes.Visitor.class, Samples::steps, Samples.changes(), Changes::read);
+    assertRoundTrip(
+        Changes.Visitor.class, ProtocolSamples::steps, ProtocolSamples.changes(), Changes::read);
   }
 
   private static <T> void assertRoundTrip(
       Class<T> receiver, Consumer<T> samples, byte[] encoded, BiConsumer<Input, T> reader) {
     List<List<Object>> sent = new ArrayList<>();
     List<List<Object>> heard = new ArrayList<>();
-    samples.accept(Samples.recorder(receiver, sent));
+    samples.accept(ProtocolSamples.recorder(receiver, sent));
     for (Input in = new Input(encoded); in.hasRemaining(); ) {
-      reader.accept(in, Samples.recorder(receiver, heard));
+      reader.accept(in, ProtocolSamples.recorder(receiver, heard));
     }
     assertThat(heard).isEqualTo(sent);
     assertThat(sent.stream().map(call -> (String) call.get(0)))
@@ -52,9 +57,9 @@ class RoundTripTest {
   }
 
   @ParameterizedTest
-  @MethodSource("io.oneheap.protocol.Samples#values")
+  @MethodSource("io.oneheap.protocol.ProtocolSamples#values")
   void everyValue(Object value) {
-    Input read = new Input(Samples.encode(value));
+    Input read = new Input(ProtocolSamples.encode(value));
     Input skipped = read.duplicate();
     assertThat(Values.read(read)).isEqualTo(value);
     Values.skip(skipped);
@@ -80,11 +85,11 @@ class RoundTripTest {
     for (int depth = 0; depth < Limits.VALUE_DEPTH; depth++) {
       deepest = new Composite(1, deepest);
     }
-    assertThat(Values.read(new Input(Samples.encode(deepest)))).isEqualTo(deepest);
+    assertThat(Values.read(new Input(ProtocolSamples.encode(deepest)))).isEqualTo(deepest);
     Input tooDeep =
         new Output()
-            .writeBytes(Samples.encode(new Composite(1, 0)), 0, 3)
-            .writeBytes(new Input(Samples.encode(deepest)))
+            .writeBytes(ProtocolSamples.encode(new Composite(1, 0)), 0, 3)
+            .writeBytes(new Input(ProtocolSamples.encode(deepest)))
             .toInput();
     assertThatThrownBy(() -> Values.read(tooDeep.duplicate())).hasMessageContaining("nest");
     assertThatThrownBy(() -> Values.skip(tooDeep.duplicate())).hasMessageContaining("nest");
@@ -93,7 +98,7 @@ class RoundTripTest {
   @Test
   void bodyReportsItsReferences() {
     List<Long> references = new ArrayList<>();
-    Body.skip(new Input(Samples.body()), references::add);
+    Body.skip(new Input(ProtocolSamples.body()), references::add);
     assertThat(references).containsExactly(Long.MAX_VALUE, Ids.of(300, 5));
   }
 
@@ -114,7 +119,7 @@ class RoundTripTest {
 
   @Test
   void longStreamIsCutBetweenMessages() {
-    Samples.Wire wire = new Samples.Wire();
+    ProtocolSamples.Wire wire = new ProtocolSamples.Wire();
     ToNodeCodec codec = new ToNodeCodec(wire);
     for (int i = 0; i < 100; i++) {
       codec.copy(1, i, 2, new Input(new byte[10_000]));
@@ -126,7 +131,7 @@ class RoundTripTest {
       assertThat(frame.length).isLessThan(Limits.FRAME_TARGET_BYTES + 10_100);
       bytes += Connection.FRAME_HEADER_BYTES + frame.length;
       for (Input in = new Input(frame); in.hasRemaining(); ) {
-        ToNodeCodec.read(in, Samples.recorder(ToNode.class, heard));
+        ToNodeCodec.read(in, ProtocolSamples.recorder(ToNode.class, heard));
       }
     }
     assertThat(heard).hasSize(100);

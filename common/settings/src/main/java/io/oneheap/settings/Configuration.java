@@ -82,7 +82,7 @@ public final class Configuration {
     Set<String> copied =
         variables.stream()
             .filter(name -> isOurs(name, "oneheap_"))
-            .map(Names::bare)
+            .map(SettingNames::bare)
             .collect(Collectors.toSet());
     for (String name : new TreeSet<>(properties.stringPropertyNames())) {
       if (isOurs(name, "oneheap.")) {
@@ -90,7 +90,7 @@ public final class Configuration {
         Optional<Setting<?>> setting = lookUp(where, name);
         if (setting.isPresent()) {
           add(where, setting.get(), properties.getProperty(name, ""), HERE);
-        } else if (!copied.contains(Names.bare(name))) {
+        } else if (!copied.contains(SettingNames.bare(name))) {
           throw unknown(where, name, known -> "-D" + known.property());
         }
       }
@@ -106,7 +106,7 @@ public final class Configuration {
                 Optional<Setting<?>> setting = lookUp(name, name);
                 if (setting.isPresent()) {
                   add(name, setting.get(), value, HERE);
-                } else if (Names.isSlip(name)) {
+                } else if (SettingNames.isSlip(name)) {
                   throw unknown(name, name, Setting::variable);
                 }
               }
@@ -143,12 +143,13 @@ public final class Configuration {
   }
 
   private static boolean isOurs(String name, String prefix) {
-    return name.toLowerCase(Locale.ROOT).startsWith(prefix) && !Names.bare(name).matches(OTHERS);
+    return name.toLowerCase(Locale.ROOT).startsWith(prefix)
+        && !SettingNames.bare(name).matches(OTHERS);
   }
 
   private static Optional<Setting<?>> lookUp(String where, String name) {
     try {
-      return Names.find(name);
+      return SettingNames.find(name);
     } catch (IllegalArgumentException e) {
       throw new SettingsException(where + ": " + e.getMessage());
     }
@@ -156,6 +157,6 @@ public final class Configuration {
 
   private static SettingsException unknown(
       String where, String name, Function<Setting<?>, String> form) {
-    return new SettingsException(where + ": " + Names.advice(name, form));
+    return new SettingsException(where + ": " + SettingNames.advice(name, form));
   }
 }

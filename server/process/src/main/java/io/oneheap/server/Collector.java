@@ -2,10 +2,10 @@ package io.oneheap.server;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
-import io.oneheap.store.Marking;
 import io.oneheap.store.ObjectStore;
-import io.oneheap.store.Verdict;
-import io.oneheap.store.Walk;
+import io.oneheap.store.garbage.Marking;
+import io.oneheap.store.garbage.Verdict;
+import io.oneheap.store.memory.CellWalk;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.function.BiConsumer;
@@ -46,7 +46,7 @@ final class Collector {
   private final LongArrayList found = new LongArrayList();
   private final LongArrayList cleared = new LongArrayList();
   private Phase phase;
-  private Walk walk;
+  private CellWalk walk;
   private int slicesLeft;
   private boolean anyDoubt;
 

@@ -5,6 +5,7 @@ import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.server.Outboxes.Outbox;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.store.memory.StoredVersion;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
@@ -145,7 +146,7 @@ final class Copies {
     int count = 0;
     for (long bytes = 0; count < Math.min(limit, buckets.length) && bytes < PAGE_BYTES; count++) {
       if (follow(feed, buckets[count])) {
-        ObjectStore.Version version = store.read(buckets[count]);
+        StoredVersion version = store.read(buckets[count]);
         bytes += version.body().remaining();
         send(feed, buckets[count], version);
       }
@@ -229,7 +230,7 @@ final class Copies {
       if (store.bodyBytes(push.id) > Neighbours.MAX_OBJECT_BYTES) {
         return;
       }
-      ObjectStore.Version version = store.read(push.id);
+      StoredVersion version = store.read(push.id);
       feed.outbox.soon().copy(push.id, version.stamp(), version.type(), version.body());
     }
     follow(feed, push.id);
@@ -259,7 +260,7 @@ final class Copies {
     return feed.pushes.remove(id);
   }
 
-  private static void send(Feed feed, long id, ObjectStore.Version version) {
+  private static void send(Feed feed, long id, StoredVersion version) {
     feed.outbox.now().copy(id, version.stamp(), version.type(), version.body());
     feed.outbox.sendIfLarge(version.body());
   }

@@ -1,6 +1,6 @@
 package io.oneheap.server;
 
-import io.oneheap.replication.ReplicaStatus;
+import io.oneheap.replication.base.ReplicaStatus;
 import it.unimi.dsi.fastutil.longs.LongArrayFIFOQueue;
 import java.util.function.LongSupplier;
 

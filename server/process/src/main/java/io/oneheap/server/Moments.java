@@ -4,6 +4,7 @@ import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Want;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.store.memory.StoredVersion;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
@@ -32,7 +33,7 @@ final class Moments {
       copies.answer(feed, new Want(id, 0)); // No later moment will have it either.
     }
     copies.sendNeighbours(feed, id); // The node can use those that have not changed since.
-    ObjectStore.Version version = at(id, stamp);
+    StoredVersion version = at(id, stamp);
     if (version == null) {
       feed.outbox.now().momentLost(moment);
     } else {
@@ -57,14 +58,14 @@ final class Moments {
   }
 
   /** Returns null if the version is forgotten, or refers to what has been collected since. */
-  private ObjectStore.@Nullable Version at(long id, long stamp) {
+  private @Nullable StoredVersion at(long id, long stamp) {
     long current = store.stamp(id);
     if (stamp >= saved.lastStamp() || (current == 0 ? !Ids.isBucket(id) : current <= stamp)) {
       return store.read(id);
     } else if (!isKept(stamp)) {
       return null;
     }
-    ObjectStore.Version version = store.past().read(id, stamp);
+    StoredVersion version = store.past().read(id, stamp);
     LongList references = new LongArrayList();
     Body.skip(version.body().duplicate(), references::add);
     for (long reference : references.toLongArray()) {

@@ -5,6 +5,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Values;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.store.memory.StoredVersion;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.LongPredicate;
 
@@ -21,7 +22,7 @@ final class Neighbours {
 
   /** Takes a chosen object. The version is good only until this returns. */
   interface Sink {
-    void accept(long id, ObjectStore.Version version);
+    void accept(long id, StoredVersion version);
   }
 
   private final ObjectStore store;
@@ -51,7 +52,7 @@ final class Neighbours {
       int bytes = store.bodyBytes(id);
       if (bytes > 0 && bytes <= Math.min(bytesLeft, MAX_OBJECT_BYTES) && take.test(id)) {
         boolean refers = store.hasReferences(id);
-        ObjectStore.Version version = store.read(id);
+        StoredVersion version = store.read(id);
         if (refers) {
           noteReferences(id, version.body().duplicate());
         }

@@ -6,7 +6,7 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Connection;
-import io.oneheap.store.ObjectStore;
+import io.oneheap.store.memory.StoredVersion;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -66,7 +66,7 @@ public final class Operators {
   }
 
   private byte[] object(long id) {
-    ObjectStore.Version version = saved.store().read(id);
+    StoredVersion version = saved.store().read(id);
     return new Output().writeVar(version.type()).writeBytes(version.body()).toArray();
   }
 

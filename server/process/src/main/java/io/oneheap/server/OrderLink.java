@@ -3,7 +3,7 @@ package io.oneheap.server;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Address;
-import io.oneheap.replication.Export;
+import io.oneheap.replication.backup.Export;
 import io.oneheap.transport.Security;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package io.oneheap.server;
 
 import io.oneheap.protocol.MalformedException;
-import io.oneheap.store.Marking;
+import io.oneheap.store.garbage.Marking;
 import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
 import it.unimi.dsi.fastutil.ints.IntSet;
 import it.unimi.dsi.fastutil.longs.LongArrayList;

@@ -5,7 +5,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Refusal;
-import io.oneheap.replication.StateMachine;
+import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

@@ -3,7 +3,7 @@ package io.oneheap.server;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
-import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.settings.Configuration;
 import io.oneheap.settings.Setting;
 import io.oneheap.transport.Security;

@@ -1,7 +1,7 @@
 package io.oneheap.server;
 
 import io.oneheap.protocol.net.Address;
-import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaSettings;
 import java.util.List;
 import java.util.Set;
 

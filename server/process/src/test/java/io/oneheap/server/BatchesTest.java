@@ -10,7 +10,7 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.ToStripe;
-import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaSettings;
 import org.junit.jupiter.api.Test;
 
 class BatchesTest {

@@ -11,7 +11,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
-import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaSettings;
 import org.junit.jupiter.api.Test;
 
 class CallsTest {

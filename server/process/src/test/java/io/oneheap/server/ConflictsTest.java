@@ -10,7 +10,7 @@ import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Values;
-import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaSettings;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 

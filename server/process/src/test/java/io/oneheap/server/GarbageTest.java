@@ -7,7 +7,7 @@ import static io.oneheap.server.Edits.ref;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Ids;
-import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaSettings;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;

@@ -7,7 +7,7 @@ import static io.oneheap.server.Edits.ref;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Want;
-import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaSettings;
 import org.junit.jupiter.api.Test;
 
 class MomentsTest {

@@ -7,7 +7,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Connection;
-import io.oneheap.replication.Export.Piece;
+import io.oneheap.replication.backup.Export.Piece;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;

@@ -8,7 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
-import io.oneheap.replication.StateMachine;
+import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

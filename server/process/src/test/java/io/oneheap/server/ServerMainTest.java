@@ -3,8 +3,8 @@ package io.oneheap.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.net.Address;
-import io.oneheap.replication.DataDirectory;
 import io.oneheap.replication.disk.FileDirectory;
+import io.oneheap.replication.storage.DataDirectory;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.io.PrintWriter;

@@ -3,7 +3,7 @@ package io.oneheap.server;
 import static io.oneheap.server.Edits.edits;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaSettings;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
-import io.oneheap.replication.DataDirectory;
-import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.replication.storage.DataDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;

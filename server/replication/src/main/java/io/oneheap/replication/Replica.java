@@ -5,8 +5,22 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;
+import io.oneheap.replication.backup.Export;
+import io.oneheap.replication.base.RecentWarnings;
+import io.oneheap.replication.base.ReplicaContext;
+import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaStatus;
+import io.oneheap.replication.base.StateMachine;
+import io.oneheap.replication.base.Timing;
 import io.oneheap.replication.disk.Directory;
 import io.oneheap.replication.disk.Disk;
+import io.oneheap.replication.link.Link;
+import io.oneheap.replication.link.Message;
+import io.oneheap.replication.link.MessageCodec;
+import io.oneheap.replication.role.ActiveRole;
+import io.oneheap.replication.role.Roles;
+import io.oneheap.replication.storage.DirectoryContents;
+import io.oneheap.replication.storage.ReplicaStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.List;
@@ -28,8 +42,8 @@ public final class Replica {
 
   public static final long TICK_NANOS = 10_000_000;
 
-  private final Context context;
-  private Member member;
+  private final ReplicaContext context;
+  private Roles roles;
   private boolean hasNodes;
   private boolean saturated;
   private boolean closed;
@@ -57,7 +71,7 @@ public final class Replica {
     Objects.checkIndex(self, servers.size());
     Timing timing = new Timing(clockNanos, settings.silenceNanos());
     context =
-        new Context(
+        new ReplicaContext(
             List.copyOf(servers),
             self,
             disk,
@@ -66,14 +80,15 @@ public final class Replica {
             settings,
             machine,
             timing,
-            new Troubles(timing));
-    Storage storage = new Storage(context, load(context), disk.directory().freeBytes());
-    member = new Member(context, storage, () -> hasNodes);
+            new RecentWarnings(timing));
+    ReplicaStorage storage =
+        new ReplicaStorage(context, load(context), disk.directory().freeBytes());
+    roles = new Roles(context, storage, () -> hasNodes);
   }
 
-  private static Contents load(Context context) throws IOException {
+  private static DirectoryContents load(ReplicaContext context) throws IOException {
     Directory directory = context.disk().directory();
-    Contents contents = Contents.load(directory);
+    DirectoryContents contents = DirectoryContents.load(directory);
     int servers = contents.identity().servers();
     if (servers != 0 && servers != context.servers().size()) {
       throw new IOException(
@@ -107,7 +122,7 @@ public final class Replica {
 
   /** Copies a record into the log, and returns the position that it will be applied with. */
   public long append(Input record) {
-    Active active = member.serving();
+    ActiveRole active = roles.serving();
     if (active == null) {
       throw new IllegalStateException("Only the active appends.");
     }
@@ -122,17 +137,17 @@ public final class Replica {
    * returns its index. With no such mirror, or if this server is not active, nothing changes.
    */
   public OptionalInt handOver(IntPredicate acceptable) {
-    return member.handOver(acceptable, false);
+    return roles.handOver(acceptable, false);
   }
 
   /** Begins to hand out a snapshot that reaches {@code position}. The caller closes it. */
   public Export export(long position) {
-    return new Export(member.storage, position);
+    return new Export(roles.storage(), position);
   }
 
   /** Takes an open connection that greeted as a server. Pass its later events to the result. */
   public Connection.Listener accept(Connection connection) {
-    Link link = member.accept(connection);
+    Link link = roles.accept(connection);
     if (closed) {
       link.close();
     }
@@ -148,7 +163,7 @@ public final class Replica {
   public void tick() {
     if (!closed) {
       context.timing().advance();
-      member.tick(saturated);
+      roles.tick(saturated);
     }
   }
 
@@ -162,8 +177,8 @@ public final class Replica {
       return;
     }
     context.timing().advance();
-    member.flush();
-    String damage = member.damage();
+    roles.flush();
+    String damage = roles.damage();
     if (damage != null) {
       startAfresh(damage);
     }
@@ -171,7 +186,7 @@ public final class Replica {
 
   /** Returns whether the last flush stopped applying only to keep its pass short. */
   public boolean isBehind() {
-    return member.storage.applier.isBehind();
+    return roles.storage().applier().isBehind();
   }
 
   /** Does what a restart with an empty disk would. */
@@ -179,11 +194,12 @@ public final class Replica {
     if (context.isAlone()) {
       throw new UncheckedIOException(lost(context.disk().directory(), damage));
     }
-    member.close();
+    roles.close();
     context.machine().reset();
-    Contents contents = Contents.damaged(member.storage.identity.current(), damage);
-    Storage storage = new Storage(context, contents, member.storage.freeBytes());
-    member = new Member(context, storage, () -> hasNodes);
+    DirectoryContents contents =
+        DirectoryContents.damaged(roles.storage().identity().current(), damage);
+    ReplicaStorage storage = new ReplicaStorage(context, contents, roles.storage().freeBytes());
+    roles = new Roles(context, storage, () -> hasNodes);
   }
 
   /** Says how many nodes this server hears from, checked in or not. */
@@ -198,32 +214,32 @@ public final class Replica {
 
   /** Returns whether {@link #append} may be called. */
   public boolean isActive() {
-    return member.serving() != null;
+    return roles.serving() != null;
   }
 
   /** Returns the heap's id, or 0 if this server has none yet. */
   public long heap() {
-    return member.storage.identity.heap();
+    return roles.storage().identity().heap();
   }
 
   /** Returns the highest view that this server knows of. */
   public long view() {
-    return member.storage.identity.view();
+    return roles.storage().identity().view();
   }
 
   /** Returns the bytes appended and not yet saved. They are in memory, so the owner bounds them. */
   public long unsavedBytes() {
-    Active active = member.serving();
+    ActiveRole active = roles.serving();
     return active == null ? 0 : active.unsavedBytes();
   }
 
   public ReplicaStatus status() {
-    return member.status();
+    return roles.status();
   }
 
   /** Stops serving and closes the connections to peers. The owner closes the disk afterwards. */
   public void close() {
     closed = true;
-    member.close();
+    roles.close();
   }
 }

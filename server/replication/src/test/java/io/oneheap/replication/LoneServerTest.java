@@ -3,7 +3,12 @@ package io.oneheap.replication;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.replication.block.Bytes;
+import io.oneheap.replication.block.FileNames;
+import io.oneheap.replication.block.Preamble;
 import io.oneheap.replication.disk.FileDirectory;
+import io.oneheap.replication.storage.DataDirectory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -28,10 +33,11 @@ class LoneServerTest {
 
   @Test
   void recordsOfEverySizeSurviveRestartsAndSnapshots() throws IOException {
-    Rig.createHeap(path);
+    ReplicaFixture.createHeap(path);
     List<byte[]> saved = new ArrayList<>();
     for (int start = 0; start < 3; start++) {
-      try (Rig rig = Rig.alone(path, Rig.SMALL.withSnapshotAfterBytes(2000)).settle()) {
+      try (ReplicaFixture rig =
+          ReplicaFixture.alone(path, ReplicaFixture.SMALL.withSnapshotAfterBytes(2000)).settle()) {
         assertThat(rig.records).containsExactlyElementsOf(saved);
         for (int bytes : new int[] {0, 1, 127, 128, 129, 256, 257, 5000}) {
           saved.add(record(bytes));
@@ -44,16 +50,16 @@ class LoneServerTest {
 
   @Test
   void theLargestRecordIsSavedAndALargerOneIsRefused() throws IOException {
-    Rig.createHeap(path);
+    ReplicaFixture.createHeap(path);
     byte[] largest = record(Replica.RECORD_BYTES);
     ReplicaSettings settings = ReplicaSettings.DEFAULTS.withSnapshotAfterBytes(1L << 30);
-    try (Rig rig = Rig.alone(path, settings).settle()) {
+    try (ReplicaFixture rig = ReplicaFixture.alone(path, settings).settle()) {
       assertThatThrownBy(() -> rig.save(new byte[Replica.RECORD_BYTES + 1]))
           .hasMessageContaining("at most");
       rig.save(largest);
     }
 
-    try (Rig rig = Rig.alone(path, settings).settle()) {
+    try (ReplicaFixture rig = ReplicaFixture.alone(path, settings).settle()) {
       assertThat(rig.records).hasSize(1);
       assertThat(Arrays.mismatch(rig.records.get(0), largest)).isEqualTo(-1);
     }
@@ -61,8 +67,8 @@ class LoneServerTest {
 
   @Test
   void aNewHeapTakesLittleRoom() throws IOException {
-    Rig.createHeap(path);
-    try (Rig rig = Rig.alone(path, ReplicaSettings.DEFAULTS).settle()) {
+    ReplicaFixture.createHeap(path);
+    try (ReplicaFixture rig = ReplicaFixture.alone(path, ReplicaSettings.DEFAULTS).settle()) {
       long bytes = rig.directory().list().values().stream().mapToLong(size -> size).sum();
 
       assertThat(rig.replica.isActive()).isTrue();
@@ -72,48 +78,51 @@ class LoneServerTest {
 
   @Test
   void anEmptyDirectoryIsNotAHeapAndAHeapIsNotCreatedTwice() throws IOException {
-    assertThatThrownBy(() -> Rig.alone(path, Rig.SMALL)).hasMessageContaining("holds no heap");
-    Rig.createHeap(path);
+    assertThatThrownBy(() -> ReplicaFixture.alone(path, ReplicaFixture.SMALL))
+        .hasMessageContaining("holds no heap");
+    ReplicaFixture.createHeap(path);
 
-    assertThatThrownBy(() -> Rig.createHeap(path)).hasMessageContaining("already holds");
+    assertThatThrownBy(() -> ReplicaFixture.createHeap(path)).hasMessageContaining("already holds");
   }
 
   @Test
   void aDirectoryKeepsTheSizeOfItsStripe() throws IOException {
-    fill(path, Rig.SMALL, 1);
+    fill(path, ReplicaFixture.SMALL, 1);
 
-    assertThatThrownBy(() -> new Rig(path, 3, Rig.SMALL)).hasMessageContaining("stripe of 1");
+    assertThatThrownBy(() -> new ReplicaFixture(path, 3, ReplicaFixture.SMALL))
+        .hasMessageContaining("stripe of 1");
   }
 
   @ParameterizedTest
   @ValueSource(strings = {"identity", "snapshot"})
   void aNewerFormatIsRefusedByName(String prefix) throws IOException {
-    fill(path, Rig.SMALL.withSnapshotAfterBytes(500), 10);
+    fill(path, ReplicaFixture.SMALL.withSnapshotAfterBytes(500), 10);
     Path file =
         files(path).stream().filter(f -> name(f).startsWith(prefix)).findAny().orElseThrow();
     byte[] preamble = Preamble.bytes();
     preamble[Long.BYTES]++;
     Files.write(file, ByteBuffer.wrap(Files.readAllBytes(file)).put(Bytes.seal(preamble)).array());
 
-    assertThatThrownBy(() -> Rig.alone(path, Rig.SMALL))
+    assertThatThrownBy(() -> ReplicaFixture.alone(path, ReplicaFixture.SMALL))
         .hasMessageContainingAll(prefix, "disk format 2", "newer server");
   }
 
   @Test
   void damageWithinTheLogStopsTheServerUntilAnOperatorAcceptsTheLoss() throws IOException {
-    List<byte[]> saved = fill(path, Rig.SMALL, 10);
+    List<byte[]> saved = fill(path, ReplicaFixture.SMALL, 10);
     Path first = path.resolve(FileNames.segment(0));
     byte[] bytes = Files.readAllBytes(first);
     bytes[bytes.length - 1] ^= 1;
     Files.write(first, bytes);
-    assertThatThrownBy(() -> Rig.alone(path, Rig.SMALL)).hasMessageContaining("is damaged at");
+    assertThatThrownBy(() -> ReplicaFixture.alone(path, ReplicaFixture.SMALL))
+        .hasMessageContaining("is damaged at");
 
     try (FileDirectory directory = FileDirectory.open(path)) {
       DataDirectory.restartFromSurvivor(directory, 7);
     }
 
     for (int start = 0; start < 2; start++) {
-      try (Rig rig = Rig.alone(path, Rig.SMALL).settle()) {
+      try (ReplicaFixture rig = ReplicaFixture.alone(path, ReplicaFixture.SMALL).settle()) {
         assertThat(rig.replica.heap()).isEqualTo(7);
         assertThat(rig.records).containsExactlyElementsOf(saved.subList(0, 1));
       }
@@ -124,7 +133,7 @@ class LoneServerTest {
   @Test
   void mutatedFilesGiveTheSavedRecordsOrAnError() throws IOException {
     Path original = path.resolve("original");
-    List<byte[]> saved = fill(original, Rig.SMALL.withSnapshotAfterBytes(1500), 20);
+    List<byte[]> saved = fill(original, ReplicaFixture.SMALL.withSnapshotAfterBytes(1500), 20);
     int refused = 0;
     for (int round = 0; round < 200; round++) {
       Path copy = Files.createDirectory(path.resolve("copy" + round));
@@ -136,7 +145,7 @@ class LoneServerTest {
       bytes[random.nextInt(bytes.length)] ^= (byte) random.nextInt(1, 256);
       Files.write(victim, random.nextInt(4) == 0 ? Arrays.copyOf(bytes, bytes.length / 2) : bytes);
 
-      try (Rig rig = Rig.alone(copy, Rig.SMALL)) {
+      try (ReplicaFixture rig = ReplicaFixture.alone(copy, ReplicaFixture.SMALL)) {
         List<byte[]> found = rig.settle().records;
         assertThat(found).hasSizeGreaterThanOrEqualTo(saved.size() - 1);
         assertThat(found).containsExactlyElementsOf(saved.subList(0, found.size()));
@@ -150,8 +159,8 @@ class LoneServerTest {
 
   private List<byte[]> fill(Path directory, ReplicaSettings settings, int count)
       throws IOException {
-    Rig.createHeap(directory);
-    try (Rig rig = Rig.alone(directory, settings).settle()) {
+    ReplicaFixture.createHeap(directory);
+    try (ReplicaFixture rig = ReplicaFixture.alone(directory, settings).settle()) {
       IntStream.range(0, count).forEach(i -> rig.save(record(100)));
       return rig.records;
     }

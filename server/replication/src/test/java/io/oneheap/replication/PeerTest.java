@@ -6,14 +6,23 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.net.Connection;
-import io.oneheap.replication.Message.Canvass;
-import io.oneheap.replication.Message.Follow;
-import io.oneheap.replication.Message.Hello;
-import io.oneheap.replication.Message.Offer;
-import io.oneheap.replication.Message.Progress;
-import io.oneheap.replication.Message.Start;
-import io.oneheap.replication.Message.State;
-import io.oneheap.replication.Message.Vote;
+import io.oneheap.replication.block.Block;
+import io.oneheap.replication.block.BlockBuilder;
+import io.oneheap.replication.block.Bytes;
+import io.oneheap.replication.block.Point;
+import io.oneheap.replication.block.RecordReader;
+import io.oneheap.replication.link.Message;
+import io.oneheap.replication.link.Message.Follow;
+import io.oneheap.replication.link.Message.Hello;
+import io.oneheap.replication.link.Message.Offer;
+import io.oneheap.replication.link.Message.Progress;
+import io.oneheap.replication.link.Message.Start;
+import io.oneheap.replication.link.Message.State;
+import io.oneheap.replication.link.Message.Vote;
+import io.oneheap.replication.link.Message.VoteRequest;
+import io.oneheap.replication.link.MessageCodec;
+import io.oneheap.replication.link.SelfReport;
+import io.oneheap.replication.storage.DiskTrust;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,11 +40,11 @@ class PeerTest {
   private static final Point START = new Point(3, 41);
   private static final List<Message> SAMPLES =
       List.of(
-          new Hello(3, 0, 2, Rig.HEAP),
+          new Hello(3, 0, 2, ReplicaFixture.HEAP),
           state(3, true),
-          new Canvass(3, START),
-          new Vote(5, true, Trust.WHOLE),
-          new Offer(3, Rig.HEAP, 41, true),
+          new VoteRequest(3, START),
+          new Vote(5, true, DiskTrust.WHOLE),
+          new Offer(3, ReplicaFixture.HEAP, 41, true),
           new Follow(5, List.of(Point.ORIGIN, START)),
           new Start(3, Point.ORIGIN, 0),
           new Start(3, START, 100),
@@ -43,12 +52,12 @@ class PeerTest {
           new Message.Busy());
 
   private final SplittableRandom random = new SplittableRandom(1);
-  private Rig rig;
+  private ReplicaFixture rig;
 
   @BeforeEach
   void start(@TempDir Path path) throws IOException {
-    Rig.createHeap(path);
-    rig = new Rig(path, 3, Rig.SMALL).settle();
+    ReplicaFixture.createHeap(path);
+    rig = new ReplicaFixture(path, 3, ReplicaFixture.SMALL).settle();
   }
 
   @AfterEach
@@ -60,22 +69,22 @@ class PeerTest {
   void aLateGreetingFromAnEarlierProcessDoesNotBringItsMessagesBack() {
     Peer earlier = connect(0);
     Peer later = connect(0);
-    Peer lateGreeting = new Peer().say(new Hello(3, 0, 2, Rig.HEAP));
+    Peer lateGreeting = new Peer().say(new Hello(3, 0, 2, ReplicaFixture.HEAP));
 
-    earlier.say(new Canvass(3, START));
-    lateGreeting.say(new Canvass(3, START));
+    earlier.say(new VoteRequest(3, START));
+    lateGreeting.say(new VoteRequest(3, START));
     rig.settle();
 
     assertThat(rig.replica.view()).isZero();
     assertThat(List.of(earlier, later, lateGreeting)).allMatch(peer -> peer.closed);
-    Peer current = connect(0).say(new Canvass(3, START));
+    Peer current = connect(0).say(new VoteRequest(3, START));
     rig.settle();
-    assertThat(current.heard).contains(new Vote(3, false, Trust.WHOLE));
+    assertThat(current.heard).contains(new Vote(3, false, DiskTrust.WHOLE));
   }
 
   @Test
   void aVoteWaitsUntilItsPromiseIsForced() {
-    Peer candidate = connect(0).say(new Canvass(3, START));
+    Peer candidate = connect(0).say(new VoteRequest(3, START));
 
     rig.replica.flush();
     rig.replica.flush();
@@ -100,7 +109,7 @@ class PeerTest {
 
   @Test
   void aPeerWithAnotherListOfServersIsRefused() {
-    Peer peer = new Peer().say(new Hello(3, 0, 1, Rig.HEAP));
+    Peer peer = new Peer().say(new Hello(3, 0, 1, ReplicaFixture.HEAP));
 
     assertThat(peer.closed).isTrue();
     assertThat(rig.replica.status().troubles()).anyMatch(t -> t.contains("list of servers"));
@@ -158,7 +167,7 @@ class PeerTest {
     int closed = 0;
     for (int round = 0; round < 500; round++) {
       Peer bystander = connect(1);
-      Peer peer = connect(0).say(state(3, true)).say(new Offer(3, Rig.HEAP, 41, false));
+      Peer peer = connect(0).say(state(3, true)).say(new Offer(3, ReplicaFixture.HEAP, 41, false));
       rig.settle();
       for (int frames = 0; frames < 5; frames++) {
         peer.say(random.nextBoolean() ? MessageCodec.encode(sample()) : garbage());
@@ -169,7 +178,7 @@ class PeerTest {
     }
     assertThat(closed).isPositive();
 
-    Peer active = connect(0).say(state(6, true)).say(new Offer(6, Rig.HEAP, 0, false));
+    Peer active = connect(0).say(state(6, true)).say(new Offer(6, ReplicaFixture.HEAP, 0, false));
     rig.settle();
     active.say(new Start(6, Point.ORIGIN, 0));
     blocks(Point.ORIGIN, 6).forEach(block -> active.say(block.bytes()));
@@ -207,12 +216,14 @@ class PeerTest {
   }
 
   private static State state(long view, boolean leading) {
-    Stance stance = new Stance(Rig.HEAP, view, true, Trust.WHOLE, leading, false, true, true, 1);
-    return new State(stance, START, 0, 0);
+    SelfReport report =
+        new SelfReport(
+            ReplicaFixture.HEAP, view, true, DiskTrust.WHOLE, leading, false, true, true, 1);
+    return new State(report, START, 0, 0);
   }
 
   private Peer connect(int index) {
-    return new Peer().say(new Hello(3, index, 2, Rig.HEAP)).say(state(0, false));
+    return new Peer().say(new Hello(3, index, 2, ReplicaFixture.HEAP)).say(state(0, false));
   }
 
   private final class Peer implements Connection {

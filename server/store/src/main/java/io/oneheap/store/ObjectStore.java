@@ -9,6 +9,25 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
+import io.oneheap.store.batch.BaseCheck;
+import io.oneheap.store.batch.BatchCheck;
+import io.oneheap.store.batch.BatchPlan;
+import io.oneheap.store.batch.Overwrites;
+import io.oneheap.store.batch.Planner;
+import io.oneheap.store.batch.Rewrite;
+import io.oneheap.store.batch.SlotOffsets;
+import io.oneheap.store.garbage.Marking;
+import io.oneheap.store.garbage.MentionedIds;
+import io.oneheap.store.garbage.Verdict;
+import io.oneheap.store.index.MapIndex;
+import io.oneheap.store.memory.BodySource;
+import io.oneheap.store.memory.Cell;
+import io.oneheap.store.memory.Cells;
+import io.oneheap.store.memory.Slabs;
+import io.oneheap.store.memory.StoredVersion;
+import io.oneheap.store.past.Past;
+import io.oneheap.store.snapshot.Fate;
+import io.oneheap.store.snapshot.ObjectSnapshot;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.nio.ByteBuffer;
@@ -31,20 +50,17 @@ public final class ObjectStore {
   private static final LongList NO_MAP = LongList.of(Ids.of(0, Ids.PARTITIONS - 1));
 
   private final Cells cells;
-  private final Snapshot snapshot;
+  private final ObjectSnapshot snapshot;
   private final Planner planner;
   private final Overwrites overwrites;
   private final Verdict verdict;
   private final Marking marking;
-  private final Mentions mentions;
+  private final MentionedIds mentions;
   private final Past past;
   private final MapIndex maps = new MapIndex();
-  private final Landmarks landmarks = new Landmarks();
+  private final SlotOffsets slotOffsets = new SlotOffsets();
   private final Output readBuffer = new Output();
   private final Output writeBuffer = new Output();
-
-  /** One version of an object. The body is good until the next call on the store. */
-  public record Version(long stamp, int type, Input body) {}
 
   /**
    * What became of a batch. The lists are in the batch's order, and empty if it was refused.
@@ -69,12 +85,12 @@ public final class ObjectStore {
   public ObjectStore(IntFunction<ByteBuffer> allocator, long pastBytes) {
     Slabs slabs = new Slabs(allocator);
     cells = new Cells(slabs);
-    snapshot = new Snapshot(cells, slabs);
-    planner = new Planner(cells, landmarks);
-    overwrites = new Overwrites(cells, landmarks);
+    snapshot = new ObjectSnapshot(cells, slabs);
+    planner = new Planner(cells, slotOffsets);
+    overwrites = new Overwrites(cells, slotOffsets);
     verdict = new Verdict(cells, snapshot, this::remove);
     marking = new Marking(cells, maps, slabs);
-    mentions = new Mentions(cells, verdict);
+    mentions = new MentionedIds(cells, verdict);
     past = new Past(cells, slabs, pastBytes);
   }
 
@@ -140,7 +156,7 @@ public final class ObjectStore {
 
   /** Returns whether these objects hold what a checked batch's writer saw, in each base's scope. */
   public boolean stillHas(Input changes, List<Premises.Base> bases) {
-    return BaseCheck.holds(changes, bases, cells, landmarks);
+    return BaseCheck.holds(changes, bases, cells, slotOffsets);
   }
 
   private Outcome overwrite(long stamp) {
@@ -173,7 +189,7 @@ public final class ObjectStore {
       verdict.setDoubt(old, false);
     }
     LongList mapsBefore = mapsOf(id, old);
-    landmarks.follow(id, rewrite.steadyRuns());
+    slotOffsets.follow(id, rewrite.steadyRuns());
     Cell now = null;
     if (old != null && rewrite.vanishes()) {
       cells.remove(old);
@@ -197,7 +213,7 @@ public final class ObjectStore {
     long id = cell.id();
     snapshot.preserve(cell);
     maps.update(id, mapsOf(id, cell), LongList.of());
-    landmarks.forget(id);
+    slotOffsets.forget(id);
     cells.remove(cell);
   }
 
@@ -243,11 +259,11 @@ public final class ObjectStore {
     return cell == null ? 0 : cell.size();
   }
 
-  public Version read(long id) {
+  public StoredVersion read(long id) {
     Cell cell = shown(id);
     return cell == null
-        ? new Version(0, 0, Source.emptyBody())
-        : new Version(cell.stamp(), cell.type(), body(cell));
+        ? new StoredVersion(0, 0, BodySource.emptyBody())
+        : new StoredVersion(cell.stamp(), cell.type(), body(cell));
   }
 
   private Input body(Cell cell) {
@@ -329,16 +345,16 @@ public final class ObjectStore {
    * @throws MalformedException if the chunk is damaged or repeats an object; clear the store then
    */
   public void restore(Input chunk) {
-    Snapshot.read(chunk, this::restore);
+    ObjectSnapshot.read(chunk, this::restore);
   }
 
-  private void restore(long id, Version version, Verdict.Fate fate) {
+  private void restore(long id, StoredVersion version, Fate fate) {
     if (cells.find(id) != null) {
       throw new MalformedException("a snapshot holds object " + id + " twice");
     }
-    Cell cell = cells.add(id, version.body.remaining());
-    cell.write(0, version.body);
-    cell.describe(version.stamp, version.type, snapshot.epoch());
+    Cell cell = cells.add(id, version.body().remaining());
+    cell.write(0, version.body());
+    cell.describe(version.stamp(), version.type(), snapshot.epoch());
     maps.update(id, LongList.of(), mapsOf(id, cell));
     marking.added(cell);
     verdict.restore(cell, fate);
@@ -349,7 +365,7 @@ public final class ObjectStore {
     snapshot.abandon();
     cells.clear();
     maps.clear();
-    landmarks.clear();
+    slotOffsets.clear();
     verdict.clear();
     marking.clear();
     past.clear();

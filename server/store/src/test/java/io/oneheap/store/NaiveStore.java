@@ -9,6 +9,7 @@ import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Values;
 import io.oneheap.store.ObjectStore.Outcome;
+import io.oneheap.store.memory.Cells;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -20,7 +21,7 @@ import java.util.TreeMap;
 final class NaiveStore {
   record Entry(long stamp, int type, int width, List<Object> slots, byte[] body) {}
 
-  static final Entry ABSENT = new Entry(0, 0, 0, List.of(), Batch.bytes(Batch.values()));
+  static final Entry ABSENT = new Entry(0, 0, 0, List.of(), TestBatch.bytes(TestBatch.values()));
 
   Map<Long, Entry> objects = new TreeMap<>();
 
@@ -133,7 +134,8 @@ final class NaiveStore {
       }
       if (!Ids.isBucket(id) || !slots.isEmpty()) {
         objects.put(
-            id, new Entry(stamp, type, width, slots, Batch.bytes(Batch.body(width, slots))));
+            id,
+            new Entry(stamp, type, width, slots, TestBatch.bytes(TestBatch.body(width, slots))));
         outcome.changed().add(id);
       } else if (objects.remove(id) != null) {
         outcome.changed().add(id);

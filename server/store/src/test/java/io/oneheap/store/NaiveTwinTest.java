@@ -8,6 +8,8 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Ref;
+import io.oneheap.store.batch.SlotOffsets;
+import io.oneheap.store.memory.StoredVersion;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -140,7 +142,7 @@ class NaiveTwinTest {
     assertThat(actual.stamp(id)).isEqualTo(entry.stamp());
   }
 
-  private static void assertSame(ObjectStore.Version version, NaiveStore.Entry entry) {
+  private static void assertSame(StoredVersion version, NaiveStore.Entry entry) {
     Input body = version.body();
     assertThat(ByteBuffer.wrap(body.array(), body.position(), body.remaining()))
         .isEqualTo(ByteBuffer.wrap(entry.body()));
@@ -149,7 +151,7 @@ class NaiveTwinTest {
   }
 
   private Input randomBatch() {
-    Batch batch = new Batch();
+    TestBatch batch = new TestBatch();
     if (random.nextInt(3) == 0) {
       LongStream.generate(this::randomId).limit(2).distinct().forEach(id -> addSets(batch, id));
       return batch.changes();
@@ -164,7 +166,7 @@ class NaiveTwinTest {
   }
 
   /** Small values in a few neighbouring slots, which often fit where the old ones were. */
-  private void addSets(Batch batch, long id) {
+  private void addSets(TestBatch batch, long id) {
     batch.on(id);
     int first = randomSlot() / (1 + random.nextInt(3));
     for (int slot = first; slot < first + random.nextInt(4); slot++) {
@@ -174,12 +176,12 @@ class NaiveTwinTest {
     }
   }
 
-  private void addSteps(Batch batch, long id) {
+  private void addSteps(TestBatch batch, long id) {
     batch.on(id);
     if (!Ids.isBucket(id) && random.nextInt(4) == 0) {
       int width = random.nextInt(3) == 0 ? 1 << random.nextInt(4) : Body.VALUES;
       List<Object> slots = Stream.generate(this::randomValue).limit(randomSlot()).toList();
-      batch.create(random.nextInt(1000), Batch.body(width, slots));
+      batch.create(random.nextInt(1000), TestBatch.body(width, slots));
     }
     int near = randomSlot();
     for (int steps = random.nextInt(random.nextInt(10) == 0 ? 40 : 4); steps > 0; steps--) {
@@ -195,8 +197,8 @@ class NaiveTwinTest {
   /** Favours the slots on either side of a landmark. */
   private int randomSlot() {
     int slot = random.nextInt(shape.slots + 1);
-    return slot > Landmarks.STRIDE && random.nextBoolean()
-        ? slot - slot % Landmarks.STRIDE - random.nextInt(2)
+    return slot > SlotOffsets.STRIDE && random.nextBoolean()
+        ? slot - slot % SlotOffsets.STRIDE - random.nextInt(2)
         : slot;
   }
 

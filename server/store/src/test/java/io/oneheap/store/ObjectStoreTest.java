@@ -1,7 +1,7 @@
 package io.oneheap.store;
 
-import static io.oneheap.store.Batch.bytes;
-import static io.oneheap.store.Batch.values;
+import static io.oneheap.store.TestBatch.bytes;
+import static io.oneheap.store.TestBatch.values;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -39,21 +39,21 @@ class ObjectStoreTest {
   @Test
   void smallStoreTakesLittleMemory() {
     assertThat(allocatedBytes).isZero();
-    apply(new Batch().on(A).create(1, values("seat")));
+    apply(new TestBatch().on(A).create(1, values("seat")));
     assertThat(allocatedBytes).isLessThan(1024);
   }
 
   @Test
   void secondCreationChangesNothing() {
-    assertThat(apply(new Batch().on(A).create(1, values(1))).created().toLongArray())
+    assertThat(apply(new TestBatch().on(A).create(1, values(1))).created().toLongArray())
         .containsExactly(A);
-    assertThat(apply(new Batch().on(A).create(2, values(2))).changed().toLongArray()).isEmpty();
+    assertThat(apply(new TestBatch().on(A).create(2, values(2))).changed().toLongArray()).isEmpty();
     assertThat(bytes(store.read(A).body())).isEqualTo(bytes(values(1)));
   }
 
   @Test
   void referencesIncludeThoseInsideComposites() {
-    apply(new Batch().on(A).create(1, values(new Ref(5), "x", new Composite(2, new Ref(6)))));
+    apply(new TestBatch().on(A).create(1, values(new Ref(5), "x", new Composite(2, new Ref(6)))));
     List<Long> references = new ArrayList<>();
     store.references(A, references::add);
     assertThat(references).containsExactly(5L, 6L);
@@ -61,21 +61,21 @@ class ObjectStoreTest {
 
   @Test
   void objectFoundToHaveNoReferencesHasThemOnceOneIsSetInPlace() {
-    apply(new Batch().on(A).create(1, values(1, 2)));
+    apply(new TestBatch().on(A).create(1, values(1, 2)));
     assertThat(store.hasReferences(A)).isFalse();
     assertThat(bytes(store.read(A).body())).isEqualTo(bytes(values(1, 2)));
 
-    apply(new Batch().on(A).set(0, new Ref(5)));
+    apply(new TestBatch().on(A).set(0, new Ref(5)));
     assertThat(store.hasReferences(A)).isTrue();
   }
 
   @Test
   void objectMayReachTheLimitButNotPassIt() {
     int lastSlot = Limits.OBJECT_BYTES - 5 - 1;
-    apply(new Batch().on(A).create(1, Batch.body(1, List.of())).set(lastSlot, 7L));
+    apply(new TestBatch().on(A).create(1, TestBatch.body(1, List.of())).set(lastSlot, 7L));
     assertThat(store.read(A).body().remaining()).isEqualTo(Limits.OBJECT_BYTES);
 
-    Outcome outcome = apply(new Batch().on(B).create(1, values()).on(A).splice(0, 0, 1));
+    Outcome outcome = apply(new TestBatch().on(B).create(1, values()).on(A).splice(0, 0, 1));
 
     assertThat(outcome.refusal()).isEqualTo(Refusal.OBJECT_TOO_LARGE);
     assertThat(store.stamp(A)).isEqualTo(1);
@@ -84,8 +84,8 @@ class ObjectStoreTest {
 
   @Test
   void shortBatchCannotAskForGigabytesOfPadding() {
-    Batch manyObjects = new Batch();
-    Batch manySplices = new Batch().on(A).create(1, Batch.body(8, List.of()));
+    TestBatch manyObjects = new TestBatch();
+    TestBatch manySplices = new TestBatch().on(A).create(1, TestBatch.body(8, List.of()));
     for (int i = 1; i <= 10_000; i++) {
       manyObjects.on(Ids.bucket((long) i << 11)).set(1 << 22, true);
       manySplices.splice(0, 0, Limits.OBJECT_SLOTS);
@@ -99,7 +99,7 @@ class ObjectStoreTest {
   @Test
   void scatteredStepsOnALongObjectAreFolded() {
     int slots = 16 << 20;
-    Batch batch = new Batch().on(A).create(1, values()).splice(0, 0, slots);
+    TestBatch batch = new TestBatch().on(A).create(1, values()).splice(0, 0, slots);
     Random random = new Random(1);
     for (int i = 0; i < 200_000; i++) {
       batch.splice(random.nextInt(slots), 0, 1).set(random.nextInt(slots), i);
@@ -113,10 +113,10 @@ class ObjectStoreTest {
   @Test
   void fullStoreStillShrinksAndOverwrites() {
     long bucket = Ids.bucket(1);
-    apply(new Batch().on(A).create(1, values(1)).on(bucket).set(0, new Ref(A)));
-    assertThat(store.apply(new Batch().on(B).create(1, values()).changes(), 2, true).refusal())
+    apply(new TestBatch().on(A).create(1, values(1)).on(bucket).set(0, new Ref(A)));
+    assertThat(store.apply(new TestBatch().on(B).create(1, values()).changes(), 2, true).refusal())
         .isEqualTo(Refusal.STORE_FULL);
-    Input shrink = new Batch().on(A).set(0, 2).on(bucket).splice(0, 3, 0).changes();
+    Input shrink = new TestBatch().on(A).set(0, 2).on(bucket).splice(0, 3, 0).changes();
     assertThat(store.apply(shrink, 3, true).changed().toLongArray()).containsExactly(A, bucket);
     assertThat(store.objects()).isEqualTo(1);
   }
@@ -125,7 +125,11 @@ class ObjectStoreTest {
   void memoryFreedInOneSizeClassServesAnother() {
     for (int characters = 1000; characters <= 2000; characters += 200) {
       for (int serial = 1; serial <= 20_000; serial++) {
-        apply(new Batch().on(Ids.of(serial, 0)).create(1, values()).set(0, "x".repeat(characters)));
+        apply(
+            new TestBatch()
+                .on(Ids.of(serial, 0))
+                .create(1, values())
+                .set(0, "x".repeat(characters)));
       }
     }
     assertThat(allocatedBytes).isLessThan(20_000L * 2000 * 13 / 10);
@@ -135,7 +139,7 @@ class ObjectStoreTest {
   void mapIsListedInIdOrderAsItGrowsAndShrinks() {
     Random random = new Random(1);
     List<Long> ids = random.longs(20_000).map(Ids::bucket).boxed().toList();
-    ids.forEach(id -> apply(new Batch().on(id).set(0, new Ref(A)).set(2, id)));
+    ids.forEach(id -> apply(new TestBatch().on(id).set(0, new Ref(A)).set(2, id)));
     TreeSet<Long> expected = new TreeSet<>(ids);
     for (int from = 0; from < ids.size(); from += 1999) {
       List<Long> listed = new ArrayList<>();
@@ -148,7 +152,7 @@ class ObjectStoreTest {
       assertThat(store.entries(A)).isEqualTo(expected.size());
       assertThat(store.buckets(A, 0, 0)).isEmpty();
       for (long id : ids.subList(from, Math.min(from + 1999, ids.size()))) {
-        apply(new Batch().on(id).splice(0, 3, 0));
+        apply(new TestBatch().on(id).splice(0, 3, 0));
         expected.remove(id);
       }
     }
@@ -157,15 +161,15 @@ class ObjectStoreTest {
 
   @Test
   void checkRejectsAnObjectNamedTwice() {
-    Input changes = new Batch().on(A).on(B).on(A).changes();
+    Input changes = new TestBatch().on(A).on(B).on(A).changes();
     assertThatThrownBy(() -> ObjectStore.check(changes)).isInstanceOf(MalformedException.class);
   }
 
   @Test
   void damagedBatchThatPassesTheCheckCanBeApplied() {
     Random random = new Random(1);
-    Batch batch = new Batch().on(A).create(1, values(1, "two", new Ref(B))).splice(1, 1, 2);
-    batch.on(B).create(1, Batch.body(4, List.of(1L, 2L))).set(3, 4L);
+    TestBatch batch = new TestBatch().on(A).create(1, values(1, "two", new Ref(B))).splice(1, 1, 2);
+    batch.on(B).create(1, TestBatch.body(4, List.of(1L, 2L))).set(3, 4L);
     byte[] sound = bytes(batch.on(Ids.bucket(1)).set(0, new Ref(A)).set(2, 1.5).changes());
     int applied = 0;
     for (int round = 0; round < 30_000; round++) {
@@ -186,7 +190,7 @@ class ObjectStoreTest {
 
   @Test
   void damagedChunkIsRestoredOrCalledMalformed() {
-    apply(new Batch().on(A).create(1, values(1, "two")).on(Ids.bucket(1)).set(0, new Ref(A)));
+    apply(new TestBatch().on(A).create(1, values(1, "two")).on(Ids.bucket(1)).set(0, new Ref(A)));
     Output chunk = new Output();
     store.beginSnapshot();
     assertThat(store.nextChunk(chunk)).isFalse();
@@ -214,7 +218,7 @@ class ObjectStoreTest {
     }
   }
 
-  private Outcome apply(Batch batch) {
+  private Outcome apply(TestBatch batch) {
     Input changes = batch.changes();
     ObjectStore.check(changes);
     return store.apply(changes, ++stamp, false);

@@ -1,7 +1,7 @@
 package io.oneheap.cli;
 
 import io.oneheap.cluster.ClusterException;
-import io.oneheap.replication.Backup;
+import io.oneheap.replication.backup.Backup;
 import io.oneheap.server.ClusterOptions;
 import java.io.IOException;
 import java.io.UncheckedIOException;

@@ -1,8 +1,8 @@
 package io.oneheap.cli;
 
 import io.oneheap.protocol.Input;
-import io.oneheap.replication.Backup;
-import io.oneheap.replication.Export.Piece;
+import io.oneheap.replication.backup.Backup;
+import io.oneheap.replication.backup.Export.Piece;
 import io.oneheap.server.OrderLink;
 import java.io.IOException;
 import java.io.UncheckedIOException;

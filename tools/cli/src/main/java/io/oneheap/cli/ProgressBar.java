@@ -1,6 +1,6 @@
 package io.oneheap.cli;
 
-import io.oneheap.replication.BackupFile;
+import io.oneheap.replication.backup.BackupFile;
 import java.io.PrintWriter;
 import java.util.Locale;
 import picocli.CommandLine.Help.Ansi;

@@ -1,8 +1,8 @@
 package io.oneheap.cli;
 
 import io.oneheap.cluster.ClusterException;
-import io.oneheap.replication.Backup;
-import io.oneheap.replication.BackupFile;
+import io.oneheap.replication.backup.Backup;
+import io.oneheap.replication.backup.BackupFile;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Path;

@@ -4,8 +4,8 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.oneheap.protocol.net.Address;
-import io.oneheap.replication.BackupFile;
-import io.oneheap.replication.Survivor;
+import io.oneheap.replication.backup.BackupFile;
+import io.oneheap.replication.storage.Survivor;
 import io.oneheap.server.OrderLink;
 import io.oneheap.server.ServerStatus;
 import io.oneheap.transport.Security;

@@ -1,9 +1,9 @@
 package io.oneheap.cluster;
 
-import io.oneheap.replication.BackupFile;
-import io.oneheap.replication.DataDirectory;
-import io.oneheap.replication.Survivor;
+import io.oneheap.replication.backup.BackupFile;
 import io.oneheap.replication.disk.FileDirectory;
+import io.oneheap.replication.storage.DataDirectory;
+import io.oneheap.replication.storage.Survivor;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.oneheap.simulator;
 
-import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.server.GarbageSettings;
 import io.oneheap.simulator.world.World;
 

@@ -1,7 +1,7 @@
 package io.oneheap.simulator;
 
 import io.oneheap.protocol.net.Address;
-import io.oneheap.replication.DataDirectory;
+import io.oneheap.replication.storage.DataDirectory;
 import io.oneheap.server.Host;
 import io.oneheap.server.ServerCore;
 import io.oneheap.server.ServerSettings;

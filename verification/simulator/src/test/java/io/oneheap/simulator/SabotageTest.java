@@ -39,7 +39,7 @@ class SabotageTest {
   void withoutTheWaitForAMirrorABatchIsAcknowledgedFromOneDisk() throws Exception {
     assertBreaks(
         Promise.SAVED_ON_TWO_DISKS,
-        new Sabotage.Cut("replication.Active", "save", "isAlone", true));
+        new Sabotage.Cut("replication.role.ActiveRole", "save", "isAlone", true));
   }
 
   @Test

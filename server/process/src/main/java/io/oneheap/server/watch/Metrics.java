@@ -1,6 +1,6 @@
 package io.oneheap.server.watch;
 
-import io.oneheap.replication.ReplicaStatus;
+import io.oneheap.replication.base.ReplicaStatus;
 import io.oneheap.server.Durations;
 import io.oneheap.server.ServerStatus;
 import io.oneheap.server.Vitals;

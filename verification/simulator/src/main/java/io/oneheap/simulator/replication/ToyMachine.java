@@ -2,7 +2,7 @@ package io.oneheap.simulator.replication;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
-import io.oneheap.replication.StateMachine;
+import io.oneheap.replication.base.StateMachine;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Objects;

@@ -1,8 +1,8 @@
 package io.oneheap.simulator.replication;
 
 import io.oneheap.protocol.net.Address;
-import io.oneheap.replication.DataDirectory;
-import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.replication.storage.DataDirectory;
 import io.oneheap.simulator.world.FakeNetwork;
 import io.oneheap.simulator.world.World;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.replication.ReplicaStatus.Phase;
+import io.oneheap.replication.base.ReplicaStatus.Phase;
 import io.oneheap.simulator.world.FakeDirectory;
 import io.oneheap.simulator.world.FakeProcess.Death;
 import java.util.stream.IntStream;

@@ -4,9 +4,9 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.replication.DataDirectory;
-import io.oneheap.replication.ReplicaStatus.Phase;
-import io.oneheap.replication.Survivor;
+import io.oneheap.replication.base.ReplicaStatus.Phase;
+import io.oneheap.replication.storage.DataDirectory;
+import io.oneheap.replication.storage.Survivor;
 import io.oneheap.simulator.world.FakeProcess.Death;
 import io.oneheap.simulator.world.World;
 import java.io.IOException;

@@ -4,7 +4,7 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.replication.ReplicaSettings;
+import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.simulator.world.FakeNetwork;
 import io.oneheap.simulator.world.FakeProcess.Death;
 import io.oneheap.simulator.world.World;

@@ -1,0 +1,228 @@
+package io.oneheap.protocol;
+
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToNodeCodec;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.message.ToStripeCodec;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Connection;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+
+/** One of every value, step and message, with the means to record them. */
+final class ProtocolSamples {
+  private static final long ID = Ids.of(300, 5);
+
+  private ProtocolSamples() {}
+
+  static List<Object> values() {
+    return Arrays.asList(
+        null,
+        true,
+        false,
+        Byte.MIN_VALUE,
+        Short.MIN_VALUE,
+        Character.MAX_VALUE,
+        Integer.MIN_VALUE,
+        -1L,
+        1L << 55,
+        Long.MIN_VALUE,
+        -0.0f,
+        Float.NaN,
+        -0.0,
+        Double.NaN,
+        "",
+        "café",
+        "€\ud800",
+        new Ref(Long.MAX_VALUE),
+        new Composite(3, null, "x", new Composite(4, new Ref(ID))));
+  }
+
+  static byte[] encode(Object value) {
+    Output out = new Output();
+    Values.write(out, value);
+    return out.toArray();
+  }
+
+  static byte[] body() {
+    Output out = new Output();
+    Body.writeHeader(out, Body.VALUES, values().size());
+    values().forEach(value -> Values.write(out, value));
+    return out.toArray();
+  }
+
+  static void steps(Changes.Visitor to) {
+    to.begin(ID);
+    to.create(9, new Input(body()));
+    to.set(Limits.OBJECT_SLOTS - 1, new Input(encode("x")));
+    to.end();
+    to.begin(ID + 1);
+    to.create(9, new Input(new byte[] {2, 2, 1, 2, 3, 4}));
+    to.end();
+    to.begin(Ids.bucket(-1));
+    to.splice(1, 2, Limits.OBJECT_SLOTS);
+    to.set(0, new Input(encode(null)));
+    to.end();
+  }
+
+  static byte[] changes() {
+    Output out = new Output();
+    steps(
+        new Changes.Visitor() {
+          @Override
+          public void begin(long id) {
+            Changes.begin(out, id);
+          }
+
+          @Override
+          public void create(int type, Input body) {
+            Changes.create(out, type, body);
+          }
+
+          @Override
+          public void set(int slot, Input value) {
+            Changes.set(out, slot);
+            out.writeBytes(value);
+          }
+
+          @Override
+          public void splice(int index, int removed, int inserted) {
+            Changes.splice(out, index, removed, inserted);
+          }
+
+          @Override
+          public void end() {
+            Changes.end(out);
+          }
+        });
+    return out.toArray();
+  }
+
+  static void messages(ToStripe to) {
+    to.ping();
+    to.checkIn(new CheckIn(1, -2, true, 3, Long.MAX_VALUE, "pid 7 on hôte"));
+    to.claim(ID, Mode.WRITE, 4);
+    to.checkedIn();
+    to.batch(
+        900,
+        5,
+        new Premises(List.of(6L), List.of(new Premises.Base(7, 8, Premises.Scope.ENTRIES, -9))),
+        new Input(changes()));
+    to.acquire(ID, Mode.READ, List.of(new Want(7, Want.NO_COPY), new Want(8, 9)));
+    to.withdraw(ID);
+    to.lend(ID, List.of(new Want(7, 8)));
+    to.await(ID);
+    to.subscribe(ID, Limits.PUSHES);
+    to.giveBack(ID, 10, Mode.NONE, 11);
+    to.fetch(List.of(new Want(12, Long.MAX_VALUE)));
+    to.drop(new long[] {13, Long.MAX_VALUE});
+    to.scan(14, ID, Ids.bucket(15), Limits.IDS_PER_MESSAGE);
+    to.renew(Long.MIN_VALUE);
+    to.partlySaved(1L << 20, "Ledger.pay(Ledger.java:7)");
+    to.leave();
+    to.probe(ID, Integer.MAX_VALUE);
+    to.busy(ID, 16);
+    to.openMoment(17);
+    to.fetchAt(18, 25, new long[] {19, 20});
+    to.scanAt(21, 25, 22, ID, Ids.bucket(23), 24);
+    to.holds(new long[] {26, 27}, true);
+    to.call(ID, 28, new Input(encode("argument")));
+    to.decline(-29, 30);
+    to.confirmCalls(33, new long[] {31, 32});
+    to.inspected(50, new Input(body()));
+  }
+
+  static void messages(ToNode to) {
+    to.role(new Role(-1, 2, true, 1, Address.parseAll("a:1,[::1]:2,127.0.0.1:65535")));
+    to.rejected("no");
+    to.welcome(3, 3_000_000_000L, 18);
+    to.through(18);
+    to.expired(ToNode.FORGOTTEN);
+    to.renewed(-4);
+    to.saved(5, 6);
+    for (Refusal reason : Refusal.values()) {
+      to.refused(7, reason);
+    }
+    to.grant(ID, Mode.WRITE, 8);
+    to.recall(ID, Mode.READ);
+    to.copy(ID, 9, Integer.MAX_VALUE, new Input(body()));
+    to.unchanged(ID, 10);
+    to.lent(ID);
+    to.patch(ID, 10, new Input(new byte[] {1, 1, 0}));
+    to.invalidate(ID);
+    to.page(11, 12, new long[] {13, 14}, true);
+    to.probe(ID, 15);
+    to.busy(ID, 16);
+    to.momentOpened(17);
+    to.pastCopy(19, ID, 20, 21, new Input(body()));
+    to.momentLost(22);
+    to.report(23, 24);
+    to.unreachable(new long[] {25, 26});
+    to.serve(ID, -27, 28, new Input(encode("argument")));
+    to.answered(29, new Input(encode("result")));
+    to.answersForgotten();
+    to.inspect(50, true);
+  }
+
+  static byte[] toStripeFrame() {
+    Wire wire = new Wire();
+    ToStripeCodec codec = new ToStripeCodec(wire);
+    messages(codec);
+    codec.flush();
+    return wire.frames.get(0);
+  }
+
+  static byte[] toNodeFrame() {
+    Wire wire = new Wire();
+    ToNodeCodec codec = new ToNodeCodec(wire);
+    messages(codec);
+    codec.flush();
+    return wire.frames.get(0);
+  }
+
+  /** Returns a receiver that adds each call to {@code calls}, as its name and arguments. */
+  static <T> T recorder(Class<T> receiver, List<List<Object>> calls) {
+    return receiver.cast(
+        Proxy.newProxyInstance(
+            receiver.getClassLoader(),
+            new Class<?>[] {receiver},
+            (proxy, method, arguments) -> {
+              List<Object> call = new ArrayList<>(List.of(method.getName()));
+              for (Object argument : arguments == null ? new Object[0] : arguments) {
+                call.add(comparable(argument));
+              }
+              calls.add(call);
+              return null;
+            }));
+  }
+
+  private static Object comparable(Object argument) {
+    if (argument instanceof Input in) {
+      return HexFormat.of().formatHex(in.array(), in.position(), in.position() + in.remaining());
+    }
+    return argument instanceof long[] ids ? Arrays.toString(ids) : argument;
+  }
+
+  /** A connection that keeps what it is sent. */
+  static final class Wire implements Connection {
+    final List<byte[]> frames = new ArrayList<>();
+
+    @Override
+    public void send(byte[] frame) {
+      frames.add(frame);
+    }
+
+    @Override
+    public long queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void close() {}
+  }
+}

@@ -1,0 +1,52 @@
+package io.oneheap.replication.block;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/** Takes consecutive blocks apart into their records. */
+public final class RecordReader {
+  /** Receives a record, and the position just past it. */
+  @FunctionalInterface
+  public interface Sink {
+    void accept(long position, Input record);
+  }
+
+  private static final int FORESEEN_RECORDS = 64;
+
+  private final List<Input> next = new ArrayList<>(FORESEEN_RECORDS);
+  private final Output parts = new Output();
+  private final Consumer<List<Input>> foresee;
+  private final Sink sink;
+
+  /** {@code foresee} is shown small groups of whole records, before the sink is given them. */
+  public RecordReader(Consumer<List<Input>> foresee, Sink sink) {
+    this.foresee = foresee;
+    this.sink = sink;
+  }
+
+  public void read(Block block) {
+    Input payload = block.payload();
+    if (block.kind() == Block.PART) {
+      parts.writeBytes(payload);
+      return;
+    }
+    if (block.kind() == Block.RECORDS && parts.size() > 0) {
+      Input record = parts.writeBytes(payload.readSized()).toInput();
+      sink.accept(block.position() + payload.position(), record);
+    }
+    parts.clear();
+    while (block.kind() == Block.RECORDS && payload.hasRemaining()) {
+      while (payload.hasRemaining() && next.size() < FORESEEN_RECORDS) {
+        next.add(payload.readSized());
+      }
+      foresee.accept(next);
+      for (Input record : next) {
+        sink.accept(block.position() + record.position() + record.remaining(), record);
+      }
+      next.clear();
+    }
+  }
+}

@@ -1,0 +1,34 @@
+package io.oneheap.replication.link;
+
+import io.oneheap.replication.base.Timing;
+
+/**
+ * For how long something has been awaited, averaged over about the last second. A moment with no
+ * wait counts as zero, so a steady delay and rare long stalls both show, and a rare short one does
+ * not.
+ */
+public final class AverageDelay {
+  private static final double MEMORY_NANOS = 1e9;
+
+  /** Bounds how long one stall is remembered, however long it was. */
+  private static final double MAX_NANOS = 40e6;
+
+  private final Timing timing;
+  private long sampledNanos;
+  private double meanNanos;
+
+  public AverageDelay(Timing timing) {
+    this.timing = timing;
+    this.sampledNanos = timing.nowNanos();
+  }
+
+  public void sample(long waitedNanos) {
+    double weight = timing.since(sampledNanos) / MEMORY_NANOS;
+    sampledNanos = timing.nowNanos();
+    meanNanos = Math.min(MAX_NANOS, meanNanos + weight * (waitedNanos - meanNanos));
+  }
+
+  public long nanos() {
+    return (long) meanNanos;
+  }
+}

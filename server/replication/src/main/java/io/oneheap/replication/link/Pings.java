@@ -1,0 +1,49 @@
+package io.oneheap.replication.link;
+
+import io.oneheap.replication.base.Timing;
+import io.oneheap.replication.link.Message.Ping;
+
+/** Times one link's round trips, one at a time, and keeps what the peer has timed. */
+public final class Pings {
+  private static final long GAP_NANOS = 20_000_000;
+
+  private final Timing timing;
+  private final AverageDelay delay;
+  private Ping heard = new Ping(0, 0, 0);
+  private boolean awaited;
+  private long sinceNanos;
+
+  Pings(Timing timing) {
+    this.timing = timing;
+    this.delay = new AverageDelay(timing);
+  }
+
+  /** Returns whether to send a ping now. */
+  public boolean tick() {
+    delay.sample(awaited ? timing.since(sinceNanos) : 0);
+    if (awaited || timing.since(sinceNanos) < GAP_NANOS) {
+      return false;
+    }
+    awaited = true;
+    sinceNanos = timing.nowNanos();
+    return true;
+  }
+
+  void answered() {
+    awaited = false;
+    sinceNanos = timing.nowNanos();
+  }
+
+  public long delayNanos() {
+    return delay.nanos();
+  }
+
+  void received(Ping ping) {
+    heard = ping;
+  }
+
+  /** Returns the peer's latest ping. */
+  public Ping heard() {
+    return heard;
+  }
+}

@@ -1,0 +1,5 @@
+/** The connections and messages between the servers of a stripe. */
+@NullMarked
+package io.oneheap.replication.link;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,251 @@
+package io.oneheap.replication.role;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.replication.base.ReplicaContext;
+import io.oneheap.replication.base.Timing;
+import io.oneheap.replication.block.BlockBuilder;
+import io.oneheap.replication.link.Link;
+import io.oneheap.replication.link.Message;
+import io.oneheap.replication.link.Message.Follow;
+import io.oneheap.replication.link.Message.Invite;
+import io.oneheap.replication.link.Message.Offer;
+import io.oneheap.replication.link.Message.Progress;
+import io.oneheap.replication.link.SelfReport;
+import io.oneheap.replication.log.Log;
+import io.oneheap.replication.storage.DiskTrust;
+import io.oneheap.replication.storage.ReplicaStorage;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Leads one view. It opens the view with a marker, and counts nothing as saved until the marker is:
+ * a log that holds the marker holds the view's whole starting log, and outranks all older ones.
+ */
+public final class ActiveRole {
+  private final ReplicaContext context;
+  private final ReplicaStorage storage;
+  private final Log log;
+  private final long view;
+  private final boolean unanimous;
+  private final BlockBuilder builder;
+  private final long markerEnd;
+  private final List<MirrorStream> streams = new ArrayList<>();
+
+  /**
+   * Where each server was last known to need the log from, so that it is kept while one is away.
+   */
+  private final long[] needs;
+
+  private boolean serving;
+  private @Nullable Switchover switchover;
+  private long followedNanos;
+  private long reachedNanos;
+
+  ActiveRole(ReplicaContext context, ReplicaStorage storage, boolean unanimous) {
+    this.context = context;
+    this.storage = storage;
+    this.log = storage.log();
+    this.view = storage.identity().view();
+    this.unanimous = unanimous;
+    this.builder =
+        new BlockBuilder(
+            log.history().end(),
+            view,
+            context.settings().blockBytes(),
+            storage::saved,
+            log::append);
+    builder.addMarker();
+    this.markerEnd = log.end();
+    this.needs = new long[context.servers().size()];
+    Arrays.fill(needs, storage.keepFrom());
+    this.followedNanos = context.timing().nowNanos();
+    this.reachedNanos = followedNanos;
+  }
+
+  boolean isServing() {
+    return serving;
+  }
+
+  public long append(Input record) {
+    builder.add(record);
+    return builder.end();
+  }
+
+  public long unsavedBytes() {
+    return builder.end() - storage.saved();
+  }
+
+  int mirrorsInStep() {
+    return (int) streams.stream().filter(this::isInStep).count();
+  }
+
+  private boolean isInStep(MirrorStream stream) {
+    return stream.copied()
+        >= Math.max(markerEnd, storage.saved() - context.settings().windowBytes());
+  }
+
+  /** Stops serving in favour of the best acceptable mirror that is ready, and returns its index. */
+  OptionalInt handOver(IntPredicate acceptable, boolean hasNodes, boolean slow) {
+    for (MirrorStream stream : streams) {
+      Link link = stream.link();
+      boolean ready = link.isUp() && isInStep(stream) && link.report().fit();
+      if (ready && (link.report().hasNodes() || !hasNodes) && acceptable.test(link.peer())) {
+        seal();
+        serving = false;
+        switchover = new Switchover(context.timing(), stream, new Invite(view, slow), log.end());
+        return OptionalInt.of(link.peer());
+      }
+    }
+    return OptionalInt.empty();
+  }
+
+  void received(Link link, Message message) {
+    for (MirrorStream stream : streams) {
+      if (stream.link().equals(link)) {
+        if (message instanceof Progress progress && progress.view() == view) {
+          stream.advance(progress);
+        } else if (message instanceof Follow follow && follow.view() == view) {
+          stream.start(follow);
+        }
+      }
+    }
+  }
+
+  /** Counts as saved what is forced here and on one mirror in good standing. */
+  void save() {
+    long copied = context.isAlone() ? Long.MAX_VALUE : 0;
+    for (MirrorStream stream : streams) {
+      copied = stream.link().isUp() ? Math.max(copied, stream.copied()) : copied;
+    }
+    long saved = Math.min(copied, log.forced());
+    if (saved >= markerEnd) {
+      storage.noteSaved(saved);
+      storage.identity().setTrust(DiskTrust.WHOLE);
+    }
+  }
+
+  /** Starts to serve if the inherited tail is saved and applied, and returns whether it did. */
+  boolean startServing() {
+    if (serving
+        || switchover != null
+        || !storage.applier().hasRead(markerEnd)
+        || !storage.identity().isForced()) {
+      return false;
+    }
+    serving = true;
+    return true;
+  }
+
+  /**
+   * Ends the block of this pass, so that it can be written and sent. Returns whether any was open.
+   */
+  boolean seal() {
+    long before = log.end();
+    builder.flush();
+    return log.end() > before;
+  }
+
+  void send(List<Link> links) {
+    for (Iterator<MirrorStream> all = streams.iterator(); all.hasNext(); ) {
+      MirrorStream stream = all.next();
+      if (stream.link().isClosed()) {
+        stream.close();
+        all.remove();
+      }
+    }
+    if (streams.size() < links.size()) {
+      links.forEach(this::offer);
+    }
+    if (switchover != null) {
+      switchover.advance();
+    }
+    MirrorStream first = first();
+    for (MirrorStream stream : streams) {
+      stream.send(stream == first);
+      if (stream.isFollowed()) {
+        needs[stream.link().peer()] = stream.needsFrom();
+      }
+    }
+    long keepFrom = log.end();
+    for (int peer = 0; peer < needs.length; peer++) {
+      keepFrom = peer == context.self() ? keepFrom : Math.min(keepFrom, needs[peer]);
+    }
+    storage.setKeepFrom(keepFrom);
+  }
+
+  /**
+   * Returns the feed that gets each block at once: the one that has got furthest. A record needs
+   * only one mirror, so the other takes its blocks in bulk, and gets ahead only if this one stalls.
+   */
+  private @Nullable MirrorStream first() {
+    MirrorStream first = null;
+    for (MirrorStream stream : streams) {
+      first = first == null || stream.copied() > first.copied() ? stream : first;
+    }
+    if (first != null && streams.get(0) != first) {
+      Collections.swap(streams, 0, streams.indexOf(first)); // So that it also wins a tie.
+    }
+    return first;
+  }
+
+  private void offer(Link link) {
+    if (link.isTold() && streams.stream().noneMatch(stream -> stream.link().equals(link))) {
+      streams.add(new MirrorStream(context, storage, link, view));
+      link.send(new Offer(view, storage.identity().heap(), log.end(), unanimous));
+    }
+  }
+
+  /** Returns whether the log is damaged where no snapshot of this server's state can replace it. */
+  boolean isBeyondMending() {
+    return streams.stream().anyMatch(MirrorStream::hitUnappliedDamage);
+  }
+
+  /** Looks after the feeds, and returns a reason to yield if there is one. */
+  @Nullable String tick(boolean hasNodes) {
+    for (MirrorStream stream : streams) {
+      stream.tick();
+      if (stream.hitDamage()) {
+        storage.mend();
+        stream.link().close();
+      }
+    }
+    if (switchover != null && switchover.hasFailed()) {
+      return "its successor did not take over";
+    }
+    Timing timing = context.timing();
+    if (context.isAlone() || streams.stream().anyMatch(MirrorStream::isFollowed)) {
+      followedNanos = timing.nowNanos();
+    }
+    if (hasNodes || !serving || streams.stream().noneMatch(this::couldServeNodes)) {
+      reachedNanos = timing.nowNanos();
+    }
+    long limitNanos = 2 * timing.patienceNanos();
+    if (timing.since(followedNanos) > limitNanos) {
+      return "no mirror follows it";
+    }
+    if (log.stalledNanos() > limitNanos && streams.stream().anyMatch(this::couldSaveWithoutUs)) {
+      return "its disk does not keep up";
+    }
+    return timing.since(reachedNanos) > limitNanos ? "nodes reach a mirror, and not it" : null;
+  }
+
+  void close() {
+    streams.forEach(MirrorStream::close);
+  }
+
+  private boolean couldServeNodes(MirrorStream stream) {
+    SelfReport report = stream.link().report();
+    return report.hasNodes() && report.fit() && stream.copied() >= storage.saved();
+  }
+
+  // If every disk is slow, or the third server is away, a new view would not help.
+  private boolean couldSaveWithoutUs(MirrorStream stream) {
+    return stream.copied() > log.forced() && stream.link().report().goodPeers() == 2;
+  }
+}

@@ -1,0 +1,168 @@
+package io.oneheap.replication.role;
+
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.replication.block.Block;
+import io.oneheap.replication.block.Point;
+import io.oneheap.replication.election.VotingRight;
+import io.oneheap.replication.link.Link;
+import io.oneheap.replication.link.Message;
+import io.oneheap.replication.link.Message.Follow;
+import io.oneheap.replication.link.Message.Offer;
+import io.oneheap.replication.link.Message.Progress;
+import io.oneheap.replication.link.Message.Start;
+import io.oneheap.replication.link.Message.State;
+import io.oneheap.replication.log.Log;
+import io.oneheap.replication.snapshot.SnapshotDraft;
+import io.oneheap.replication.storage.DiskTrust;
+import io.oneheap.replication.storage.ReplicaStorage;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Follows one offer on one link. It drops only the part of its log that the active's contradicts,
+ * which cannot have been saved, and keeps the rest until a whole snapshot replaces it.
+ */
+final class MirrorRole {
+  private enum Stage {
+    OFFERED,
+    ACCEPTED,
+    SNAPSHOT,
+    LOG
+  }
+
+  private final ReplicaStorage storage;
+  private final VotingRight votingRight;
+  private final Log log;
+  private final Link link;
+  private final Offer offer;
+  private Stage stage = Stage.OFFERED;
+  private @Nullable SnapshotDraft draft;
+  private long snapshotBytes;
+  private long startPosition;
+  private @Nullable Progress told;
+
+  MirrorRole(ReplicaStorage storage, VotingRight votingRight, Link link, Offer offer) {
+    this.storage = storage;
+    this.votingRight = votingRight;
+    this.log = storage.log();
+    this.link = link;
+    this.offer = offer;
+  }
+
+  Link link() {
+    return link;
+  }
+
+  long catchUpDoneBytes() {
+    return draft != null ? draft.forcedBytes() : log.forced() - startPosition;
+  }
+
+  long catchUpTotalBytes() {
+    if (draft != null) {
+      return snapshotBytes;
+    }
+    return stage == Stage.LOG && log.forced() < offer.end() ? offer.end() - startPosition : 0;
+  }
+
+  void received(Message message) {
+    if (message instanceof Start start && start.view() == offer.view()) {
+      start(start);
+    } else if (message instanceof State state && stage == Stage.LOG) {
+      storage.noteSaved(state.saved());
+      storage.setKeepFrom(state.keepFrom());
+    }
+  }
+
+  private void start(Start start) {
+    Point point = start.point();
+    if (stage != Stage.ACCEPTED || point.view() > offer.view()) {
+      throw new MalformedException("it started a stream out of turn");
+    }
+    if (point.position() < storage.saved()) {
+      throw new MalformedException(
+          "it lacks saved records that this server holds, so two disks were rolled back."
+              + " Restart from this server as the survivor, or empty its directory");
+    }
+    if (start.snapshotBytes() > 0) {
+      stage = Stage.SNAPSHOT;
+      snapshotBytes = start.snapshotBytes();
+      draft = storage.fetch(point);
+    } else if (log.history().contains(point)) {
+      stage = Stage.LOG;
+      startPosition = point.position();
+      log.truncate(point);
+    } else {
+      throw new MalformedException("it started from a point that is not in this log");
+    }
+  }
+
+  void receivedBlock(byte[] frame) {
+    if (draft != null) {
+      draft.add(Block.decode(frame, draft.addedBytes()));
+      return;
+    }
+    Block block = Block.decode(frame, log.end());
+    if (stage != Stage.LOG
+        || !block.continues(log.history().end())
+        || block.view() > offer.view()) {
+      throw new MalformedException("a block does not continue the log");
+    }
+    log.append(block);
+    storage.noteSaved(block.saved());
+  }
+
+  void flush() {
+    if (draft != null) {
+      fetch(draft);
+    }
+    if (stage == Stage.OFFERED
+        && votingRight.isVouchedFor()
+        && storage.prepareToFollow(offer.heap())) {
+      stage = Stage.ACCEPTED;
+      link.send(new Follow(offer.view(), log.history().list()));
+    }
+    if (stage == Stage.LOG) {
+      if (!votingRight.isGood() || storage.identity().trust() != DiskTrust.WHOLE) {
+        earnStanding();
+      }
+      tell(log.forced());
+    }
+  }
+
+  void close() {
+    if (draft != null) {
+      draft.abandon();
+    }
+  }
+
+  private void fetch(SnapshotDraft snapshot) {
+    snapshot.flush();
+    if (snapshot.isAbandoned()) {
+      link.close();
+    } else if (snapshot.isDone()) {
+      stage = Stage.OFFERED;
+      draft = null;
+      told = null;
+    } else {
+      tell(snapshot.forcedBytes());
+    }
+  }
+
+  // It waits for the state machine too, so that it is not made active while far from ready.
+  private void earnStanding() {
+    if (log.forced() >= offer.end()
+        && storage.applier().hasRead(Math.min(offer.end(), storage.saved()))) {
+      storage.identity().setTrust(DiskTrust.WHOLE);
+      if (storage.identity().isForced()) {
+        votingRight.caughtUp();
+      }
+    }
+  }
+
+  private void tell(long forced) {
+    Progress progress = new Progress(offer.view(), forced, votingRight.isGood());
+    if (!progress.equals(told)) {
+      told = progress;
+      link.send(progress);
+    }
+  }
+}

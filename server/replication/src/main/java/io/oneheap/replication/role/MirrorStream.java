@@ -1,0 +1,168 @@
+package io.oneheap.replication.role;
+
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.replication.base.ReplicaContext;
+import io.oneheap.replication.base.Timing;
+import io.oneheap.replication.block.Block;
+import io.oneheap.replication.block.BlockReader;
+import io.oneheap.replication.block.Point;
+import io.oneheap.replication.link.Link;
+import io.oneheap.replication.link.Message.Follow;
+import io.oneheap.replication.link.Message.Progress;
+import io.oneheap.replication.link.Message.Start;
+import io.oneheap.replication.log.Log;
+import io.oneheap.replication.snapshot.Snapshots;
+import io.oneheap.replication.storage.ReplicaStorage;
+import java.util.Optional;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The active's stream to one mirror: the log from where the two agree, after a snapshot if the log
+ * no longer reaches back that far. It sends at most a window ahead of the mirror's disk.
+ */
+final class MirrorStream {
+  /** A mirror that forces nothing for this many timeouts is disconnected. */
+  private static final int STALL_TIMEOUTS = 10;
+
+  /** A mirror that falls this many times the kept log behind is disconnected. */
+  private static final int MAX_LAGS = 3;
+
+  /** How long blocks gather for a mirror that no record is waiting for. */
+  private static final long GATHER_NANOS = 1_000_000;
+
+  private final ReplicaContext context;
+  private final ReplicaStorage storage;
+  private final Link link;
+  private final long view;
+  private Snapshots.@Nullable Reading snapshot;
+  private @Nullable BlockReader reader;
+
+  /** How far the mirror has forced whichever of the two it is being sent. */
+  private long forced;
+
+  private boolean good;
+  private long startNanos;
+  private long progressNanos;
+
+  /** When it last had nothing to send, or sent. */
+  private long sentNanos;
+
+  MirrorStream(ReplicaContext context, ReplicaStorage storage, Link link, long view) {
+    this.context = context;
+    this.storage = storage;
+    this.link = link;
+    this.view = view;
+  }
+
+  Link link() {
+    return link;
+  }
+
+  boolean isFollowed() {
+    return snapshot != null || reader != null;
+  }
+
+  /** Returns how much of the log the mirror counts as a copy of. */
+  long copied() {
+    return good ? forced : 0;
+  }
+
+  /** Returns where a mirror that follows needs the log from. */
+  long needsFrom() {
+    return snapshot != null ? snapshot.file().point().position() : forced;
+  }
+
+  /** Returns whether the active's own files failed this feed. */
+  boolean hitDamage() {
+    return (snapshot != null && snapshot.isDamaged()) || (reader != null && reader.isDamaged());
+  }
+
+  /** Returns whether that damage lies in what the state machine has yet to apply. */
+  boolean hitUnappliedDamage() {
+    return reader != null
+        && reader.isDamaged()
+        && reader.position() >= storage.applier().applied().position();
+  }
+
+  void start(Follow follow) {
+    if (reader != null) {
+      throw new MalformedException("it accepted one offer twice");
+    }
+    close();
+    Log log = storage.log();
+    Optional<Point> shared =
+        log.history().lastShared(follow.ends()).filter(point -> point.position() >= log.start());
+    progressNanos = context.timing().nowNanos();
+    startNanos = progressNanos;
+    if (shared.isPresent()) {
+      forced = shared.get().position();
+      reader = log.reader(forced);
+      link.send(new Start(view, shared.get(), 0));
+    } else if (storage.snapshots().position() > 0) {
+      forced = 0;
+      snapshot = storage.snapshots().read();
+      link.send(new Start(view, snapshot.file().point(), snapshot.file().bytes()));
+    } else {
+      throw new MalformedException("its log has nothing in common with the active's");
+    }
+  }
+
+  void advance(Progress progress) {
+    if (!isFollowed() || progress.forced() < forced || progress.forced() > sent()) {
+      throw new MalformedException("it confirmed what it was not sent");
+    }
+    forced = progress.forced();
+    good = progress.good() && reader != null;
+    progressNanos = context.timing().nowNanos();
+  }
+
+  void send(boolean urgent) {
+    if (isFollowed() && needsFrom() < storage.log().start()) {
+      link.drop("the log that it needs is gone");
+    }
+    Timing timing = context.timing();
+    if (!urgent && good && sent() < storage.log().end() && timing.since(sentNanos) < GATHER_NANOS) {
+      return;
+    }
+    sentNanos = timing.nowNanos();
+    while (link.isUp() && sent() - forced < context.settings().windowBytes()) {
+      Block block = next();
+      if (block == null) {
+        return;
+      }
+      if (block.position() == forced) {
+        progressNanos = timing.nowNanos();
+      }
+      link.send(block.bytes());
+    }
+  }
+
+  void tick() {
+    Timing timing = context.timing();
+    if (sent() > forced && timing.since(progressNanos) > STALL_TIMEOUTS * timing.patienceNanos()) {
+      link.drop("its disk makes no progress");
+    } else if (isFollowed() && storage.saved() - needsFrom() > MAX_LAGS * storage.lagBytes()) {
+      link.drop("it is too far behind");
+    }
+  }
+
+  void close() {
+    if (snapshot != null) {
+      snapshot.close();
+      snapshot = null;
+    }
+  }
+
+  long sent() {
+    return snapshot != null ? snapshot.doneBytes() : reader != null ? reader.position() : 0;
+  }
+
+  private @Nullable Block next() {
+    if (snapshot != null) {
+      double seconds = context.timing().since(startNanos) / 1e9;
+      boolean due = snapshot.doneBytes() <= seconds * context.settings().snapshotBytesPerSecond();
+      return due ? snapshot.poll() : null;
+    }
+    return reader == null ? null : storage.log().poll(reader, storage.log().end());
+  }
+}

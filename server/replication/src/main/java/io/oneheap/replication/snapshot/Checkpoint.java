@@ -1,0 +1,82 @@
+package io.oneheap.replication.snapshot;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.replication.base.StateMachine;
+import io.oneheap.replication.base.Timing;
+import io.oneheap.replication.block.BlockBuilder;
+import io.oneheap.replication.block.Point;
+import org.jspecify.annotations.Nullable;
+
+/** Writes one snapshot of the state machine, at a pace that leaves the disk to the log. */
+public final class Checkpoint {
+  private static final int BLOCKS_IN_FLIGHT = 4;
+
+  private final Timing timing;
+  private final ReplicaSettings settings;
+  private final SnapshotDraft draft;
+  private final BlockBuilder builder;
+  private final long startNanos;
+  private StateMachine.@Nullable Snapshot source;
+
+  public Checkpoint(
+      Timing timing,
+      ReplicaSettings settings,
+      Point point,
+      StateMachine.Snapshot source,
+      SnapshotDraft draft) {
+    this.timing = timing;
+    this.settings = settings;
+    this.source = source;
+    this.draft = draft;
+    this.startNanos = timing.nowNanos();
+    this.builder =
+        new BlockBuilder(
+            new Point(point.view(), 0),
+            point.view(),
+            settings.blockBytes(),
+            point::position,
+            draft::add);
+  }
+
+  /** Goes on, and returns whether there is more to do. */
+  public boolean advance() {
+    if (draft.isAbandoned()) {
+      closeSource();
+      return false;
+    }
+    double dueBytes = timing.since(startNanos) / 1e9 * settings.snapshotBytesPerSecond();
+    long roomBytes = draft.forcedBytes() + (long) BLOCKS_IN_FLIGHT * settings.blockBytes();
+    while (source != null && draft.addedBytes() <= Math.min(dueBytes, (double) roomBytes)) {
+      byte[] chunk = source.nextChunk();
+      if (chunk == null) {
+        builder.addMarker();
+        closeSource();
+      } else {
+        builder.add(new Input(chunk));
+        builder.flush();
+      }
+    }
+    // Each write is forced, and the log's forces queue behind it, so small ones are gathered.
+    if (source == null || draft.addedBytes() - draft.forcedBytes() >= 2L * settings.blockBytes()) {
+      draft.flush();
+    }
+    return !draft.isDone();
+  }
+
+  public long writtenBytes() {
+    return draft.forcedBytes();
+  }
+
+  public void abandon() {
+    draft.abandon();
+    closeSource();
+  }
+
+  private void closeSource() {
+    if (source != null) {
+      source.close();
+      source = null;
+    }
+  }
+}

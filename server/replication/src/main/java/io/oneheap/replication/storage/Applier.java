@@ -1,0 +1,120 @@
+package io.oneheap.replication.storage;
+
+import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.replication.base.StateMachine;
+import io.oneheap.replication.block.Block;
+import io.oneheap.replication.block.BlockReader;
+import io.oneheap.replication.block.Point;
+import io.oneheap.replication.block.RecordReader;
+import io.oneheap.replication.log.Log;
+import io.oneheap.replication.snapshot.Snapshots;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Brings the state machine up to the saved log, first from the latest snapshot if that is ahead. It
+ * does a bounded amount in each pass, so that heartbeats go on during a long replay.
+ */
+public final class Applier {
+  private static final int BLOCKS_PER_PASS = 4;
+
+  /** About a millisecond's worth of small records. */
+  private static final int MAX_PASS_BYTES = 64 << 10;
+
+  private final StateMachine machine;
+  private final Log log;
+  private final Snapshots snapshots;
+  private final long passBytes;
+  private Snapshots.@Nullable Reading restoring;
+  private RecordReader records;
+  private BlockReader reader;
+  private Point applied = Point.ORIGIN;
+  private boolean behind;
+
+  Applier(StateMachine machine, Log log, Snapshots snapshots, ReplicaSettings settings) {
+    this.machine = machine;
+    this.log = log;
+    this.snapshots = snapshots;
+    this.passBytes = Math.min(BLOCKS_PER_PASS * settings.blockBytes(), MAX_PASS_BYTES);
+    this.records = new RecordReader(machine::foresee, machine::apply);
+    this.reader = log.reader(0);
+  }
+
+  /** Returns the point that the state is as of. It is never within a record. */
+  public Point applied() {
+    return applied;
+  }
+
+  /** Returns whether the state is unusable until a snapshot has been restored. */
+  public boolean needsSnapshot() {
+    return snapshots.position() > applied.position();
+  }
+
+  public boolean hasRead(long position) {
+    return !needsSnapshot() && reader.position() >= position;
+  }
+
+  /** Returns whether the last pass ran out of time, rather than of blocks. */
+  public boolean isBehind() {
+    return behind;
+  }
+
+  public long restoredBytes() {
+    return restoring == null ? 0 : restoring.doneBytes();
+  }
+
+  /** Returns what could not be read, if anything. */
+  public @Nullable String damage() {
+    if (needsSnapshot()) {
+      return restoring != null && restoring.isDamaged()
+          ? "the file \"" + restoring.file().name() + "\" is damaged"
+          : null;
+    }
+    return reader.isDamaged() ? "the log is damaged at position " + reader.position() : null;
+  }
+
+  void applyUpTo(long limit) {
+    behind = false;
+    if (needsSnapshot()) {
+      restore();
+    }
+    long passEnd = reader.position() + passBytes;
+    while (!needsSnapshot() && reader.position() < passEnd) {
+      Block block = log.poll(reader, limit);
+      if (block == null) {
+        return;
+      }
+      records.read(block);
+      if (block.kind() != Block.PART) {
+        applied = new Point(block.view(), block.end());
+      }
+    }
+    behind = !needsSnapshot();
+  }
+
+  private void restore() {
+    Snapshots.Reading reading =
+        restoring != null && restoring.file().equals(snapshots.latest()) ? restoring : begin();
+    for (Block block = reading.poll(); block != null; block = reading.poll()) {
+      records.read(block);
+    }
+    if (reading.doneBytes() == reading.file().bytes()) {
+      applied = reading.file().point();
+      records = new RecordReader(machine::foresee, machine::apply);
+      reader = log.reader(applied.position());
+      reading.close();
+      restoring = null;
+      machine.restored();
+    }
+  }
+
+  private Snapshots.Reading begin() {
+    if (restoring != null) {
+      restoring.close();
+    }
+    applied = Point.ORIGIN;
+    records = new RecordReader(chunks -> {}, (position, chunk) -> machine.restore(chunk));
+    machine.reset();
+    restoring = snapshots.read();
+    return restoring;
+  }
+}

@@ -1,0 +1,69 @@
+package io.oneheap.replication.storage;
+
+import io.oneheap.replication.block.Block;
+import io.oneheap.replication.block.Point;
+import io.oneheap.replication.disk.Directory;
+import io.oneheap.replication.snapshot.SnapshotFile;
+import java.io.IOException;
+import java.util.List;
+
+/** The explicit commands on a stopped server's directory. Their exceptions are fit to show. */
+public final class DataDirectory {
+  private DataDirectory() {}
+
+  /** Returns whether the directory holds no heap, whole or damaged. */
+  public static boolean isEmpty(Directory directory) throws IOException {
+    return directory.list().keySet().stream()
+        .noneMatch(name -> name.equals(Identity.FILE) || DirectoryContents.isData(name));
+  }
+
+  /** Creates an empty heap. Each server of the stripe takes the same id, which must not be 0. */
+  public static void createHeap(Directory directory, long heap) throws IOException {
+    if (heap == 0) {
+      throw new IllegalArgumentException("A heap's id must not be 0.");
+    }
+    if (!isEmpty(directory)) {
+      throw new IOException(
+          directory + " already holds a server's files. Create a heap in an empty directory.");
+    }
+    new Identity(1, heap, 0, DiskTrust.WHOLE, 0).create(directory);
+  }
+
+  /**
+   * Makes this directory the only source of a heap with a new id, so that the old heap's servers
+   * and nodes are refused. It may then run alone, or with two servers whose directories are empty.
+   */
+  public static Survivor restartFromSurvivor(Directory directory, long newHeap) throws IOException {
+    DirectoryContents contents = DirectoryContents.load(directory);
+    Identity old = contents.identity();
+    if (newHeap == 0 || newHeap == old.heap()) {
+      throw new IllegalArgumentException("The new id must differ from the old one, and from 0.");
+    }
+    if (contents.damage() != null) {
+      throw unfit(directory, contents.damage());
+    }
+    if (old.heap() == 0) {
+      throw unfit(directory, "it holds no heap");
+    }
+    verify(directory, contents.snapshot());
+    contents.eraseBeyondEnd(directory);
+    Point end = contents.history().end();
+    new Identity(1, newHeap, Math.max(old.view(), end.view()), DiskTrust.SOLE, 0).create(directory);
+    return new Survivor(old.heap(), newHeap, end.view(), contents.saved(), end.position());
+  }
+
+  private static void verify(Directory directory, SnapshotFile snapshot) throws IOException {
+    for (long at = 0; at < snapshot.bytes(); ) {
+      List<Block> blocks = snapshot.readBlocks(directory, at, snapshot.bytes(), Block.MAX_BYTES);
+      if (blocks.isEmpty()) {
+        throw unfit(directory, "the file \"" + snapshot.name() + "\" is damaged");
+      }
+      at = blocks.get(blocks.size() - 1).end();
+    }
+  }
+
+  private static IOException unfit(Directory directory, String reason) {
+    return new IOException(
+        directory + " cannot be the survivor: " + reason + ". Choose another server's directory.");
+  }
+}

@@ -1,0 +1,287 @@
+package io.oneheap.replication.storage;
+
+import io.oneheap.replication.base.DiskQueue;
+import io.oneheap.replication.base.RecentWarnings;
+import io.oneheap.replication.base.ReplicaContext;
+import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.replication.base.Timing;
+import io.oneheap.replication.block.FileNames;
+import io.oneheap.replication.block.Point;
+import io.oneheap.replication.disk.Directory;
+import io.oneheap.replication.disk.Disk;
+import io.oneheap.replication.log.Log;
+import io.oneheap.replication.snapshot.Checkpoint;
+import io.oneheap.replication.snapshot.SnapshotDraft;
+import io.oneheap.replication.snapshot.Snapshots;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One server's durable state, and the upkeep that every role shares: applying the saved log, taking
+ * snapshots and cutting the log. Invariant: {@code log.start <= snapshot <= saved <= log.end}, and
+ * only what is both saved and forced here is applied.
+ */
+public final class ReplicaStorage {
+  private static final long UPKEEP_NANOS = 1_000_000_000;
+
+  private final IdentityWriter identity;
+  private final Log log;
+  private final Snapshots snapshots;
+  private final Applier applier;
+  private final ReplicaContext context;
+  private final ReplicaSettings settings;
+  private final DiskQueue disk;
+
+  /** Why the files on disk are unusable. They stay until an active can replace them. */
+  private @Nullable String leftovers;
+
+  private boolean clearing;
+  private long saved;
+  private long keepFrom;
+  private @Nullable Checkpoint checkpoint;
+  private @Nullable SnapshotDraft fetched;
+  private long nextCheckpointNanos;
+  private double checkpointSlack;
+  private boolean mending;
+  private long askedPosition;
+  private long freeBytes;
+  private long nextMeasureNanos;
+
+  public ReplicaStorage(ReplicaContext context, DirectoryContents contents, long freeBytes) {
+    this.context = context;
+    this.settings = context.settings();
+    this.disk = new DiskQueue(context.disk(), context.timing(), context.warnings());
+    this.identity = new IdentityWriter(disk, contents.identity(), context.servers().size());
+    this.log =
+        new Log(
+            disk,
+            context.timing(),
+            settings,
+            contents.segments(),
+            contents.history(),
+            contents.snapshot().point().position());
+    this.snapshots = new Snapshots(disk, settings, contents.snapshot());
+    this.applier = new Applier(context.machine(), log, snapshots, settings);
+    this.leftovers = contents.damage();
+    this.saved = contents.saved();
+    this.freeBytes = freeBytes;
+    this.checkpointSlack = drawSlack();
+    identity.setView(Math.max(identity.view(), log.history().end().view()));
+    if (leftovers != null) {
+      identity.setTrust(DiskTrust.PARTIAL);
+    }
+  }
+
+  public IdentityWriter identity() {
+    return identity;
+  }
+
+  public Log log() {
+    return log;
+  }
+
+  public Snapshots snapshots() {
+    return snapshots;
+  }
+
+  public Applier applier() {
+    return applier;
+  }
+
+  /** Returns how much of this server's log it knows to be saved. */
+  public long saved() {
+    return saved;
+  }
+
+  public void noteSaved(long position) {
+    saved = Math.max(saved, Math.min(position, log.end()));
+  }
+
+  /** Returns where the mirror that is furthest behind needs the log from. */
+  public long keepFrom() {
+    return keepFrom;
+  }
+
+  public void setKeepFrom(long position) {
+    keepFrom = position;
+  }
+
+  public long freeBytes() {
+    return freeBytes;
+  }
+
+  public boolean isLow() {
+    return freeBytes < settings.lowDiskBytes();
+  }
+
+  /** Returns how much log before the latest snapshot is kept for a mirror that needs it. */
+  public long lagBytes() {
+    long roomy = Math.max(settings.lagBytes(), 2 * snapshots.latest().bytes());
+    return Math.max(checkpointBytes(), isLow() ? 0 : roomy);
+  }
+
+  /**
+   * Returns whether the log may be appended to: it is a heap's, and no snapshot is replacing it.
+   */
+  private boolean isUsable() {
+    return identity.heap() != 0
+        && leftovers == null
+        && (fetched == null || !fetched.isCommitting());
+  }
+
+  /** Returns whether it is usable and its snapshot has been read, so is known to be intact. */
+  public boolean isLoaded() {
+    return isUsable() && !applier.needsSnapshot();
+  }
+
+  /** Works towards following an active of {@code heap}, and returns whether all is ready. */
+  public boolean prepareToFollow(long heap) {
+    if (leftovers == null) {
+      identity.setHeap(heap);
+    } else if (!clearing && identity.isForced()) {
+      clearing = true;
+      clearLeftovers();
+    }
+    // Waiting for the log bounds what a stuck disk holds in memory, however often it reconnects.
+    return isUsable() && identity.isForced() && log.forced() == log.end();
+  }
+
+  // The tasks of the storage that found the damage may still be queued, in any lane.
+  private void clearLeftovers() {
+    DiskQueue.Change deleteAll =
+        directory -> {
+          for (String file : directory.list().keySet()) {
+            if (DirectoryContents.isData(file) || FileNames.isDraft(file)) {
+              directory.delete(file);
+            }
+          }
+          directory.forceNames();
+        };
+    Runnable delete = () -> disk.insist(Disk.Lane.LOG, deleteAll, () -> leftovers = null);
+    Runnable drain = () -> disk.insist(Disk.Lane.SNAPSHOTS, directory -> {}, delete);
+    disk.insist(Disk.Lane.SEGMENTS, directory -> {}, drain);
+  }
+
+  /** Begins a snapshot from the active, which replaces the log once it is complete. */
+  public SnapshotDraft fetch(Point point) {
+    fetched =
+        snapshots.draft(
+            point,
+            () -> {
+              log.restartAt(point);
+              saved = point.position();
+            });
+    return fetched;
+  }
+
+  /** Replaces damaged files, which hold only what is applied, with a new snapshot. */
+  public void mend() {
+    context.warnings().report("damage", "A damaged file is being replaced with a new snapshot.");
+    mending = true;
+  }
+
+  /** Has one snapshot begun that reaches a position, if that is applied. */
+  public void askForSnapshot(long position) {
+    if (position <= applier.applied().position()) {
+      askedPosition = Math.max(askedPosition, position);
+    }
+  }
+
+  /** Returns how much is written of the snapshot that is being taken. */
+  public long checkpointedBytes() {
+    return checkpoint == null ? 0 : checkpoint.writtenBytes();
+  }
+
+  public void tick() {
+    disk.tick();
+    Timing timing = context.timing();
+    if (timing.nowNanos() >= nextMeasureNanos) {
+      nextMeasureNanos = Long.MAX_VALUE;
+      Runnable again = () -> nextMeasureNanos = timing.nowNanos() + UPKEEP_NANOS;
+      disk.submit(
+          Disk.Lane.SEGMENTS,
+          Directory::freeBytes,
+          bytes -> {
+            freeBytes = bytes;
+            again.run();
+          },
+          again);
+    }
+    RecentWarnings warnings = context.warnings();
+    if (isLow()) {
+      warnings.report("space", "The disk has only " + (freeBytes >> 20) + " MiB free.");
+    }
+    if (log.stalledNanos() > 2 * settings.silenceNanos()) {
+      warnings.report("stall", "The log cannot be forced: the disk is full, stuck or broken.");
+    }
+    if (leftovers != null) {
+      warnings.report("damage", "This server must fetch the heap again, since " + leftovers + ".");
+    }
+  }
+
+  public void apply() {
+    if (checkpoint != null && applier.needsSnapshot()) {
+      checkpoint.abandon();
+      checkpoint = null;
+    }
+    applier.applyUpTo(Math.min(saved, log.forced()));
+  }
+
+  /** Starts the disk's next writes. */
+  public void flush() {
+    identity.flush();
+    if (identity.heap() != 0 && leftovers == null) {
+      long snapshot = snapshots.position();
+      log.cut(Math.min(snapshot, Math.max(keepFrom, snapshot - lagBytes())));
+      long spareBytes = isLow() ? settings.segmentBytes() : 2 * checkpointBytes();
+      log.flush(Math.min(keepFrom, applier.applied().position()), spareBytes);
+    }
+  }
+
+  /** Takes a snapshot's next chunks, or begins one if it is due. */
+  public void advanceCheckpoint() {
+    Timing timing = context.timing();
+    if (checkpoint != null) {
+      if (!checkpoint.advance()) {
+        checkpoint = null;
+        checkpointSlack = drawSlack();
+      }
+      return;
+    }
+    Point point = applier.applied();
+    boolean due = point.position() - snapshots.position() > checkpointSlack * checkpointBytes();
+    if ((due || mending || askedPosition > snapshots.position())
+        && timing.nowNanos() >= nextCheckpointNanos
+        && !applier.needsSnapshot()
+        && !snapshots.isCrowded()) {
+      nextCheckpointNanos = timing.nowNanos() + UPKEEP_NANOS; // Stands only if this one fails.
+      askedPosition = 0;
+      SnapshotDraft draft = snapshots.draft(point, this::checkpointed);
+      checkpoint = new Checkpoint(timing, settings, point, context.machine().snapshot(), draft);
+    }
+  }
+
+  public void close() {
+    if (checkpoint != null) {
+      checkpoint.abandon();
+    }
+    disk.close();
+  }
+
+  private void checkpointed() {
+    nextCheckpointNanos = 0;
+    if (mending) {
+      mending = false;
+      log.cut(snapshots.position());
+    }
+  }
+
+  // Snapshots thus never write more than the log does.
+  private long checkpointBytes() {
+    return Math.max(settings.snapshotAfterBytes(), snapshots.latest().bytes());
+  }
+
+  // Keeps the three servers from all taking their snapshots at once.
+  private double drawSlack() {
+    return 1 + context.random().nextDouble() / 4;
+  }
+}

@@ -1,0 +1,21 @@
+package io.oneheap.replication.storage;
+
+/**
+ * What a restart from one survivor keeps. Whatever the other two servers saved after {@code end} is
+ * lost, and the survivor cannot tell how much that is.
+ *
+ * @param oldHeap the id that the heap had
+ * @param view the view of the last record kept
+ * @param saved the position up to which the survivor knows that its log was saved
+ * @param end where its log ends; records after {@code saved} are kept, acknowledged or not
+ */
+public record Survivor(long oldHeap, long newHeap, long view, long saved, long end) {
+  /** Says what is kept and what may be lost, for an operator. */
+  public String report() {
+    return ("Heap %016x is now heap %016x. It keeps this server's log up to position %d, of view %d;"
+            + " the last %d bytes may hold changes that were never acknowledged. Any change that"
+            + " the other two servers saved without this one is lost. Start them with empty"
+            + " directories, and restart every node.")
+        .formatted(oldHeap, newHeap, end, view, end - saved);
+  }
+}

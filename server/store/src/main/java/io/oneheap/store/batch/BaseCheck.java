@@ -1,0 +1,84 @@
+package io.oneheap.store.batch;
+
+import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Premises.Base;
+import io.oneheap.protocol.Premises.Scope;
+import io.oneheap.store.memory.Cell;
+import io.oneheap.store.memory.Cells;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Finds whether the slots that a batch relies on still hold what its writer saw there. */
+public final class BaseCheck implements Changes.Visitor {
+  private final Cells cells;
+  private final SlotOffsets slotOffsets;
+  private final Long2ObjectMap<Base> bases = new Long2ObjectOpenHashMap<>();
+  private final IntArrayList written = new IntArrayList();
+  private @Nullable Base base;
+  private boolean holds = true;
+
+  private BaseCheck(Cells cells, SlotOffsets slotOffsets) {
+    this.cells = cells;
+    this.slotOffsets = slotOffsets;
+  }
+
+  public static boolean holds(
+      Input changes, List<Base> bases, Cells cells, SlotOffsets slotOffsets) {
+    BaseCheck check = new BaseCheck(cells, slotOffsets);
+    bases.forEach(base -> check.bases.put(base.id(), base));
+    Changes.read(changes.duplicate(), check);
+    return check.holds;
+  }
+
+  @Override
+  public void begin(long id) {
+    base = holds ? bases.get(id) : null;
+    written.clear();
+  }
+
+  @Override
+  public void create(int type, Input body) {}
+
+  @Override
+  public void set(int slot, Input value) {
+    if (base != null) {
+      written.add(slot);
+    }
+  }
+
+  @Override
+  public void splice(int index, int removed, int inserted) {}
+
+  @Override
+  public void end() {
+    Cell cell = base == null ? null : cells.find(base.id());
+    if (base != null && cell != null) {
+      holds = base.scope() != Scope.WHOLE && base.digest() == digest(cell, base.scope());
+    }
+  }
+
+  private int digest(Cell cell, Scope scope) {
+    SlotFinder slots = new SlotFinder(cell, new Output());
+    slots.use(slotOffsets, cell.id());
+    Output present = new Output();
+    if (scope != Scope.FIELDS) {
+      present.writeVar(slots.length());
+    }
+    for (int slot : scope.slotsBehind(written.toIntArray())) {
+      if (slot < slots.length()) {
+        int offset = slots.offsetOf(slot);
+        cell.copy(offset, slots.offsetOf(slot + 1) - offset, present);
+      } else {
+        int bytes = Math.max(1, slots.width());
+        present.writeBytes(new byte[bytes], 0, bytes);
+      }
+    }
+    return Premises.digest(present);
+  }
+}

@@ -1,0 +1,202 @@
+package io.oneheap.store.batch;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Values;
+import io.oneheap.store.memory.BodySource;
+import io.oneheap.store.memory.Cell;
+import io.oneheap.store.memory.Cells;
+import io.oneheap.store.past.Past;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.ints.IntList;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An object's next body, worked out but not yet stored: fresh bytes, with runs of the old body
+ * between them. Its size is known without copying those runs.
+ */
+public final class Rewrite {
+  private final long id;
+  private final int type;
+  private final BodySource origin;
+  private final boolean stored;
+  private final int oldSize;
+
+  /** Where the old body's values start. A packed body has none, so this is its end. */
+  private final int oldValuesOffset;
+
+  private final int length;
+  private final Output fresh = new Output();
+
+  /** For each run: the size of {@link #fresh} before it, its old offset and its bytes. */
+  private final IntArrayList runs = new IntArrayList();
+
+  /** For each run whose slots keep their numbers: its first, its end, and how far it moves. */
+  private final IntArrayList steadyRuns = new IntArrayList();
+
+  private int keptBytes;
+
+  /**
+   * Turns a script into bytes.
+   *
+   * @param batch the array that holds the script's values
+   */
+  Rewrite(long id, int type, BodySource origin, SlotFinder slots, EditScript script, byte[] batch) {
+    this.id = id;
+    this.type = type;
+    this.origin = origin;
+    this.stored = origin instanceof Cell;
+    this.oldSize = origin.size();
+    this.oldValuesOffset = slots.width() == Body.VALUES ? slots.offsetOf(0) : oldSize;
+    this.length = script.length();
+    Body.writeHeader(fresh, slots.width(), length);
+    int slot = 0;
+    for (int piece = 0; piece < script.pieces(); piece++) {
+      int from = script.origin(piece);
+      int count = script.count(piece);
+      if (EditScript.isOld(from)) {
+        keep(slots, from, count, slot);
+      } else if (from == EditScript.BLANK) {
+        addBlanks(count * Math.max(1, slots.width()));
+      } else {
+        int position = EditScript.flipValue(from);
+        encode(new Input(batch, position, batch.length - position), slots.width(), fresh);
+      }
+      slot += count;
+    }
+  }
+
+  private void keep(SlotFinder slots, int from, int count, int newSlot) {
+    int offset = slots.offsetOf(from);
+    int bytes = slots.offsetOf(from + count) - offset;
+    if (from == newSlot && length >= SlotOffsets.STRIDE) {
+      steadyRuns.add(from);
+      steadyRuns.add(from + count);
+      steadyRuns.add(size() - offset);
+    }
+    runs.add(fresh.size());
+    runs.add(offset);
+    runs.add(bytes);
+    keptBytes += bytes;
+  }
+
+  private void addBlanks(int bytes) {
+    int start = fresh.reserve(bytes);
+    Arrays.fill(fresh.array(), start, start + bytes, (byte) Values.NULL);
+  }
+
+  /** Consumes a batch's value, and writes it as a slot of a body of this width. */
+  static void encode(Input value, int width, Output to) {
+    if (width == Body.VALUES) {
+      int start = value.position();
+      Values.skip(value);
+      to.writeBytes(value.array(), start, value.position() - start);
+    } else {
+      long bits = Values.readBits(value);
+      for (int i = 0; i < width; i++) {
+        to.writeByte((int) (bits >>> (Byte.SIZE * i)));
+      }
+    }
+  }
+
+  public long id() {
+    return id;
+  }
+
+  public int type() {
+    return type;
+  }
+
+  int size() {
+    return fresh.size() + keptBytes;
+  }
+
+  int freshBytes() {
+    return fresh.size();
+  }
+
+  public boolean vanishes() {
+    return length == 0 && Ids.isBucket(id);
+  }
+
+  public IntList steadyRuns() {
+    return steadyRuns;
+  }
+
+  int bodyGrowthBytes() {
+    return size() - (stored ? oldSize : 0);
+  }
+
+  int storeGrowthBytes() {
+    return (vanishes() ? 0 : Cells.costBytes(size())) - (stored ? Cells.costBytes(oldSize) : 0);
+  }
+
+  /** Reports each id in the slots of {@code old} that the new body does not keep. */
+  public void droppedReferences(Cell old, Output buffer, LongConsumer to) {
+    int from = oldValuesOffset;
+    for (int i = 0; i <= runs.size(); i += 3) {
+      int until = i < runs.size() ? runs.getInt(i + 1) : oldSize;
+      if (until > from) {
+        buffer.clear();
+        old.copy(from, until - from, buffer);
+        for (Input dropped = buffer.toInput(); dropped.hasRemaining(); ) {
+          Values.skip(dropped, to);
+        }
+      }
+      from = i < runs.size() ? Math.max(from, until + runs.getInt(i + 2)) : from;
+    }
+  }
+
+  /** Notes the parts of {@code old} that the new body does not keep. */
+  public void noteIn(Past past, Cell old) {
+    if (vanishes()) {
+      past.removing(old);
+      return;
+    }
+    past.begin(old);
+    int from = 0;
+    int freshTaken = 0;
+    for (int i = 0; i < runs.size(); i += 3) {
+      past.replacing(old, from, runs.getInt(i + 1) - from, runs.getInt(i) - freshTaken);
+      freshTaken = runs.getInt(i);
+      from = runs.getInt(i + 1) + runs.getInt(i + 2);
+    }
+    past.replacing(old, from, oldSize - from, fresh.size() - freshTaken);
+    past.end(old);
+  }
+
+  /**
+   * Stores the new body. A run that keeps its offset is not copied, and what comes before it is
+   * written at once, since every run still to be read lies beyond.
+   *
+   * @param old where the object lies now, which may not be where it lay when this was worked out
+   * @param tail a buffer for the part of the body that is written anew
+   */
+  public Cell writeOver(@Nullable Cell old, Cells cells, Output tail) {
+    BodySource source = old == null ? origin : old;
+    int settled = 0;
+    int freshTaken = 0;
+    tail.clear();
+    for (int i = 0; i < runs.size(); i += 3) {
+      tail.writeBytes(fresh.array(), freshTaken, runs.getInt(i) - freshTaken);
+      freshTaken = runs.getInt(i);
+      int offset = runs.getInt(i + 1);
+      int bytes = runs.getInt(i + 2);
+      if (old != null && settled + tail.size() == offset) {
+        old.write(settled, tail.toInput());
+        tail.clear();
+        settled = offset + bytes;
+      } else {
+        source.copy(offset, bytes, tail);
+      }
+    }
+    tail.writeBytes(fresh.array(), freshTaken, fresh.size() - freshTaken);
+    Cell cell = old == null ? cells.add(id, size()) : cells.resize(old, size(), settled);
+    cell.write(settled, tail.toInput());
+    return cell;
+  }
+}

@@ -1,0 +1,268 @@
+package io.oneheap.store.garbage;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Values;
+import io.oneheap.store.batch.Rewrite;
+import io.oneheap.store.index.MapIndex;
+import io.oneheap.store.index.SortedIds;
+import io.oneheap.store.memory.Cell;
+import io.oneheap.store.memory.CellWalk;
+import io.oneheap.store.memory.Cells;
+import io.oneheap.store.memory.Region;
+import io.oneheap.store.memory.Slabs;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongConsumer;
+
+/**
+ * Finds the live objects, a few at a time, while batches go on. It starts from the well-known ids,
+ * and follows references and each map's buckets. Whatever a batch creates, changes, stores or
+ * overwrites meanwhile is live too. Nothing here is saved, or changes what the store answers.
+ */
+public final class Marking {
+  private static final int PAGE_BUCKETS = 64;
+  private static final int COPIED_BYTES_PER_STEP = 1024;
+  private static final long NO_MORE_ROOTS = Ids.of(Ids.WELL_KNOWN_SERIALS, 0);
+
+  private final Cells cells;
+  private final MapIndex maps;
+  private final LongConsumer keep = this::keep;
+  private final Output scratch = new Output();
+  private final LongArrayList met = new LongArrayList();
+  private final LongConsumer meet = met::add;
+  private SortedIds wellKnown = new SortedIds();
+
+  /**
+   * Marked objects still to be read. A map with more buckets is its last one, then minus its id.
+   */
+  private final Region stack;
+
+  /** A copy of the body being read, since a batch could move slots behind the reader. */
+  private final Output body = new Output();
+
+  private Input values = body.toInput();
+  private boolean running;
+  private boolean outdated = true;
+  private long lastRoot;
+
+  /** Each marking has two new marks: this one, and the next for what only nodes hold. */
+  private int rootedMark;
+
+  private int mark;
+  private long marked;
+  private long heldBytes;
+  private long stepsLeft;
+
+  public Marking(Cells cells, MapIndex maps, Slabs slabs) {
+    this.cells = cells;
+    this.maps = maps;
+    this.stack = new Region(slabs);
+  }
+
+  /** Starts afresh, with nothing marked. */
+  public void begin() {
+    end();
+    running = true;
+    outdated = false;
+    lastRoot = 0;
+    rootedMark = Math.addExact(rootedMark, 2);
+    mark = rootedMark;
+    heldBytes = 0;
+  }
+
+  public void end() {
+    running = false;
+    stack.truncate(0);
+    body.clear();
+    values = body.toInput();
+  }
+
+  /** Ends for the rest of a view, so that batches cost nothing here. */
+  public void abandon() {
+    end();
+    outdated = true;
+  }
+
+  /** Returns whether an object was made or a reference dropped since the last marking began. */
+  public boolean isOutdated() {
+    return outdated;
+  }
+
+  /** Takes an object, and all that it reaches, as live. Does nothing between markings. */
+  public void keep(long id) {
+    Cell cell = running && !Ids.isWellKnown(id) ? cells.find(id) : null;
+    if (cell != null && cell.mark() < rootedMark) {
+      cell.setGarbage(mark, cell.isDoubted());
+      marked++;
+      heldBytes += mark == rootedMark ? 0 : Cells.costBytes(cell.size());
+      push(id);
+    }
+    stepsLeft--;
+  }
+
+  /** Keeps all that a checked batch changes or stores. */
+  public void keepMentioned(Input changes) {
+    if (running) {
+      MentionedIds.read(changes, keep, created -> {});
+    }
+  }
+
+  /** Says that all which the roots reach is marked. What is marked from now on is only held. */
+  public void endOfRooted() {
+    mark = rootedMark + 1;
+  }
+
+  /** Keeps what a node holds. Reports those that are missing, or neither new nor rooted. */
+  public void keepHeld(long[] ids, LongConsumer unreachable) {
+    cells.withHeadersWarm(
+        ids,
+        id -> {
+          Cell cell = cells.find(id);
+          if (cell == null || cell.mark() != rootedMark) {
+            unreachable.accept(id);
+            keep(id);
+          }
+        });
+  }
+
+  /** Returns a count that rises whenever an object is found to be live. */
+  public long marked() {
+    return marked;
+  }
+
+  /** Returns the memory of the objects that were marked after {@link #endOfRooted}. */
+  public long heldBytes() {
+    return heldBytes;
+  }
+
+  /** Works for about this many lookups of an id. Returns whether nothing is left to follow. */
+  public boolean advance(int steps) {
+    for (stepsLeft = steps; stepsLeft > 0; ) {
+      if (values.hasRemaining()) {
+        readSomeValues();
+      } else if (stack.size() > 0) {
+        follow(pop());
+      } else if (lastRoot < NO_MORE_ROOTS) {
+        nextRoot();
+      } else {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns a walk that finds where the saved doubts differ from the marks. */
+  public CellWalk compareDoubts(LongConsumer toDoubt, LongConsumer toClear) {
+    return new CellWalk(
+        cells,
+        cell -> {
+          boolean garbage = cell.mark() < rootedMark && !Ids.isWellKnown(cell.id());
+          if (garbage != cell.isDoubted()) {
+            (garbage ? toDoubt : toClear).accept(cell.id());
+          }
+          return garbage != cell.isDoubted();
+        });
+  }
+
+  /** A new object need not be read: its batch has kept all that it refers to. */
+  public void added(Cell cell) {
+    cell.setGarbage(rootedMark, false);
+    outdated = true;
+    if (Ids.isWellKnown(cell.id())) {
+      wellKnown.add(cell.id());
+    }
+  }
+
+  public void beforeChange(Cell old, Rewrite rewrite) {
+    if (running) {
+      rewrite.droppedReferences(old, scratch, keep);
+    }
+    if (!outdated) {
+      rewrite.droppedReferences(old, scratch, id -> outdated = true);
+    }
+  }
+
+  public void clear() {
+    abandon();
+    wellKnown = new SortedIds();
+  }
+
+  private void nextRoot() {
+    long[] object = wellKnown.above(lastRoot, 1);
+    lastRoot = Math.min(maps.next(lastRoot), object.length == 0 ? NO_MORE_ROOTS : object[0]);
+    if (Ids.isWellKnown(lastRoot)) {
+      push(lastRoot);
+    }
+  }
+
+  private void follow(long top) {
+    if (top < 0) {
+      followBuckets(-top, pop());
+      return;
+    }
+    followBuckets(top, 0);
+    Cell cell = cells.find(top);
+    if (cell != null && holdsValues(cell)) {
+      body.clear();
+      cell.copy(0, cell.size(), body);
+      stepsLeft -= cell.size() / COPIED_BYTES_PER_STEP;
+      open(body.toInput());
+    }
+  }
+
+  /** The rest of the map goes beneath its page, so that the stack stays low. */
+  private void followBuckets(long map, long afterBucket) {
+    long[] buckets = maps.buckets(map, afterBucket, PAGE_BUCKETS);
+    if (buckets.length == PAGE_BUCKETS) {
+      push(buckets[PAGE_BUCKETS - 1]);
+      push(-map);
+    }
+    met.addElements(0, buckets);
+    keepMet();
+    stepsLeft--;
+  }
+
+  private boolean holdsValues(Cell cell) {
+    scratch.clear();
+    cell.copy(0, 1, scratch);
+    return Body.readWidth(scratch.toInput()) == Body.VALUES;
+  }
+
+  private void open(Input next) {
+    if (Body.readWidth(next) == Body.VALUES) {
+      Body.readLength(next);
+      values = next;
+    }
+    stepsLeft--;
+  }
+
+  /** A value that is no reference costs far less than a lookup. */
+  private void readSomeValues() {
+    for (int count = 0; count < 16 && values.hasRemaining(); count++) {
+      Values.skip(values, meet);
+    }
+    keepMet();
+    stepsLeft--;
+  }
+
+  /** Loads them together first, and their bodies too, since those are next on the stack. */
+  private void keepMet() {
+    if (!met.isEmpty()) {
+      cells.warm(met);
+      met.forEach(keep);
+      met.clear();
+    }
+  }
+
+  private void push(long entry) {
+    stack.putLong(stack.grow(Long.BYTES), entry);
+  }
+
+  private long pop() {
+    long top = stack.getLong(stack.size() - Long.BYTES);
+    stack.truncate(stack.size() - Long.BYTES);
+    return top;
+  }
+}

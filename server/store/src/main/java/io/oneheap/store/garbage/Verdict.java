@@ -1,0 +1,128 @@
+package io.oneheap.store.garbage;
+
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Invariants;
+import io.oneheap.store.memory.Cell;
+import io.oneheap.store.memory.CellWalk;
+import io.oneheap.store.memory.Cells;
+import io.oneheap.store.snapshot.Fate;
+import io.oneheap.store.snapshot.ObjectSnapshot;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.function.Consumer;
+import java.util.function.LongConsumer;
+
+/**
+ * Which objects are garbage, as saved. They are <i>doubted</i> a few at a time, which nobody can
+ * notice. One step then <i>condemns</i> all that are doubted: from there on they are gone for
+ * readers and batches, however long it takes to free them.
+ */
+public final class Verdict {
+  private final Cells cells;
+  private final ObjectSnapshot snapshot;
+  private final Consumer<Cell> remove;
+  private long doubted;
+  private boolean passed;
+  private boolean expected;
+
+  public Verdict(Cells cells, ObjectSnapshot snapshot, Consumer<Cell> remove) {
+    this.cells = cells;
+    this.snapshot = snapshot;
+    this.remove = remove;
+  }
+
+  /** Sets or clears the doubt on those of these objects that exist. */
+  public void doubt(long[] ids, boolean doubt) {
+    Invariants.check(!passed, "one verdict is carried out before the next is prepared");
+    cells.withHeadersWarm(
+        ids,
+        id -> {
+          Cell cell = cells.find(id);
+          if (cell != null && cell.isDoubted() != doubt) {
+            snapshot.preserve(cell);
+            cell.setEpoch(snapshot.epoch());
+            setDoubt(cell, doubt);
+          }
+        });
+  }
+
+  public boolean hasDoubts() {
+    return doubted > 0;
+  }
+
+  /**
+   * Says whether a verdict is on its way through the log. No copy of a doubted object is given out
+   * meanwhile, so none is followed when the verdict arrives. This changes no batch's result.
+   */
+  public void expect(boolean onItsWay) {
+    expected = onItsWay;
+  }
+
+  /** Condemns every doubted object. */
+  public void pass() {
+    passed = doubted > 0;
+    expected = false;
+  }
+
+  /** Returns whether condemned objects remain to be freed. */
+  public boolean isPassed() {
+    return passed;
+  }
+
+  /** Returns whether an object is condemned and not yet freed. */
+  public boolean condemns(long id) {
+    Cell cell = passed ? cells.find(id) : null;
+    return cell != null && cell.isDoubted();
+  }
+
+  /** Returns a walk that finds the condemned objects. */
+  public CellWalk findCondemned(LongConsumer found) {
+    return new CellWalk(
+        cells,
+        cell -> {
+          if (cell.isDoubted()) {
+            found.accept(cell.id());
+          }
+          return cell.isDoubted();
+        });
+  }
+
+  /** Frees those of these objects that are condemned, and returns them. */
+  public LongList free(long[] ids) {
+    LongList freed = new LongArrayList(ids.length);
+    cells.withHeadersWarm(
+        ids,
+        id -> {
+          Cell cell = cells.find(id);
+          if (passed && cell != null && cell.isDoubted()) {
+            remove.accept(cell);
+            freed.add(id);
+            passed = --doubted > 0;
+          }
+        });
+    return freed;
+  }
+
+  /** A hidden bucket reads as empty, with no error, so it is hidden only once that is saved. */
+  public boolean hides(Cell cell) {
+    return (passed || (expected && !Ids.isBucket(cell.id()))) && cell.isDoubted();
+  }
+
+  public void setDoubt(Cell cell, boolean doubt) {
+    if (cell.isDoubted() != doubt) {
+      cell.setGarbage(cell.mark(), doubt);
+      doubted += doubt ? 1 : -1;
+    }
+  }
+
+  public void restore(Cell cell, Fate fate) {
+    setDoubt(cell, fate != Fate.LIVE);
+    passed |= fate == Fate.CONDEMNED;
+  }
+
+  public void clear() {
+    doubted = 0;
+    passed = false;
+    expected = false;
+  }
+}

@@ -1,0 +1,196 @@
+package io.oneheap.store.memory;
+
+import io.oneheap.protocol.Limits;
+import io.oneheap.store.index.IdTable;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.LongConsumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives each object a cell, and finds it by id.
+ *
+ * <p>Each size class is one {@link Region} of equal cells with no gaps: the last cell moves into
+ * the place of one that is removed. So memory never fragments, and a cell only ever moves towards
+ * the start of its class, which {@code ObjectSnapshot} and {@link CellWalk} rely on.
+ */
+public final class Cells {
+  /** Multiples of 16 up to 256, then eight sizes for each doubling. */
+  private static final int[] CELL_BYTES =
+      IntStream.iterate(
+              32,
+              bytes -> bytes < Limits.OBJECT_BYTES * 5 / 4,
+              bytes -> bytes + Math.max(16, Integer.highestOneBit(bytes) / 8))
+          .toArray();
+
+  public static final int SIZE_CLASSES = CELL_BYTES.length;
+  private static final int CLASS_BITS = 8;
+
+  /** An entry of the id table at its average load. */
+  private static final int TABLE_BYTES = 32;
+
+  private static final int LINE_BYTES = 64;
+
+  /** Past this much of a cell, the processor foresees a sequential read by itself. */
+  private static final int MAX_WARMED_BYTES = 24 * LINE_BYTES;
+
+  /** What more cells than this brought into the cache could be gone before its use. */
+  private static final int MAX_WARMED_CELLS = 256;
+
+  private final Slabs slabs;
+  private final @Nullable Region[] regions = new Region[SIZE_CLASSES];
+  private final IdTable table = new IdTable();
+  private final long[] warming = new long[MAX_WARMED_CELLS];
+
+  /** Keeps the compiler from dropping the loads that {@link #warm} exists for. */
+  @SuppressWarnings("unused")
+  private long warmed;
+
+  private long count;
+  private long usedBytes;
+
+  public Cells(Slabs slabs) {
+    this.slabs = slabs;
+  }
+
+  /** Returns what an object with a body of this size adds to {@link #usedBytes}. */
+  public static int costBytes(int bodyBytes) {
+    return CELL_BYTES[sizeClass(bodyBytes)] + TABLE_BYTES;
+  }
+
+  private static int sizeClass(int bodyBytes) {
+    int found = Arrays.binarySearch(CELL_BYTES, Cell.HEADER_BYTES + bodyBytes);
+    return found >= 0 ? found : -found - 1;
+  }
+
+  public long count() {
+    return count;
+  }
+
+  public long usedBytes() {
+    return usedBytes;
+  }
+
+  public @Nullable Cell find(long id) {
+    long address = table.get(id);
+    return address == IdTable.ABSENT
+        ? null
+        : new Cell(region(classAt(address)), address >>> CLASS_BITS);
+  }
+
+  /**
+   * Brings objects into the processor's cache. Finding one takes two misses, the second of which
+   * waits for the first. Taking each step for all the objects in turn lets their misses overlap.
+   */
+  public void warm(LongList ids) {
+    warm(ids, MAX_WARMED_BYTES);
+  }
+
+  /** Passes on each id in turn, with its object's header in the processor's cache. */
+  public void withHeadersWarm(long[] ids, LongConsumer action) {
+    for (int from = 0; from < ids.length; from += MAX_WARMED_CELLS) {
+      LongList some =
+          LongArrayList.wrap(ids).subList(from, Math.min(ids.length, from + MAX_WARMED_CELLS));
+      warm(some, Cell.HEADER_BYTES);
+      some.forEach(action);
+    }
+  }
+
+  private void warm(LongList ids, int maxBytes) {
+    int wanted = Math.min(ids.size(), MAX_WARMED_CELLS);
+    long sum = 0;
+    for (int i = 0; i < wanted; i++) {
+      sum += table.warm(ids.getLong(i));
+    }
+    int found = 0;
+    for (int i = 0; i < wanted; i++) {
+      warming[found] = table.get(ids.getLong(i));
+      found += warming[found] == IdTable.ABSENT ? 0 : 1;
+    }
+    for (int i = 0; i < found; i++) {
+      sum += region(classAt(warming[i])).getLong(warming[i] >>> CLASS_BITS);
+    }
+    for (int i = 0; i < found; i++) {
+      int sizeClass = classAt(warming[i]);
+      int bytes = Math.min(CELL_BYTES[sizeClass], maxBytes);
+      sum += region(sizeClass).touch(warming[i] >>> CLASS_BITS, bytes, LINE_BYTES);
+    }
+    warmed = sum;
+  }
+
+  private static int classAt(long address) {
+    return (int) address & ((1 << CLASS_BITS) - 1);
+  }
+
+  /** Returns a cell whose body, stamp, type and epoch are yet to be written. */
+  public Cell add(long id, int bodyBytes) {
+    int sizeClass = sizeClass(bodyBytes);
+    if (regions[sizeClass] == null) {
+      regions[sizeClass] = new Region(slabs);
+    }
+    Cell cell = new Cell(region(sizeClass), region(sizeClass).grow(CELL_BYTES[sizeClass]));
+    cell.setId(id);
+    cell.setSize(bodyBytes);
+    cell.setGarbage(0, false);
+    record(cell, sizeClass);
+    count++;
+    usedBytes += costBytes(bodyBytes);
+    return cell;
+  }
+
+  /** Changes a body's size, keeping its first {@code keptBytes}. Returns where it now lies. */
+  public Cell resize(Cell cell, int bodyBytes, int keptBytes) {
+    Cell resized = cell;
+    if (cell.size() != bodyBytes && sizeClass(cell.size()) != sizeClass(bodyBytes)) {
+      resized = add(cell.id(), bodyBytes);
+      cell.copyTo(resized, keptBytes);
+      free(cell);
+    }
+    resized.setSize(bodyBytes);
+    return resized;
+  }
+
+  public void remove(Cell cell) {
+    table.remove(cell.id());
+    free(cell);
+  }
+
+  private void free(Cell cell) {
+    count--;
+    usedBytes -= costBytes(cell.size());
+    int sizeClass = sizeClass(cell.size());
+    Cell last = at(sizeClass, countIn(sizeClass) - 1);
+    if (last.start() != cell.start()) {
+      last.copyTo(cell, last.size());
+      record(cell, sizeClass);
+    }
+    cell.region().truncate(last.start());
+  }
+
+  public long countIn(int sizeClass) {
+    Region region = regions[sizeClass];
+    return region == null ? 0 : region.size() / CELL_BYTES[sizeClass];
+  }
+
+  public Cell at(int sizeClass, long index) {
+    return new Cell(region(sizeClass), index * CELL_BYTES[sizeClass]);
+  }
+
+  public void clear() {
+    Arrays.stream(regions).filter(Objects::nonNull).forEach(region -> region.truncate(0));
+    table.clear();
+    count = 0;
+    usedBytes = 0;
+  }
+
+  private Region region(int sizeClass) {
+    return Objects.requireNonNull(regions[sizeClass]);
+  }
+
+  private void record(Cell cell, int sizeClass) {
+    table.put(cell.id(), cell.start() << CLASS_BITS | sizeClass);
+  }
+}

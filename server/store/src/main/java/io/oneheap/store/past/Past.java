@@ -1,0 +1,179 @@
+package io.oneheap.store.past;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.store.memory.BodySource;
+import io.oneheap.store.memory.Cell;
+import io.oneheap.store.memory.Cells;
+import io.oneheap.store.memory.Slabs;
+import io.oneheap.store.memory.StoredVersion;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps the bytes that recent batches replaced, so that an object can be read as it was at an
+ * earlier stamp. Every server applies the same batches, so a mirror has the same past as the
+ * active.
+ */
+public final class Past {
+  private final Cells cells;
+  private final UndoRing ring;
+  private final Output note = new Output();
+
+  /** The stamp of the batch that is being applied, or was last; 0 before the first. */
+  private long stamp;
+
+  private long oldestRead = Long.MAX_VALUE;
+
+  public Past(Cells cells, Slabs slabs, long capacityBytes) {
+    this.cells = cells;
+    this.ring = new UndoRing(slabs, capacityBytes);
+    clear();
+  }
+
+  /** Returns whether every change since a stamp is known. None is, before the first batch. */
+  public boolean reachesBackTo(long moment) {
+    return ring.reachesBackTo(moment);
+  }
+
+  /**
+   * Returns an object as it was at a stamp that this reaches. It has stamp 0 if it was not there.
+   */
+  public StoredVersion read(long id, long moment) {
+    oldestRead = Math.min(oldestRead, moment);
+    Rewind rewind = new Rewind(cells.find(id));
+    ring.forEachSince(id, moment, rewind::undo);
+    return rewind.stamp == 0 || rewind.stamp > moment
+        ? new StoredVersion(0, 0, BodySource.emptyBody())
+        : new StoredVersion(rewind.stamp, rewind.type, new Input(rewind.body, 0, rewind.size));
+  }
+
+  /**
+   * Returns how many entries a map has gained since a stamp that this reaches, which may be less
+   * than none. It adds the buckets that have lost one to {@code shrunk}.
+   */
+  public long entriesGained(long map, long moment, LongSortedSet shrunk) {
+    long[] gained = {0};
+    ring.forEachSince(
+        keyOfMap(map),
+        moment,
+        change -> {
+          long bucket = change.readVar();
+          long gain = change.readSigned();
+          gained[0] += gain;
+          if (gain < 0) {
+            shrunk.add(bucket);
+          }
+        });
+    return gained[0];
+  }
+
+  /** Returns the oldest stamp that was read at since the last call, or the greatest number. */
+  public long takeOldestRead() {
+    long oldest = oldestRead;
+    oldestRead = Long.MAX_VALUE;
+    return oldest;
+  }
+
+  public void beginBatch(long next) {
+    if (stamp == 0) {
+      ring.restart(next - 1);
+    }
+    stamp = next;
+  }
+
+  /** Starts the note of a change to an object. A creation needs none. */
+  public void begin(Cell old) {
+    note.clear();
+    note.writeVar(old.stamp()).writeVar(old.type());
+  }
+
+  /** Notes that {@code newBytes} will stand for a range of the old body. Ranges come in order. */
+  public void replacing(Cell old, int offset, int oldBytes, int newBytes) {
+    note.writeVar(offset).writeVar(newBytes).writeVar(oldBytes);
+    old.copy(offset, oldBytes, note);
+  }
+
+  public void end(Cell old) {
+    ring.add(old.id(), stamp, note);
+  }
+
+  /** Notes all of a bucket that is about to go. Its id may come into use again. */
+  public void removing(Cell bucket) {
+    begin(bucket);
+    replacing(bucket, 0, bucket.size(), Integer.MAX_VALUE);
+    end(bucket);
+  }
+
+  /** Notes a change to a bucket, given the map of each entry before and after. */
+  public void entriesChanged(long bucket, LongList before, LongList after) {
+    if (!before.equals(after)) {
+      noteEntries(bucket, before, -1);
+      noteEntries(bucket, after, 1);
+    }
+  }
+
+  /** Forgets every change so far. */
+  public void clear() {
+    stamp = 0;
+    ring.restart(Long.MAX_VALUE);
+  }
+
+  private void noteEntries(long bucket, LongList maps, int gain) {
+    for (int i = 0; i < maps.size(); i++) {
+      note.clear();
+      ring.add(keyOfMap(maps.getLong(i)), stamp, note.writeVar(bucket).writeSigned(gain));
+    }
+  }
+
+  /** No id is negative, so a map's entries are noted apart from the map's own object. */
+  private static long keyOfMap(long map) {
+    return ~map;
+  }
+
+  /** A copy of an object, taken back one change at a time. */
+  private static final class Rewind {
+    byte[] body;
+    int size;
+    long stamp;
+    int type;
+
+    Rewind(@Nullable Cell now) {
+      Output copy = new Output();
+      if (now == null) {
+        Body.writeHeader(copy, Body.VALUES, 0);
+      } else {
+        now.copy(0, now.size(), copy);
+        stamp = now.stamp();
+        type = now.type();
+      }
+      body = copy.array();
+      size = copy.size();
+    }
+
+    void undo(Input change) {
+      stamp = change.readVar();
+      type = (int) change.readVar();
+      while (change.hasRemaining()) {
+        int offset = (int) change.readVar();
+        int newBytes = (int) Math.min(change.readVar(), size - offset);
+        int oldBytes = (int) change.readVar();
+        if (oldBytes != newBytes) {
+          resize(offset + newBytes, oldBytes - newBytes);
+        }
+        System.arraycopy(change.array(), change.skip(oldBytes), body, offset, oldBytes);
+      }
+    }
+
+    private void resize(int from, int growth) {
+      if (size + growth > body.length) {
+        body = Arrays.copyOf(body, size + growth + size / 2);
+      }
+      System.arraycopy(body, from, body, from + growth, size - from);
+      size += growth;
+    }
+  }
+}

@@ -1,0 +1,117 @@
+package io.oneheap.store.past;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.store.memory.Region;
+import io.oneheap.store.memory.Slabs;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.Consumer;
+
+/**
+ * The latest notes, each with a key and a stamp, in a bounded run of bytes that overwrites its
+ * oldest slab. A note points to the one before it whose key has the same hash, so adding one makes
+ * no Java object and forgetting one takes no work.
+ */
+final class UndoRing {
+  private static final int CHAINS = 1 << 16;
+  private static final int MAX_HEADER_BYTES = 40;
+  private static final int MIN_SLABS = 4;
+
+  private final Region region;
+  private final Output buffer = new Output();
+
+  /** For each hash, the position of its newest note, or 0. Positions only rise. */
+  private final long[] newest = new long[CHAINS];
+
+  /** For each slab, the stamp of the last note that started there. */
+  private final LongArrayList lastStamps = new LongArrayList();
+
+  private final long capacity;
+  private long start = 1;
+  private long end = 1;
+  private long forgottenThrough;
+
+  UndoRing(Slabs slabs, long capacityBytes) {
+    region = new Region(slabs);
+    capacity = Math.max(MIN_SLABS, capacityBytes / Slabs.BYTES) * Slabs.BYTES;
+  }
+
+  /** Returns whether every note with a later stamp is still here. */
+  boolean reachesBackTo(long stamp) {
+    return stamp >= forgottenThrough;
+  }
+
+  /** Forgets every note, and says that none is kept up to this stamp. */
+  void restart(long stamp) {
+    start = end;
+    forgottenThrough = stamp;
+    lastStamps.replaceAll((long old) -> 0);
+  }
+
+  /** Stamps must not fall. */
+  void add(long key, long stamp, Output note) {
+    if (note.size() + MAX_HEADER_BYTES > capacity - Slabs.BYTES) {
+      restart(stamp);
+      return;
+    }
+    int chain = chainOf(key);
+    buffer.clear();
+    buffer.writeVar(end - newest[chain]).writeFixed(key).writeVar(stamp).writeSized(note.toInput());
+    makeRoom(buffer.size());
+    newest[chain] = end;
+    lastStamps.set(slabAt(end), stamp);
+    int first = bytesBeforeWrap(end, buffer.size());
+    region.write(end % capacity, new Input(buffer.array(), 0, first));
+    region.write(0, new Input(buffer.array(), first, buffer.size() - first));
+    end += buffer.size();
+  }
+
+  /** Reports the key's notes that are later than a stamp, newest first. */
+  void forEachSince(long key, long stamp, Consumer<Input> action) {
+    for (long at = newest[chainOf(key)]; at >= start; ) {
+      Input header = read(at, (int) Math.min(MAX_HEADER_BYTES, end - at));
+      long previous = at - header.readVar();
+      long found = header.readFixed();
+      if (header.readVar() <= stamp) {
+        return;
+      } else if (found == key) {
+        int size = (int) header.readVar();
+        action.accept(read(at + header.position(), size));
+      }
+      at = previous;
+    }
+  }
+
+  private void makeRoom(int bytes) {
+    long wanted = Math.min(capacity, end + bytes);
+    if (region.size() < wanted) {
+      region.grow((int) (wanted - region.size()));
+      lastStamps.size(slabAt(wanted - 1) + 1);
+    }
+    while (end + bytes - (start - start % Slabs.BYTES) > capacity) {
+      forgottenThrough = Math.max(forgottenThrough, lastStamps.getLong(slabAt(start)));
+      start += Slabs.BYTES - start % Slabs.BYTES;
+    }
+  }
+
+  private Input read(long at, int bytes) {
+    int first = bytesBeforeWrap(at, bytes);
+    buffer.clear();
+    region.read(at % capacity, first, buffer);
+    region.read(0, bytes - first, buffer);
+    return buffer.toInput();
+  }
+
+  private int bytesBeforeWrap(long at, int bytes) {
+    return (int) Math.min(bytes, capacity - at % capacity);
+  }
+
+  private int slabAt(long position) {
+    return (int) (position % capacity / Slabs.BYTES);
+  }
+
+  private static int chainOf(long key) {
+    return (int) HashCommon.mix(key) & (CHAINS - 1);
+  }
+}

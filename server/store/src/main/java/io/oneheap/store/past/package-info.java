@@ -1,0 +1,5 @@
+/** Recent earlier versions of objects, for reads at a moment. */
+@NullMarked
+package io.oneheap.store.past;
+
+import org.jspecify.annotations.NullMarked;

@@ -1,0 +1,146 @@
+package io.oneheap.store.snapshot;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Invariants;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Output;
+import io.oneheap.store.memory.Cell;
+import io.oneheap.store.memory.Cells;
+import io.oneheap.store.memory.Region;
+import io.oneheap.store.memory.Slabs;
+import io.oneheap.store.memory.StoredVersion;
+
+/**
+ * Writes out the objects of one moment, a chunk at a time, while batches go on changing them.
+ *
+ * <p>Each snapshot has a new epoch, and owes every cell that carries an older one. A cell that is
+ * about to change is first copied to the backlog. The cursor takes the rest, from the end of each
+ * size class to its start, which is the only way that cells move, so none can slip behind it.
+ *
+ * <p>A chunk is a format version, then for each object its id, stamp, type, fate and sized body.
+ */
+public final class ObjectSnapshot {
+  private static final int FORMAT_VERSION = 2;
+  private static final Fate[] FATES = Fate.values();
+
+  /** Requests wait while a chunk is made, which at this size takes about 50 µs. */
+  private static final int CHUNK_BYTES = 128 << 10;
+
+  /** Bounds a chunk's time when the cursor meets only cells that are not owed. */
+  private static final int CHUNK_CELLS = 1 << 12;
+
+  private final Cells cells;
+
+  /** A stack of cells, each followed by its start. */
+  private final Region backlog;
+
+  private boolean running;
+  private Fate fateOfDoubted = Fate.DOUBTED;
+  private int epoch;
+  private int sizeClass;
+  private long cellsAhead;
+
+  /** Hears each object of a chunk. */
+  public interface Reader {
+    void object(long id, StoredVersion version, Fate fate);
+  }
+
+  public ObjectSnapshot(Cells cells, Slabs slabs) {
+    this.cells = cells;
+    this.backlog = new Region(slabs);
+  }
+
+  public int epoch() {
+    return epoch;
+  }
+
+  public long backlogBytes() {
+    return backlog.size();
+  }
+
+  public void begin(boolean condemned) {
+    abandon();
+    fateOfDoubted = condemned ? Fate.CONDEMNED : Fate.DOUBTED;
+    running = true;
+    epoch++;
+    sizeClass = 0;
+    cellsAhead = Long.MAX_VALUE;
+  }
+
+  public void abandon() {
+    running = false;
+    backlog.truncate(0);
+  }
+
+  /** Must be called before a cell is changed or removed. */
+  public void preserve(Cell cell) {
+    if (running && cell.epoch() != epoch) {
+      int alignedBytes = (Cell.HEADER_BYTES + cell.size() + Long.BYTES - 1) & -Long.BYTES;
+      long start = backlog.grow(alignedBytes + Long.BYTES);
+      cell.copyTo(new Cell(backlog, start), cell.size());
+      backlog.putLong(start + alignedBytes, start);
+    }
+  }
+
+  public boolean nextChunk(Output out) {
+    Invariants.check(running, "a chunk belongs to a snapshot that has begun");
+    int end = out.size() + CHUNK_BYTES;
+    out.writeVar(FORMAT_VERSION);
+    for (int visits = 0; running && visits < CHUNK_CELLS && out.size() < end; visits++) {
+      if (backlog.size() > 0) {
+        long start = backlog.getLong(backlog.size() - Long.BYTES);
+        write(new Cell(backlog, start), out);
+        backlog.truncate(start);
+      } else {
+        advance(out);
+      }
+    }
+    return running;
+  }
+
+  private void advance(Output out) {
+    cellsAhead = Math.min(cellsAhead, cells.countIn(sizeClass));
+    if (cellsAhead == 0) {
+      sizeClass++;
+      cellsAhead = Long.MAX_VALUE;
+      running = sizeClass < Cells.SIZE_CLASSES;
+      return;
+    }
+    cellsAhead--;
+    Cell cell = cells.at(sizeClass, cellsAhead);
+    if (cell.epoch() != epoch) {
+      cell.setEpoch(epoch);
+      write(cell, out);
+    }
+  }
+
+  private void write(Cell cell, Output out) {
+    out.writeVar(cell.id()).writeVar(cell.stamp()).writeVar(cell.type());
+    out.writeChoice(cell.isDoubted() ? fateOfDoubted : Fate.LIVE).writeVar(cell.size());
+    cell.copy(0, cell.size(), out);
+  }
+
+  public static void read(Input chunk, Reader reader) {
+    long format = chunk.readVar();
+    if (format != FORMAT_VERSION) {
+      throw new MalformedException(
+          "the snapshot has format " + format + " and this server reads " + FORMAT_VERSION);
+    }
+    while (chunk.hasRemaining()) {
+      long id = Ids.read(chunk);
+      long stamp = chunk.readVar();
+      int type = chunk.readInt(Integer.MAX_VALUE);
+      Fate fate = chunk.readChoice(FATES);
+      Input body = chunk.readSized();
+      if (body.remaining() > Limits.OBJECT_BYTES
+          || (Ids.isBucket(id) && Body.readWidth(body.duplicate()) != Body.VALUES)) {
+        throw new MalformedException("object " + id + " has an impossible body");
+      }
+      Body.skip(body.duplicate(), ref -> {});
+      reader.object(id, new StoredVersion(stamp, type, body), fate);
+    }
+  }
+}
