@@ -1,6 +1,7 @@
 package io.oneheap.agent;
 
 import io.oneheap.HeapSetupException;
+import io.oneheap.runtime.Boot;
 import io.oneheap.runtime.Installation;
 import io.oneheap.runtime.Packages;
 import java.io.IOException;
@@ -27,10 +28,10 @@ public final class Agent {
       inBackground(weaver::warmUp, "oneheap-warm-up");
       Lookup insider = insider(instrumentation);
       Retransformer retransformer = new Retransformer(instrumentation);
-      Installation installation = Installation.install(packages, insider, retransformer);
+      Installation installation = Boot.install(packages, insider, retransformer);
       Bridge.define();
       Definitions.connect();
-      installation.leaveAtExit();
+      Boot.leaveAtExit();
       retransformer.start(new Transformer(installation, instrumentation, weaver));
     } catch (HeapSetupException e) {
       // An exception from here would bury the message under the JVM's own crash report.

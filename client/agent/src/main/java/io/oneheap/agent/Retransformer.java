@@ -8,6 +8,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.runtime.EnumHashes;
 import io.oneheap.runtime.JdkInternals;
 import io.oneheap.runtime.Rewriter;
+import io.oneheap.runtime.SharedSorts;
 import io.oneheap.runtime.Showing;
 import io.oneheap.runtime.Unwoven;
 import io.oneheap.runtime.atomics.Diversion;
@@ -163,7 +164,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
         keepers.add(Class.forName(name.replace('/', '.')));
       }
       change(keepers, classFile -> rewrite(classFile, KeeperWeaver::weave));
-      Class<?> constant = Class.forName(Rewriter.class.getPackageName() + ".SharedSorts");
+      Class<?> constant = Class.forName(SharedSorts.class.getName());
       changed.remove(constant);
       change(List.of(constant), classFile -> rewrite(classFile, node -> setMask(node, mask)));
       sorts = mask;

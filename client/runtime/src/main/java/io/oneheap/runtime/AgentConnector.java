@@ -6,6 +6,6 @@ import io.oneheap.Heap;
 public final class AgentConnector implements Heap.Connector {
   @Override
   public Heap connect() {
-    return Installation.get().connect();
+    return Boot.connect();
   }
 }

@@ -97,7 +97,7 @@ public final class ArrayCalls {
 
   /** Precedes a native call, which would find a shared object's real fields dead too. */
   public static void giveToNative(@Nullable Object value, String callee) {
-    if (value instanceof Shareable && Kinds.of(value.getClass()) instanceof Layout) {
+    if (value instanceof Shareable && Kinds.of(value.getClass()) instanceof KindWithFields) {
       Unwoven.refuse(value, "the native method " + callee + ". Pass an unshared copy");
     }
     giveAway(value, callee);

@@ -11,6 +11,14 @@ import org.jspecify.annotations.Nullable;
 record ArrayKind(Class<?> type, String label) implements Kind {
   private static final int HEADER_BYTES = 16;
 
+  /** Finds the kind of any array. */
+  static final class Finder implements Catalog {
+    @Override
+    public @Nullable Kind kindOf(Class<?> type) {
+      return type.isArray() ? new ArrayKind(type) : null;
+    }
+  }
+
   ArrayKind(Class<?> type) {
     this(type, "an element of " + type.getTypeName());
   }

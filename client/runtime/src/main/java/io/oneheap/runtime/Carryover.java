@@ -101,7 +101,7 @@ final class Carryover {
     HeldMonitors.forEachAwaited(awaited::add);
     everLocked.stream()
         .filter(awaited::contains)
-        .forEach(monitor -> Monitors.inBackground(() -> EarlyWaits.wakeAll(monitor)));
+        .forEach(monitor -> Background.start(() -> wakeAll(monitor)));
   }
 
   private void giveTo(HeldMonitors thread) {
@@ -142,6 +142,12 @@ final class Carryover {
       Shared.node().releaseSpent(holder, handle); // Each thread's pass has told it the outcome.
     } else {
       Shared.node().release(holder, handle);
+    }
+  }
+
+  static void wakeAll(Object object) {
+    synchronized (object) {
+      object.notifyAll();
     }
   }
 }

@@ -25,4 +25,9 @@ public interface Catalog {
   default @Nullable String remedyFor(Class<?> type) {
     return null;
   }
+
+  /** Returns why a class that is in the family cannot be shared. No other family is then asked. */
+  default @Nullable String flawOf(Class<?> type) {
+    return null;
+  }
 }

@@ -18,22 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class ConnectedHeap implements Heap {
   private final Node node;
   private final BucketTable roots;
-  private final TypeTable types;
 
   ConnectedHeap(Node node) {
     this.node = node;
     this.roots = new BucketTable(node, node.handle(Ids.ROOTS));
-    this.types = new TypeTable(node);
-    node.serveCalls(Delegation::serve);
-    TaskHooks.connect(node.tasks());
-  }
-
-  Node node() {
-    return node;
-  }
-
-  TypeTable types() {
-    return types;
   }
 
   @Override

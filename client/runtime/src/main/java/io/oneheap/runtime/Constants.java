@@ -71,7 +71,7 @@ public final class Constants implements ValueKind, Catalog {
     if (!Modifier.isStatic(field.getModifiers()) || !Modifier.isFinal(field.getModifiers())) {
       return false;
     } else if (field.getType() == Object.class) {
-      return Layout.isContainer(declarer);
+      return WovenFields.isContainer(declarer);
     }
     return field.getType() == declarer
         && Arrays.stream(declarer.getDeclaredMethods())

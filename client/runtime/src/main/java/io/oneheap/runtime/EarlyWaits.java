@@ -36,7 +36,7 @@ final class EarlyWaits {
     Waiters waiters = Waiters.onMonitor(handle);
     Handle generation = waiters.join();
     held.leave(carryover);
-    Thread watcher = Monitors.inBackground(() -> watch(object, waiters, generation, limitNanos));
+    Thread watcher = Background.start(() -> watch(object, waiters, generation, limitNanos));
     try {
       object.wait();
     } finally {
@@ -49,17 +49,11 @@ final class EarlyWaits {
   private static void watch(Object object, Waiters waiters, Handle generation, long limitNanos) {
     try {
       waiters.sleep(generation, limitNanos);
-      wakeAll(object);
+      Carryover.wakeAll(object);
     } catch (HeapException e) {
-      wakeAll(object); // The waiter meets the same failure when it takes the lock again.
+      Carryover.wakeAll(object); // The waiter meets the same failure when it takes the lock again.
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt(); // The waiter has woken by itself.
-    }
-  }
-
-  static void wakeAll(Object object) {
-    synchronized (object) {
-      object.notifyAll();
     }
   }
 }

@@ -78,8 +78,8 @@ final class Graph {
     for (int i = 0; i < members.size(); i++) {
       Member member = members.get(i);
       try {
-        if (member.kind instanceof Layout layout) {
-          KeptHashes.requireStable(member.instance, layout);
+        if (member.kind instanceof KindWithFields withFields) {
+          withFields.requireStableHashes(member.instance);
         }
         member.contents = member.kind.contents(member.instance);
       } catch (UnshareableException e) {
@@ -188,8 +188,8 @@ final class Graph {
   private UnshareableException refusal(
       Object value, @Nullable Member referrer, int index, @Nullable String reason) {
     String field =
-        referrer != null && referrer.kind instanceof Layout layout
-            ? " in the field " + layout.label(index)
+        referrer != null && referrer.kind instanceof KindWithFields withFields
+            ? " in the field " + withFields.label(index)
             : "";
     return new UnshareableException(
         "Cannot share the %s%s (path: %s). %s Nothing was stored."

@@ -37,20 +37,13 @@ final class Hashes {
       new ClassValue<>() {
         @Override
         protected Basis computeValue(Class<?> type) {
-          return isByIdentity(type) ? new Basis(true, Set.of()) : basisIn(OwnCode.of(type));
+          return OwnCode.hashesByIdentity(type)
+              ? new Basis(true, Set.of())
+              : basisIn(OwnCode.of(type));
         }
       };
 
   private Hashes() {}
-
-  /** Tells whether a class has {@link Object}'s {@code hashCode}. */
-  static boolean isByIdentity(Class<?> type) {
-    try {
-      return type.getMethod("hashCode").getDeclaringClass() == Object.class;
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError(type + " has no hashCode method", e);
-    }
-  }
 
   /**
    * Returns the class of a part whose hash differs between JVMs, or null if there is none. An array

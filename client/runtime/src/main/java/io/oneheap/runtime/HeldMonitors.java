@@ -2,7 +2,6 @@ package io.oneheap.runtime;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.Handle;
-import io.oneheap.runtime.coordination.Handover;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -167,7 +166,7 @@ final class HeldMonitors {
   /** Gives this thread's strand a write lock, if a proxy holds one on its behalf. */
   boolean startWriting() {
     if (proxies().isEmpty()) {
-      return Handover.startWriting();
+      return Passes.askIssuers();
     }
     takePass();
     return true;
@@ -181,7 +180,7 @@ final class HeldMonitors {
 
   private Handle takePass() {
     if (pass == null) {
-      Handle taken = Monitors.takePass();
+      Handle taken = Passes.take();
       try { // A pass from after an expiry would let writes out under a lock that is lost.
         proxies().forEach(Carryover::requireHeld);
       } catch (HeapException e) {

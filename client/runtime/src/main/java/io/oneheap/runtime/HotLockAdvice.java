@@ -7,7 +7,6 @@ import io.oneheap.node.Node;
 /** Tells the user which plain lock keeps moving between nodes, and where it is taken. */
 final class HotLockAdvice {
   private static final System.Logger LOG = System.getLogger(Delegated.class.getName());
-  private static final String OWN_CODE = HotLockAdvice.class.getPackageName();
 
   private HotLockAdvice() {}
 
@@ -15,7 +14,11 @@ final class HotLockAdvice {
   static void give(Node node, Object monitor) {
     String site =
         StackWalker.getInstance()
-            .walk(frames -> frames.filter(f -> !f.getClassName().startsWith(OWN_CODE)).findFirst())
+            .walk(
+                frames ->
+                    frames
+                        .filter(f -> !f.getClassName().startsWith(Packages.RUNTIME_PREFIX))
+                        .findFirst())
             .map(HotLockAdvice::describe)
             .orElse("an unknown place");
     String lock = monitor.getClass().getName() + HotLocks.AT + site;

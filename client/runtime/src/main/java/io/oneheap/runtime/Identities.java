@@ -3,14 +3,17 @@ package io.oneheap.runtime;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Slots;
-import io.oneheap.runtime.atomics.AtomicCatalog;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.BitSet;
 import java.util.EnumSet;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
+import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +27,7 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Lookups take no lock. Changes lock the class, and never alter a chain that a reader may be on.
  */
-final class Identities {
+public final class Identities {
   private static final long SWEEP_MILLIS = 1000;
 
   private static final AtomicInteger SIZE = new AtomicInteger();
@@ -96,10 +99,19 @@ final class Identities {
     boolean possible =
         anyPlainObjects
             && (type == Object.class
-                || AtomicCatalog.covers(type)
+                || isAtomic(type)
                 || object instanceof EnumSet
                 || type == BitSet.class);
     return possible ? lookUp(object) : null;
+  }
+
+  /** Tells quickly whether a class is one of the atomics that can be shared. */
+  public static boolean isAtomic(Class<?> type) {
+    return type == AtomicInteger.class
+        || type == AtomicLong.class
+        || type == AtomicBoolean.class
+        || type == AtomicReference.class
+        || type == LongAdder.class;
   }
 
   /** Returns null for anything but a shared array. */

@@ -2,41 +2,43 @@ package io.oneheap.runtime;
 
 import io.oneheap.HeapSetupException;
 import io.oneheap.UnshareableException;
-import io.oneheap.node.Node;
-import io.oneheap.node.NodeSettings;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** What the agent has set up in this JVM and, once the program connects, its node. Thread-safe. */
+/** What the agent has set up in this JVM. Thread-safe. */
 public final class Installation {
   private static volatile @Nullable Installation installed;
 
   private final Packages packages;
   private final Lookup insider;
   private final Rewriter rewriter;
+  private final Supplier<List<Catalog>> catalogs;
   private final Set<ClassLoader> loaders =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
-  private volatile @Nullable ConnectedHeap heap;
 
-  private Installation(Packages packages, Lookup insider, Rewriter rewriter) {
+  private Installation(
+      Packages packages, Lookup insider, Rewriter rewriter, Supplier<List<Catalog>> catalogs) {
     this.packages = packages;
     this.insider = insider;
     this.rewriter = rewriter;
+    this.catalogs = catalogs;
     loaders.add(Installation.class.getClassLoader());
   }
 
   /** Takes a lookup that can reach {@link JdkInternals the JDK's internals}. */
-  public static Installation install(Packages packages, Lookup insider, Rewriter rewriter) {
+  public static Installation install(
+      Packages packages, Lookup insider, Rewriter rewriter, Supplier<List<Catalog>> catalogs) {
     if (installed != null) {
       throw new HeapSetupException(
           "The OneHeap agent is loaded twice. Give -javaagent once, with all the packages.");
     }
-    Installation installation = new Installation(packages, insider, rewriter);
+    Installation installation = new Installation(packages, insider, rewriter, catalogs);
     installed = installation;
     return installation;
   }
@@ -49,11 +51,6 @@ public final class Installation {
     return installation;
   }
 
-  static boolean isConnected() {
-    Installation installation = installed;
-    return installation != null && installation.heap != null;
-  }
-
   public Packages packages() {
     return packages;
   }
@@ -63,44 +60,17 @@ public final class Installation {
     loaders.add(loader);
   }
 
-  /** Has the node leave the heap at exit, once the application's hooks have finished with it. */
-  public void leaveAtExit() {
-    JdkInternals.runAfterShutdownHooks(
-        () -> {
-          ConnectedHeap joined = heap;
-          if (joined != null) {
-            joined.node().close();
-          }
-        });
-  }
-
   public Rewriter rewriter() {
     return rewriter;
   }
 
+  /** Returns the families of kinds, in the order in which to ask them. */
+  List<Catalog> catalogs() {
+    return catalogs.get();
+  }
+
   Lookup insider() {
     return insider;
-  }
-
-  synchronized ConnectedHeap connect() {
-    ConnectedHeap joined = heap;
-    if (joined == null) {
-      Node node = Node.connect(NodeSettings.load());
-      node.names(new HeapNames());
-      joined = new ConnectedHeap(node);
-      CallMoments.start(node);
-      heap = joined;
-      Identities.startSweeping(node);
-    }
-    return joined;
-  }
-
-  ConnectedHeap heap() {
-    ConnectedHeap joined = heap;
-    if (joined == null) {
-      throw new HeapSetupException("This JVM has not joined a heap. Call Heap.connect() first.");
-    }
-    return joined;
   }
 
   /** Reads the files afresh, since a container may have deployed more. */

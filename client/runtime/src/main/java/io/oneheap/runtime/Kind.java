@@ -47,13 +47,13 @@ public interface Kind {
    */
   default void shared(Object instance, Handle handle, @Nullable Object[] values) {}
 
-  /** Tells whether the image leaves out contents, for {@link #saveRemainder} to save. */
-  default boolean hasRemainder() {
+  /** Tells whether the image leaves out contents, for {@link #savePendingEntries} to save. */
+  default boolean hasPendingEntries() {
     return false;
   }
 
   /** Saves what the image left out, in batches of its own. If it throws, it is called again. */
-  default void saveRemainder(Object instance) {}
+  default void savePendingEntries(Object instance) {}
 
   /** Returns an empty instance for an object from elsewhere. The caller gives it its handle. */
   Object newShell(Slots version);

@@ -1,9 +1,6 @@
 package io.oneheap.runtime;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.runtime.atomics.AtomicCatalog;
-import io.oneheap.runtime.collections.CollectionCatalog;
-import io.oneheap.runtime.coordination.CoordinationCatalog;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -18,15 +15,7 @@ import org.jspecify.annotations.Nullable;
  * woven and built-in classes.
  */
 final class Kinds {
-  private static final List<Catalog> CATALOGS =
-      List.of(
-          new JdkValues(),
-          Constants.KIND,
-          new KotlinValues(),
-          new CoordinationCatalog(),
-          new CollectionCatalog(),
-          new AtomicCatalog(),
-          new LambdaKind.Finder());
+  private static final List<Catalog> CATALOGS = Installation.get().catalogs();
 
   private static final Map<String, Integer> TYPES_BY_NAME = new ConcurrentHashMap<>();
   private static final Map<Integer, Object> KINDS_BY_TYPE = new ConcurrentHashMap<>();
@@ -85,11 +74,18 @@ final class Kinds {
 
   /** Returns a kind's type. The first call for a kind may wait for the heap. */
   static int typeOf(Kind kind) {
-    return kind instanceof Layout layout ? layout.register() : typeNamed(kind.name());
+    return kind instanceof KindWithFields withFields
+        ? withFields.register()
+        : typeNamed(kind.name());
   }
 
   static int typeOf(ValueKind kind) {
     return typeNamed(kind.name());
+  }
+
+  /** Keeps a type for the kind that registered it, whichever class its name would load. */
+  static void registered(int type, KindWithFields kind) {
+    KINDS_BY_TYPE.putIfAbsent(type, kind);
   }
 
   static String heapNameOf(Class<?> type) {
@@ -109,8 +105,7 @@ final class Kinds {
     Integer type = TYPES_BY_NAME.get(name);
     if (type == null) {
       type =
-          Installation.get()
-              .heap()
+          JoinedHeap.get()
               .types()
               .register(Installation.get().renames().ofType(name), List.of())
               .type();
@@ -122,12 +117,9 @@ final class Kinds {
   private static Object ofType(int type) {
     Object kind = KINDS_BY_TYPE.get(type);
     if (kind == null) {
-      kind = FieldAccess.findLayout(type);
-      if (kind == null) {
-        kind = named(Installation.get().heap().types().nameOf(type));
-      }
-      if (kind instanceof Layout layout) {
-        layout.register();
+      kind = named(JoinedHeap.get().types().nameOf(type));
+      if (kind instanceof KindWithFields withFields) {
+        withFields.register();
       }
       KINDS_BY_TYPE.put(type, kind);
     }
@@ -162,17 +154,16 @@ final class Kinds {
   }
 
   private static Object classify(Class<?> type) {
-    if (type.isArray()) {
-      return new ArrayKind(type);
-    } else if (type == Object.class) {
+    if (type == Object.class) {
       return new PlainObjectKind();
     } else if (Enum.class.isAssignableFrom(type)) {
       Class<?> declared = type.isEnum() ? type : type.getSuperclass();
       boolean allowed = declared.isEnum() && (isJdk(declared) || isNamed(declared));
       return allowed ? EnumKind.of(declared) : new Refusal(whyNot(type));
-    } else if (isNamed(type) && type.isAnnotationPresent(Woven.class)) {
-      String flaw = Layout.flawOf(type);
-      return flaw == null ? new Layout(type) : new Refusal(flaw);
+    }
+    String flaw = firstAnswer(each -> each.flawOf(type));
+    if (flaw != null) {
+      return new Refusal(flaw);
     }
     Object kind = builtIn(each -> each.kindOf(type), each -> each.valueKindOf(type));
     return kind != null ? kind : new Refusal(whyNot(type));
@@ -204,7 +195,7 @@ final class Kinds {
   }
 
   private static boolean isNamed(Class<?> type) {
-    return Installation.get().packages().contain(type.getName().replace('.', '/'));
+    return Installation.get().packages().contain(type);
   }
 
   private static @Nullable Object builtIn(

@@ -70,7 +70,7 @@ public record LambdaKind(String name, Method maker) implements ValueKind {
   }
 
   private static boolean isNamed(Class<?> type) {
-    return Installation.get().packages().contain(type.getName().replace('.', '/'));
+    return Installation.get().packages().contain(type);
   }
 
   private static String nameOf(Class<?> top, Method maker) {

@@ -16,10 +16,8 @@ import java.util.AbstractMap;
 import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -31,9 +29,9 @@ import org.jspecify.annotations.Nullable;
  * <p>Libraries build map entries on {@link SimpleImmutableEntry}. Its two fields come last, and the
  * real ones stay filled, since the JDK reads them. They never change.
  */
-final class Layout implements Kind {
+final class Layout implements KindWithFields {
   /** The fields of these cache views, or count changes for this node's iterators. */
-  private static final Set<Class<?>> JDK_BASES =
+  static final Set<Class<?>> JDK_BASES =
       Set.of(AbstractMap.class, AbstractList.class, SimpleImmutableEntry.class);
 
   private static final class EntryFields {
@@ -60,11 +58,11 @@ final class Layout implements Kind {
     this.javaClass = javaClass;
     List<Field> all = new ArrayList<>();
     for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
-      all.addAll(0, declaredSharedFields(each));
+      all.addAll(0, WovenFields.declaredIn(each));
     }
     all.forEach(field -> field.setAccessible(true));
     wovenFields = all.size();
-    isContainer = isContainer(javaClass);
+    isContainer = WovenFields.isContainer(javaClass);
     if (SimpleImmutableEntry.class.isAssignableFrom(javaClass)) {
       Arrays.stream(SimpleImmutableEntry.class.getDeclaredFields())
           .filter(field -> EntryFields.NAMES.contains(field.getName()))
@@ -86,81 +84,12 @@ final class Layout implements Kind {
     return (Layout) Kinds.kindOf(handle.type());
   }
 
-  /** Returns why a woven class cannot be shared, or null if it can. */
-  static @Nullable String flawOf(Class<?> javaClass) {
-    for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
-      if (JDK_BASES.contains(each)) {
-        break;
-      }
-      List<Field> shared = declaredSharedFields(each);
-      boolean woven = each.isAnnotationPresent(Woven.class);
-      for (Field field : each.getDeclaredFields()) {
-        int modifiers = field.getModifiers();
-        if (Modifier.isStatic(modifiers) || (woven && Modifier.isTransient(modifiers))) {
-          continue;
-        }
-        String label = each.getName() + "." + field.getName();
-        if (!shared.contains(field)) {
-          return "It has the field "
-              + label
-              + ", which the agent has not woven. Add that class's package to the agent's"
-              + " packages= option or, for a JDK class, keep one in a field instead of extending it.";
-        }
-      }
-      String locking = woven ? null : synchronizedMethodOf(each);
-      if (locking != null) {
-        return "It inherits the synchronized method "
-            + locking
-            + ", which would lock only this node's instance. Add that class's package to the"
-            + " agent's packages= option or, for a JDK class, do not extend it.";
-      }
-    }
-    return null;
-  }
-
-  /** Tells whether a class is a collection, or shares a transient array as they do. */
-  static boolean isContainer(Class<?> type) {
-    for (Class<?> each = type; each != null; each = each.getSuperclass()) {
-      if (declaredSharedFields(each).stream()
-          .anyMatch(
-              field -> Modifier.isTransient(field.getModifiers()) && field.getType().isArray())) {
-        return true;
-      }
-    }
-    return Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type);
-  }
-
   boolean isContainer() {
     return isContainer;
   }
 
-  private static @Nullable String synchronizedMethodOf(Class<?> declarer) {
-    return Arrays.stream(declarer.getDeclaredMethods())
-        .filter(
-            method ->
-                Modifier.isSynchronized(method.getModifiers())
-                    && !Modifier.isStatic(method.getModifiers()))
-        .map(method -> declarer.getName() + "." + method.getName())
-        .findFirst()
-        .orElse(null);
-  }
-
-  /** Returns a field's number, or -1 if it never lives in a slot. */
-  static int numberOf(Field field) {
-    Woven woven = field.getDeclaringClass().getAnnotation(Woven.class);
-    int index = woven == null ? -1 : Arrays.asList(woven.fields()).indexOf(field.getName());
-    return woven == null || index < 0 ? -1 : woven.firstNumber() + index;
-  }
-
-  private static List<Field> declaredSharedFields(Class<?> declarer) {
-    return Arrays.stream(declarer.getDeclaredFields())
-        .filter(field -> numberOf(field) >= 0)
-        .sorted((a, b) -> numberOf(a) - numberOf(b))
-        .toList();
-  }
-
-  /** Returns the type, after adding to the type table whatever it lacks of this class. */
-  int register() {
+  @Override
+  public int register() {
     if (type == 0) {
       Renames renames = Installation.get().renames();
       Set<String> taken = new HashSet<>();
@@ -175,9 +104,10 @@ final class Layout implements Kind {
             new TypeTable.Field(prefix + name, renames.ofType(field.getType().getTypeName())));
       }
       TypeTable.Registration known =
-          Installation.get().heap().types().register(renames.ofType(name()), wanted);
+          JoinedHeap.get().types().register(renames.ofType(name()), wanted);
       Arrays.setAll(slots, known.slots()::get);
       FieldAccess.addLayout(known.type(), this);
+      Kinds.registered(known.type(), this);
       type = known.type();
     }
     return type;
@@ -211,7 +141,13 @@ final class Layout implements Kind {
     return Arrays.stream(fields).anyMatch(field -> JdkInternals.offsetOf(field) == offset);
   }
 
-  String label(int number) {
+  @Override
+  public void requireStableHashes(Object instance) {
+    KeptHashes.requireStable(instance, this);
+  }
+
+  @Override
+  public String label(int number) {
     return labels[number];
   }
 
@@ -355,7 +291,7 @@ final class Layout implements Kind {
         each = each.getSuperclass()) {
       for (Field field : each.getDeclaredFields()) {
         if (Modifier.isTransient(field.getModifiers())
-            && numberOf(field) < 0
+            && WovenFields.numberOf(field) < 0
             && !field.isSynthetic()
             && !Modifier.isStatic(field.getModifiers())) {
           field.setAccessible(true);

@@ -75,7 +75,7 @@ public final class Lookups {
 
   /** Notes that a field has a {@link VarHandle}, an updater or an offset. */
   public static synchronized void reachDirectly(Field field) {
-    if (Layout.numberOf(field) < 0) {
+    if (WovenFields.numberOf(field) < 0) {
       return;
     }
     if (FieldAccess.layouts().anyMatch(layout -> layout.hasShared(field))) {
@@ -112,7 +112,7 @@ public final class Lookups {
 
   private static MethodHandle getter(MethodHandle real, Field field)
       throws ReflectiveOperationException {
-    if (Layout.numberOf(field) < 0) {
+    if (WovenFields.numberOf(field) < 0) {
       return ReflectiveAccess.isHandleField(field) ? MethodHandles.empty(real.type()) : real;
     }
     Class<?> type = field.getType();
@@ -130,7 +130,7 @@ public final class Lookups {
 
   private static MethodHandle setter(MethodHandle real, Field field)
       throws ReflectiveOperationException {
-    if (Layout.numberOf(field) < 0) {
+    if (WovenFields.numberOf(field) < 0) {
       return ReflectiveAccess.isHandleField(field) ? MethodHandles.empty(real.type()) : real;
     }
     MethodHandle setter = accessor(field, Woven.SETTER_PREFIX, real);

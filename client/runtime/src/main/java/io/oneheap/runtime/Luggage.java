@@ -94,7 +94,7 @@ final class Luggage {
     Layout layout = (Layout) Kinds.kindOf((Integer) requireNonNull(parts.get(0)));
     Record copy = (Record) layout.newInstance();
     for (Field field : copy.getClass().getDeclaredFields()) {
-      int number = Layout.numberOf(field);
+      int number = WovenFields.numberOf(field);
       for (int i = 1; number >= 0 && i < parts.size(); i += 2) {
         if (Integer.valueOf(layout.slot(number)).equals(parts.get(i))) {
           JdkInternals.set(copy, field, unpack(parts.get(i + 1)));

@@ -3,7 +3,6 @@ package io.oneheap.runtime;
 import io.oneheap.node.Carriers;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
-import io.oneheap.node.Slots;
 import io.oneheap.node.StackRoom;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Mode;
@@ -135,30 +134,5 @@ public final class Monitors {
       HeapLock.monitorOf(handle).signal();
     }
     return true;
-  }
-
-  /** Takes a new lock that nobody else knows. It lets the thread write, and its release saves. */
-  public static Handle takePass() {
-    Node node = Shared.node();
-    Handle pass = node.create(node.newId(0), 0);
-    node.define(pass, Slots.of());
-    node.acquire(node.strand(), pass, Mode.WRITE);
-    node.strand().writes().add(); // Its release also saves what was written before it.
-    return pass;
-  }
-
-  /** Returns once every object of a graph that is being shared has its handle. */
-  public static void awaitSharing() {
-    synchronized (Sharing.LOCK) {
-      // Handles are given out under this lock.
-    }
-  }
-
-  /** Starts a thread for what the caller cannot wait for itself. */
-  public static Thread inBackground(Runnable work) {
-    Thread thread = new Thread(null, work, "oneheap-handover", 0, false);
-    thread.setDaemon(true);
-    thread.start();
-    return thread;
   }
 }

@@ -50,6 +50,15 @@ public record OwnCode(List<ClassNode> classes) {
     return node;
   }
 
+  /** Tells whether a class has {@link Object}'s {@code hashCode}. */
+  static boolean hashesByIdentity(Class<?> type) {
+    try {
+      return type.getMethod("hashCode").getDeclaringClass() == Object.class;
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError(type + " has no hashCode method", e);
+    }
+  }
+
   public static boolean isHashCode(MethodNode method) {
     return method.name.equals("hashCode") && method.desc.equals("()I");
   }

@@ -11,6 +11,9 @@ import org.jspecify.annotations.Nullable;
  * JVM's form, with slashes.
  */
 public final class Packages {
+  /** What the binary name of each of the runtime's classes starts with. */
+  static final String RUNTIME_PREFIX = "io.oneheap.runtime.";
+
   private static final String OPTION = "packages=";
   private static final String IDENTIFIER =
       "\\p{javaJavaIdentifierStart}\\p{javaJavaIdentifierPart}*";
@@ -72,6 +75,10 @@ public final class Packages {
   public static boolean isReserved(String className) {
     return startsWithAny(className, RESERVED)
         || (className.startsWith(API) && className.indexOf('/', API.length()) < 0);
+  }
+
+  boolean contain(Class<?> type) {
+    return contain(type.getName().replace('.', '/'));
   }
 
   public boolean contain(String className) {

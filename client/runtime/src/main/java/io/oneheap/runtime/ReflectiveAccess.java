@@ -77,7 +77,7 @@ public final class ReflectiveAccess {
   public static void store(Field field, @Nullable Object target, @Nullable Object scratch) {
     if (scratch != target && !isHandleField(field)) {
       Handle handle = requireNonNull(Shared.handleOf(target));
-      int number = Layout.numberOf(field);
+      int number = WovenFields.numberOf(field);
       FieldAccess.set(handle, number, Layout.of(handle).realValue(requireNonNull(scratch), number));
     } else if (scratch == target && target instanceof Shareable) {
       requireStillUnshared(field, target);
@@ -125,11 +125,11 @@ public final class ReflectiveAccess {
 
   private static @Nullable Handle handleOf(Field field, @Nullable Object target) {
     Handle handle = target instanceof Shareable shareable ? shareable.oneheapHandle() : null;
-    return handle != null && Layout.numberOf(field) >= 0 ? handle : null;
+    return handle != null && WovenFields.numberOf(field) >= 0 ? handle : null;
   }
 
   private static @Nullable Object value(Handle handle, Field field) {
-    int number = Layout.numberOf(field);
+    int number = WovenFields.numberOf(field);
     Layout layout = Layout.of(handle);
     return layout.isVolatile(number)
         ? FieldAccess.getVolatile(handle, number)

@@ -29,7 +29,7 @@ record RegisteredValue<T>(
     }
     // A class with no equals of its own can be judged only by its text.
     boolean same =
-        Hashes.isByIdentity(value.getClass())
+        OwnCode.hashesByIdentity(value.getClass())
             ? copy.getClass() == value.getClass() && textOf(copy).equals(parts[0])
             : value.equals(copy);
     if (!same) {

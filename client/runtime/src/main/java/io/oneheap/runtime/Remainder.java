@@ -26,7 +26,8 @@ final class Remainder implements Runnable {
 
   /** Holds back the members that lead to a remainder. No instance may have its handle yet. */
   static void holdBack(Graph graph) {
-    List<Member> unsaved = graph.members().stream().filter(m -> m.kind.hasRemainder()).toList();
+    List<Member> unsaved =
+        graph.members().stream().filter(m -> m.kind.hasPendingEntries()).toList();
     if (!unsaved.isEmpty()) {
       Remainder remainder = new Remainder(unsaved, graph.leadingTo(unsaved));
       remainder.heldBack.forEach(member -> member.handle().prerequisite(remainder));
@@ -49,10 +50,10 @@ final class Remainder implements Runnable {
     }
     lock.lock();
     try {
-      Monitors.awaitSharing();
+      Sharing.awaitHandles();
       while (!unsaved.isEmpty()) {
         Member next = unsaved.element();
-        next.kind.saveRemainder(next.instance);
+        next.kind.savePendingEntries(next.instance);
         unsaved.remove();
       }
       heldBack.forEach(member -> member.handle().prerequisite(null));

@@ -20,7 +20,7 @@ public final class Shared {
   private Shared() {}
 
   public static Node node() {
-    return Installation.get().heap().node();
+    return JoinedHeap.get().node();
   }
 
   /** Returns null unless the object is shared. */

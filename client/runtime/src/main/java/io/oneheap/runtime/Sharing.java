@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * Gives every object of a {@link Graph} its handle, or none. All that can fail comes first, on
  * handles that no instance has yet. Then the instances get them, under one node-wide lock.
  */
-final class Sharing {
+public final class Sharing {
   /** Orders the moments at which objects become shared, and guards {@link HeldMonitors}' lists. */
   static final Object LOCK = new Object();
 
@@ -44,6 +44,13 @@ final class Sharing {
         graph.members().forEach(member -> Remainder.saveFor(member.handle()));
         return encoded;
       }
+    }
+  }
+
+  /** Returns once every object of a graph that is being shared has its handle. */
+  public static void awaitHandles() {
+    synchronized (LOCK) {
+      // Handles are given out under this lock.
     }
   }
 
@@ -109,7 +116,7 @@ final class Sharing {
       return contentsDiffer(member);
     }
     Identities.Entry entry = Identities.find(member.instance);
-    if (entry == null || !(member.kind instanceof ArrayKind)) {
+    if (entry == null || !member.instance.getClass().isArray()) {
       return false;
     }
     synchronized (entry) {

@@ -22,7 +22,6 @@ public final class Showing {
   /** Showing an array up to this long costs less than finding out who will get it. */
   private static final int SHORT_LENGTH = 1024;
 
-  private static final String RUNTIME_PREFIX = Showing.class.getPackageName() + ".";
   private static final StackWalker STACK =
       StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
 
@@ -61,7 +60,7 @@ public final class Showing {
     return STACK.walk(
         frames ->
             frames
-                .dropWhile(frame -> frame.getClassName().startsWith(RUNTIME_PREFIX))
+                .dropWhile(frame -> frame.getClassName().startsWith(Packages.RUNTIME_PREFIX))
                 .skip(framesToSkip)
                 .limit(1)
                 .allMatch(frame -> frame.getDeclaringClass().isAnnotationPresent(Woven.class)));

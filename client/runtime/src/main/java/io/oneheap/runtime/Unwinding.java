@@ -96,7 +96,7 @@ public final class Unwinding {
     Throwable cause = thrown;
     for (int depth = 0; cause instanceof Exception && depth < MAX_CAUSES; depth++) {
       if (cause instanceof HeapException refusal) {
-        return Installation.isConnected() ? refusal : null;
+        return JoinedHeap.exists() ? refusal : null;
       }
       cause = cause.getCause();
     }

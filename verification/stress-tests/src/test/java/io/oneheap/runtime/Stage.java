@@ -18,7 +18,7 @@ final class Stage {
             Rewriter.class.getClassLoader(),
             new Class<?>[] {Rewriter.class},
             (proxy, method, arguments) -> null);
-    Installation.install(
+    Boot.install(
         Packages.fromAgentOptions("packages=none"), MethodHandles.lookup(), (Rewriter) rewriter);
     Maker.revokeOthers(List.of());
   }

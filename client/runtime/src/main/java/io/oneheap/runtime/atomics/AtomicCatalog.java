@@ -7,7 +7,6 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
 
 /** The classes of {@code java.util.concurrent.atomic} that can be shared. Not for programs. */
@@ -28,15 +27,6 @@ public final class AtomicCatalog implements Catalog {
               value -> new AtomicBoolean(value instanceof Boolean flag && flag)),
           new ScalarKind<>(AtomicReference.class, AtomicReference::get, AtomicReference::new),
           new AdderKind());
-
-  /** Tells quickly whether {@link #kindOf} has an answer. */
-  public static boolean covers(Class<?> type) {
-    return type == AtomicInteger.class
-        || type == AtomicLong.class
-        || type == AtomicBoolean.class
-        || type == AtomicReference.class
-        || type == LongAdder.class;
-  }
 
   static AtomicKind<?> kindOfInstance(Object atomic) {
     for (AtomicKind<?> kind : KINDS) {

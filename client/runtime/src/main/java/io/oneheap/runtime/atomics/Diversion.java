@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
+import io.oneheap.runtime.Identities;
 import io.oneheap.runtime.Installation;
 import io.oneheap.runtime.Shared;
 import java.util.Set;
@@ -65,7 +66,7 @@ public final class Diversion {
 
   /** Returns the object whose real fields serialization should write for this one. */
   public static Object forSerialization(Object object) {
-    return AtomicCatalog.covers(object.getClass()) && diverts(object)
+    return Identities.isAtomic(object.getClass()) && diverts(object)
         ? AtomicCatalog.kindOfInstance(object).copyOf(object)
         : object;
   }

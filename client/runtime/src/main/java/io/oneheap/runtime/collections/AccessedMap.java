@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
  * A {@link LinkedMap} as a program calls it. If the map keeps access order, each call that the JDK
  * counts as an access moves its key to the end, and so is a write.
  */
-final class AccessedMap<K extends @Nullable Object, V extends @Nullable Object>
+public final class AccessedMap<K extends @Nullable Object, V extends @Nullable Object>
     extends LinkedMap<K, V> {
   /** A slot that the header has to spare. It is true, or else null. */
   private static final int ACCESS_ORDER = 1;

@@ -1,9 +1,15 @@
 package io.oneheap.runtime.collections;
 
+import io.oneheap.node.Handle;
 import org.jspecify.annotations.Nullable;
 
 /** What a shared {@link Shell} forwards to. It has a public method for each of the shell's. */
 interface Backing {
+  /** Makes the backing for the shells of one class. */
+  interface Factory {
+    Backing back(Handle handle);
+  }
+
   Contents contents();
 
   default boolean isBackingOf(@Nullable Object collection) {
@@ -11,5 +17,5 @@ interface Backing {
   }
 
   /** Saves those of a shell's plain contents that the first version left out. */
-  default void saveRemainder(Shell shell) {}
+  default void savePendingEntries(Shell shell) {}
 }

@@ -33,7 +33,7 @@ import org.jspecify.annotations.Nullable;
  * used lately. Each write is atomic across nodes and counts as a release. A conditional write looks
  * under the read lock first, so that one which changes nothing publishes nothing.
  */
-final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMap<K, V> {
+public final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMap<K, V> {
   private static final int CHUNK_ENTRIES = 8192;
 
   final BucketTable table;
@@ -56,10 +56,10 @@ final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMa
 
   /** Writes on a strand of its own, so the caller's writes stay private. */
   @Override
-  public void saveRemainder(Shell shell) {
+  public void savePendingEntries(Shell shell) {
     Strand strand = node.newStrand();
     for (Iterator<?> plain = shell.oneheapIteratePlain(); plain.hasNext(); ) {
-      store(strand, Storage.pairs(shell, plain, CHUNK_ENTRIES));
+      store(strand, PlainContents.pairs(shell, plain, CHUNK_ENTRIES));
     }
   }
 

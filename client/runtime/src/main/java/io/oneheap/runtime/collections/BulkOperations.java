@@ -26,7 +26,7 @@ import org.jspecify.annotations.Nullable;
  * whatever the {@code threshold} for parallel work, which is only ever a hint.
  */
 @SuppressWarnings("UnusedVariable")
-abstract class BulkOperations<K, V> extends SharedMap<K, V> {
+public abstract class BulkOperations<K, V> extends SharedMap<K, V> {
   BulkOperations(Contents contents) {
     super(contents);
   }

@@ -66,7 +66,9 @@ public final class CollectionCatalog implements Catalog {
                 .formatted(name);
       }
     }
-    boolean builtIn = type.getClassLoader() == null || type.getPackage() == getClass().getPackage();
+    boolean builtIn =
+        type.getClassLoader() == null
+            || type.getPackageName().startsWith(getClass().getPackageName());
     return builtIn && (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type))
         ? "Store a copy in a collection that can be shared, such as an ArrayList or a HashMap."
         : null;

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.collections;
 
-import io.oneheap.runtime.Shared;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -27,11 +26,6 @@ import java.util.stream.Collectors;
 @SuppressWarnings("NonApiType") // The JDK's methods return these classes.
 public final class CollectionHooks {
   private CollectionHooks() {}
-
-  /** Makes sure that a change to a shared collection, which may be half done, is never saved. */
-  public static Error outOfMemory(OutOfMemoryError error) {
-    return Shared.node().strand().hasDrafts() ? Shared.node().breakDown(error) : error;
-  }
 
   public static <E> Set<E> newKeySet() {
     return Substitute.CONCURRENT_SET.create();

@@ -8,8 +8,11 @@ import java.util.Set;
 import java.util.Spliterator;
 import java.util.concurrent.ConcurrentHashMap;
 
-/** Stands in for what {@link ConcurrentHashMap#newKeySet} returns, which cannot be extended. */
-class ConcurrentKeySet<E> extends AbstractSet<E> implements Serializable {
+/**
+ * Stands in for what {@link ConcurrentHashMap#newKeySet} returns, which cannot be extended. Stored
+ * heaps name this class, so it must keep its name and its package.
+ */
+public class ConcurrentKeySet<E> extends AbstractSet<E> implements Serializable {
   private static final long serialVersionUID = 1;
 
   private final Set<E> keys;

@@ -13,7 +13,7 @@ import io.oneheap.runtime.Shared;
 import org.jspecify.annotations.Nullable;
 
 /** A shared collection's slots, as the current thread reads and writes them. */
-final class Contents {
+public final class Contents {
   private static final String OVERFLOWED =
       "None of the batch was saved. The stack overflowed in a change to a shared collection, which"
           + " may be half done. Recurse less deeply, or raise -Xss.";
@@ -98,7 +98,7 @@ final class Contents {
       node().set(writer(), handle, slot, stored);
       edits = edits.replaced();
     } catch (OutOfMemoryError e) {
-      throw CollectionHooks.outOfMemory(e);
+      throw outOfMemory(e);
     }
   }
 
@@ -112,8 +112,13 @@ final class Contents {
       node().splice(writer(), handle, slot, removed, inserted);
       reordered();
     } catch (OutOfMemoryError e) {
-      throw CollectionHooks.outOfMemory(e);
+      throw outOfMemory(e);
     }
+  }
+
+  /** Makes sure that a change to a shared collection, which may be half done, is never saved. */
+  public static Error outOfMemory(OutOfMemoryError error) {
+    return Shared.node().strand().hasDrafts() ? Shared.node().breakDown(error) : error;
   }
 
   /** One change may take several writes, so an overflow here must not let the others be saved. */

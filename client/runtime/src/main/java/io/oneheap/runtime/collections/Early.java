@@ -30,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * over to the backing, and whatever has a position in the old state throws. Each looks again after
  * its call, since another thread may share the collection at any moment.
  */
-final class Early {
+public final class Early {
   private static final Pattern WRITES =
       Pattern.compile(
           "(add|and|clear|compute|flip|merge|offer|or|poll|pop|push|put|remove|replace|retain|set|sort|xor).*");
@@ -42,12 +42,12 @@ final class Early {
 
   private Early() {}
 
-  static boolean mayWrite(Method call) {
+  public static boolean mayWrite(Method call) {
     return WRITES.matcher(call.getName()).matches();
   }
 
   /** Precedes the sharing of a collection, which other threads may be writing. */
-  static void announce() {
+  public static void announce() {
     if (!announced) {
       fencing = true;
       JdkInternals.stopEveryThreadOnce(); // A write that missed the flag is visible after this.
@@ -59,19 +59,19 @@ final class Early {
    * Follows a write. The sharer sets the backing and then compares the contents, so with a fence on
    * each side one of the two sees the other.
    */
-  static void fence(@Nullable Object maker) {
+  public static void fence(@Nullable Object maker) {
     if (fencing && !Maker.exempts(maker)) {
       VarHandle.fullFence();
     }
   }
 
-  static void requirePlainAfterWrite(Shell shell) {
+  public static void requirePlainAfterWrite(Shell shell) {
     fence(shell.oneheapMaker());
     requirePlain(shell);
   }
 
   /** Returns the name of the method here that guards the result of a JDK method, if one does. */
-  static @Nullable String guardFor(Method call) {
+  public static @Nullable String guardFor(Method call) {
     Class<?> result = call.getReturnType();
     if (call.getDeclaringClass() == CopyOnWriteArrayList.class) {
       return null; // Its iterators keep the array that they began with.
@@ -90,59 +90,60 @@ final class Early {
     return named ? call.getName() : null;
   }
 
-  /** Returns whether the result is one of the rarer views, which an {@link EarlyProxy} guards. */
-  static boolean needsProxy(Method call) {
+  /** Returns whether the result is one of the rarer views, which a proxy guards. */
+  public static boolean needsProxy(Method call) {
     Class<?> result = call.getReturnType();
     return result.isInterface()
         && (result != List.class || call.getDeclaringClass() == CopyOnWriteArrayList.class)
         && (Collection.class.isAssignableFrom(result) || Map.class.isAssignableFrom(result));
   }
 
-  static <E> Iterator<E> iterator(Iterator<E> plain, Shell shell) {
+  public static <E> Iterator<E> iterator(Iterator<E> plain, Shell shell) {
     return plain instanceof EarlyIterator || shell instanceof CopyOnWriteArrayList
         ? plain
         : new EarlyIterator<>(plain, shell);
   }
 
-  static <E> List<E> subList(List<E> plain, Shell shell) {
+  public static <E> List<E> subList(List<E> plain, Shell shell) {
     return new EarlySubList<>(plain, shell);
   }
 
-  static <E> ListIterator<E> listIterator(ListIterator<E> plain, Shell shell) {
+  public static <E> ListIterator<E> listIterator(ListIterator<E> plain, Shell shell) {
     return plain instanceof EarlyIterator ? plain : new EarlyIterator.OfList<>(plain, shell);
   }
 
-  static <E> Enumeration<E> enumeration(Enumeration<E> plain, Shell shell) {
+  public static <E> Enumeration<E> enumeration(Enumeration<E> plain, Shell shell) {
     return new EarlyIterator<>(plain.asIterator(), shell);
   }
 
-  static <E> Spliterator<E> spliterator(Spliterator<E> plain, Shell shell) {
+  public static <E> Spliterator<E> spliterator(Spliterator<E> plain, Shell shell) {
     return new EarlySpliterator<>(plain, shell);
   }
 
   /** A sorted map gets its keys from its own {@code navigableKeySet}, so they have a guard. */
-  static <K> Set<K> keySet(Set<K> plain, Shell shell) {
+  public static <K> Set<K> keySet(Set<K> plain, Shell shell) {
     return shell instanceof TreeMap
         ? plain
         : new EarlyView.OfSet<>(plain, shell, ((Map<?, ?>) shell)::keySet);
   }
 
-  static <V> Collection<V> values(Collection<V> plain, Shell shell) {
+  public static <V> Collection<V> values(Collection<V> plain, Shell shell) {
     return new EarlyView<>(plain, shell, ((Map<?, ?>) shell)::values);
   }
 
-  static <K, V> Set<Map.Entry<K, V>> entrySet(Set<Map.Entry<K, V>> plain, Shell shell) {
+  public static <K, V> Set<Map.Entry<K, V>> entrySet(Set<Map.Entry<K, V>> plain, Shell shell) {
     return new EarlyEntries<>(plain, shell, ((Map<?, ?>) shell)::entrySet);
   }
 
-  static void requirePlain(Shell shell) {
+  public static void requirePlain(Shell shell) {
     if (shell.oneheapBacking() != null) {
       throw outdated();
     }
   }
 
   /** Throws unless a plain collection's Java values are {@code now} those that were shared. */
-  static void requireUnchanged(String name, @Nullable Object[] now, @Nullable Object[] shared) {
+  public static void requireUnchanged(
+      String name, @Nullable Object[] now, @Nullable Object[] shared) {
     if (now.length != shared.length
         || !IntStream.range(0, now.length).allMatch(i -> isImageOf(now[i], shared[i]))) {
       throw new UnshareableException(
@@ -159,13 +160,13 @@ final class Early {
         : value == Shared.decode(slotValue);
   }
 
-  static RuntimeException outdated() {
+  public static RuntimeException outdated() {
     return new ConcurrentModificationException(
         "The collection has been shared since this iterator or view of it was made."
             + " Ask the collection for a new one.");
   }
 
-  static RuntimeException sharedDuring(String call) {
+  public static RuntimeException sharedDuring(String call) {
     return new ConcurrentModificationException(
         "The collection became shared during a call of "
             + call
@@ -173,13 +174,13 @@ final class Early {
   }
 
   /** The heap's own errors come from a nested call that already went to the backing. */
-  static RuntimeException failedDuring(RuntimeException cause, String call) {
+  public static RuntimeException failedDuring(RuntimeException cause, String call) {
     return cause instanceof HeapException
         ? cause
         : (RuntimeException) sharedDuring(call).initCause(cause);
   }
 
-  static RuntimeException notOnceShared(String call) {
+  public static RuntimeException notOnceShared(String call) {
     return new UnshareableException(
         call
             + " cannot be tracked once the collection is shared. "

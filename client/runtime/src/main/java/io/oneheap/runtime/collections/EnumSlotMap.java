@@ -13,7 +13,8 @@ import org.jspecify.annotations.Nullable;
  * A map from an enum's constants. Its slots are the enum and then the entries in no order, so
  * versions of the program that order the constants differently can share it.
  */
-final class EnumSlotMap<K extends Enum<K>, V extends @Nullable Object> extends SlotMap<K, V> {
+public final class EnumSlotMap<K extends Enum<K>, V extends @Nullable Object>
+    extends SlotMap<K, V> {
   private static final int KEY_TYPE = 0;
   private static final int HEADER_SLOTS = 1;
   private static final int ENTRY_SLOTS = 2;
@@ -24,7 +25,7 @@ final class EnumSlotMap<K extends Enum<K>, V extends @Nullable Object> extends S
 
   /** Returns the slots of a map of these alternating keys and values. */
   static @Nullable Object[] values(Class<?> keyType, @Nullable Object[] pairs) {
-    return Storage.headed(EnumTypes.numberOf(keyType), pairs);
+    return PlainContents.headed(EnumTypes.numberOf(keyType), pairs);
   }
 
   static <K extends Enum<K>> Class<K> keyType(Slots version) {

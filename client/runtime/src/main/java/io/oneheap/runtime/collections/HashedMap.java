@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  * removed, changed and put back in the same slot, and needs hashing again. The count would not do:
  * after an insertion that was indexed and then undone, the next one has the same.
  */
-class HashedMap<K extends @Nullable Object, V extends @Nullable Object> extends SlotMap<K, V> {
+public class HashedMap<K extends @Nullable Object, V extends @Nullable Object>
+    extends SlotMap<K, V> {
   static final int HEADER_SLOTS = 1;
   static final int ENTRY_SLOTS = 3;
 

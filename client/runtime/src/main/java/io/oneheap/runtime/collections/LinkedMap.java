@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
  * number, in a ring through the header, so a removal in the middle ships a few slots and shifts
  * none.
  */
-class LinkedMap<K extends @Nullable Object, V extends @Nullable Object> extends HashedMap<K, V> {
+public class LinkedMap<K extends @Nullable Object, V extends @Nullable Object>
+    extends HashedMap<K, V> {
   /** The header has the shape of an entry, and is the ring's end. */
   private static final int END = 0;
 

@@ -3,7 +3,7 @@ package io.oneheap.runtime.collections;
 import org.jspecify.annotations.Nullable;
 
 /** The keys of a {@link LinkedMap}, with the methods that SequencedSet has from Java 21 on. */
-final class LinkedSet<E extends @Nullable Object> extends SharedSet<E> {
+public final class LinkedSet<E extends @Nullable Object> extends SharedSet<E> {
   final LinkedMap<E, Boolean> linked;
 
   LinkedSet(LinkedMap<E, Boolean> map) {

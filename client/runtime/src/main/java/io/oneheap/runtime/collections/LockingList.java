@@ -28,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * its own. Versions are immutable already, so nothing is copied, and a read holds the lock only to
  * pick one. As in the JDK, the lock is not the list's monitor.
  */
-final class LockingList<E extends @Nullable Object> extends OneMomentList<E>
+public final class LockingList<E extends @Nullable Object> extends OneMomentList<E>
     implements Backing, RandomAccess {
   private final SlotList<E> range;
   private final boolean backwards;

@@ -6,7 +6,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A list that looks into its elements in one moment. A sublist has no shell to see to that. */
-abstract class OneMomentList<E extends @Nullable Object> extends AbstractList<E> {
+public abstract class OneMomentList<E extends @Nullable Object> extends AbstractList<E> {
   @Override
   public void forEach(Consumer<? super E> action) {
     CallMoments.run(() -> super.forEach(action));

@@ -14,7 +14,7 @@ import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** What all shared maps have in common: views, iterators and entries, built on a cursor. */
-abstract class SharedMap<K extends @Nullable Object, V extends @Nullable Object>
+public abstract class SharedMap<K extends @Nullable Object, V extends @Nullable Object>
     extends AbstractMap<K, V> implements Backing {
   final Contents contents;
 

@@ -4,7 +4,8 @@ import java.util.Collection;
 import org.jspecify.annotations.Nullable;
 
 /** A set that is the keys of a shared map of any kind. Every value is true, which is one byte. */
-class SharedSet<E extends @Nullable Object> extends MapViews.Keys<E, Boolean> implements Backing {
+public class SharedSet<E extends @Nullable Object> extends MapViews.Keys<E, Boolean>
+    implements Backing {
   SharedSet(SharedMap<E, Boolean> map) {
     super(map);
   }
@@ -26,8 +27,8 @@ class SharedSet<E extends @Nullable Object> extends MapViews.Keys<E, Boolean> im
   }
 
   @Override
-  public final void saveRemainder(Shell shell) {
-    map.saveRemainder(shell);
+  public final void savePendingEntries(Shell shell) {
+    map.savePendingEntries(shell);
   }
 
   @Override

@@ -5,9 +5,9 @@ import io.oneheap.runtime.Shareable;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
-/** What {@link ShellGenerator} adds to a JDK collection. Not for programs. */
+/** What a generated subclass adds to a JDK collection. Not for programs. */
 public interface Shell extends Shareable {
-  /** Returns the {@link Substitute}. */
+  /** Returns the {@link Backing.Factory} of the shell's class. */
   Object oneheapSubstitute();
 
   /** Returns the {@link Backing}, or null while the collection is plain. */
@@ -33,6 +33,6 @@ public interface Shell extends Shareable {
 
   @Override
   default void oneheapHandle(@Nullable Handle handle) {
-    oneheapBacking(handle == null ? null : ((Substitute) oneheapSubstitute()).back(handle));
+    oneheapBacking(handle == null ? null : ((Backing.Factory) oneheapSubstitute()).back(handle));
   }
 }

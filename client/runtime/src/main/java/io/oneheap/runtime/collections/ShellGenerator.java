@@ -246,7 +246,7 @@ final class ShellGenerator {
     code.catchException(start, end, error);
     leave(code, cell);
     String descriptor = Type.getMethodDescriptor(Type.getType(Error.class), error);
-    call(code, INVOKESTATIC, Type.getType(CollectionHooks.class), "outOfMemory", descriptor);
+    call(code, INVOKESTATIC, Type.getType(Contents.class), "outOfMemory", descriptor);
     code.throwException();
     code.catchException(start, end, null);
     leave(code, cell);

@@ -9,7 +9,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link SlotList} that is also worked from its ends. */
-final class SlotDeque<E extends @Nullable Object> extends SlotList<E> implements Deque<E> {
+public final class SlotDeque<E extends @Nullable Object> extends SlotList<E> implements Deque<E> {
   private final boolean allowsNull;
 
   SlotDeque(Contents contents, boolean allowsNull) {

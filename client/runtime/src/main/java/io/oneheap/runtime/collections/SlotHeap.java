@@ -7,7 +7,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A priority queue whose slots are the comparator and then a {@link BinaryHeap}. */
-final class SlotHeap<E> extends BinaryHeap<E> implements Backing {
+public final class SlotHeap<E> extends BinaryHeap<E> implements Backing {
   private static final int COMPARATOR = 0;
 
   private final Contents contents;

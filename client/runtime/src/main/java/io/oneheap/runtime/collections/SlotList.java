@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  * A list whose elements are an object's slots. Each call reads one version, and a bulk change does
  * all that can fail before its first write.
  */
-class SlotList<E extends @Nullable Object> extends OneMomentList<E>
+public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
     implements Backing, RandomAccess {
   /** A splice ships little, but moves every later slot on each machine. One call makes few. */
   private static final int MAX_SPLICES = 128;

@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  * A map kept in one object's slots: a header, then entries of equal length that start with a key
  * and its value. An entry is named by its first slot. Subclasses decide where entries go.
  */
-abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Object>
+public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Object>
     extends SharedMap<K, V> {
   static final int ABSENT = -1;
   static final int VALUE = 1;

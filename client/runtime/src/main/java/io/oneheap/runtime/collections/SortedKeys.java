@@ -11,7 +11,7 @@ import org.jspecify.annotations.Nullable;
 
 /** A sorted set, or a sorted map's keys, which cannot be added to. */
 @SuppressWarnings("serial") // No field is ever written.
-final class SortedKeys<E extends @Nullable Object> extends SharedSet<E>
+public final class SortedKeys<E extends @Nullable Object> extends SharedSet<E>
     implements NavigableSet<E>, Serializable {
   private final SortedSlotMap<E, Boolean> sorted;
   private final boolean addable;

@@ -20,7 +20,7 @@ import org.jspecify.annotations.Nullable;
  * entries in order, so a lookup is a binary search and a change is one splice.
  */
 @SuppressWarnings("serial") // No field is ever written.
-final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable Object>
+public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable Object>
     extends SlotMap<K, V> implements NavigableMap<K, V>, Serializable {
   private static final int COMPARATOR = 0;
   private static final int HEADER_SLOTS = 1;

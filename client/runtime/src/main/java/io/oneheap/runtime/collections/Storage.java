@@ -3,11 +3,7 @@ package io.oneheap.runtime.collections;
 import static io.oneheap.runtime.collections.Contents.cast;
 
 import io.oneheap.UnshareableException;
-import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.Iterator;
-import java.util.List;
-import java.util.Map;
 import java.util.PriorityQueue;
 import java.util.SortedMap;
 import java.util.SortedSet;
@@ -47,37 +43,39 @@ record Storage(
       new Storage(
           HashedMap.class,
           HashedMap::new,
-          Storage::pairs,
+          PlainContents::pairs,
           (shell, pairs) -> HashedMap.image(pairs));
 
   static final Storage LINKED =
       new Storage(
           AccessedMap.class,
           AccessedMap::new,
-          Storage::pairs,
+          PlainContents::pairs,
           (map, pairs) -> AccessedMap.image(pairs, Blanks.keepsAccessOrder(map)));
 
   static final Storage SORTED =
       new Storage(
           SortedSlotMap.class,
           SortedSlotMap::new,
-          sorted -> headed(comparator(sorted), pairs(sorted)));
+          sorted -> PlainContents.headed(comparator(sorted), PlainContents.pairs(sorted)));
 
   static final Storage BY_CONSTANT =
       new Storage(
           EnumSlotMap.class,
           EnumSlotMap::new,
-          map -> EnumSlotMap.values(Blanks.keyTypeOf(map), pairs(map)));
+          map -> EnumSlotMap.values(Blanks.keyTypeOf(map), PlainContents.pairs(map)));
 
   static final Storage HEAP =
       new Storage(
-          SlotHeap.class, SlotHeap::new, queue -> headed(comparator(queue), elements(queue)));
+          SlotHeap.class,
+          SlotHeap::new,
+          queue -> PlainContents.headed(comparator(queue), PlainContents.elements(queue)));
 
   static final Storage BUCKETS =
       new Storage(
           BucketMap.class,
           BucketMap::new,
-          collection -> BucketMap.requireKeys(pairs(collection)),
+          collection -> BucketMap.requireKeys(PlainContents.pairs(collection)),
           (map, pairs) -> new Object[0]);
 
   static final Storage HASHED_SET = HASHED.keys(SharedSet.class, map -> new SharedSet<>(cast(map)));
@@ -88,7 +86,7 @@ record Storage(
       SORTED.keys(SortedKeys.class, map -> new SortedKeys<>(cast(map), true));
 
   private static Storage sequence(Class<? extends Backing> type, Function<Contents, Backing> back) {
-    return new Storage(type, back, Storage::elements);
+    return new Storage(type, back, PlainContents::elements);
   }
 
   /** Returns this way to keep a map, used for a set. */
@@ -103,33 +101,5 @@ record Storage(
     return sorted instanceof SortedMap<?, ?> map
         ? map.comparator()
         : ((SortedSet<?>) sorted).comparator();
-  }
-
-  static @Nullable Object[] headed(@Nullable Object header, @Nullable Object[] rest) {
-    @Nullable Object[] slots = new Object[1 + rest.length];
-    slots[0] = header;
-    System.arraycopy(rest, 0, slots, 1, rest.length);
-    return slots;
-  }
-
-  private static @Nullable Object[] elements(Shell shell) {
-    List<@Nullable Object> elements = new ArrayList<>();
-    shell.oneheapIteratePlain().forEachRemaining(elements::add);
-    return elements.toArray();
-  }
-
-  private static @Nullable Object[] pairs(Shell shell) {
-    return pairs(shell, shell.oneheapIteratePlain(), Integer.MAX_VALUE);
-  }
-
-  /** Takes up to {@code limit} of a map's or a set's own entries, as keys and values by turns. */
-  static @Nullable Object[] pairs(Shell shell, Iterator<?> plain, int limit) {
-    List<@Nullable Object> pairs = new ArrayList<>();
-    while (plain.hasNext() && pairs.size() / 2 < limit) {
-      Object next = plain.next();
-      pairs.add(shell instanceof Map ? ((Map.Entry<?, ?>) next).getKey() : next);
-      pairs.add(shell instanceof Map ? ((Map.Entry<?, ?>) next).getValue() : true);
-    }
-    return pairs.toArray();
   }
 }

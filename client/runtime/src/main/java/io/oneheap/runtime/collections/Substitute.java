@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** A JDK collection class, and the {@link Shell} that woven code creates in its place. */
-public final class Substitute implements Kind {
+public final class Substitute implements Kind, Backing.Factory {
   static final Substitute ARRAY_LIST = new Substitute(ArrayList.class, Storage.LIST);
   static final Substitute HASH_MAP = new Substitute(HashMap.class, Storage.HASHED);
   static final Substitute HASH_SET = new Substitute(HashSet.class, Storage.HASHED_SET);
@@ -106,7 +106,7 @@ public final class Substitute implements Kind {
 
   /** Returns whether threads may use a plain one with no lock, and so race with its sharing. */
   boolean isConcurrent() {
-    return hasRemainder() || plainType == CopyOnWriteArrayList.class;
+    return hasPendingEntries() || plainType == CopyOnWriteArrayList.class;
   }
 
   /** Returns a new, empty and unshared collection. */
@@ -143,7 +143,8 @@ public final class Substitute implements Kind {
     }
   }
 
-  Backing back(Handle handle) {
+  @Override
+  public Backing back(Handle handle) {
     return storage.back().apply(new Contents(handle, name()));
   }
 
@@ -182,7 +183,7 @@ public final class Substitute implements Kind {
 
   @Override
   public void shared(Object instance, Handle handle, @Nullable Object[] values) {
-    if (hasRemainder()) {
+    if (hasPendingEntries()) {
       return;
     }
     Shell shell = (Shell) instance;
@@ -192,14 +193,14 @@ public final class Substitute implements Kind {
   }
 
   @Override
-  public boolean hasRemainder() {
+  public boolean hasPendingEntries() {
     return this == CONCURRENT_MAP || this == CONCURRENT_SET;
   }
 
   @Override
-  public void saveRemainder(Object instance) {
+  public void savePendingEntries(Object instance) {
     Shell shell = (Shell) instance;
-    ((Backing) Objects.requireNonNull(shell.oneheapBacking())).saveRemainder(shell);
+    ((Backing) Objects.requireNonNull(shell.oneheapBacking())).savePendingEntries(shell);
     shell.oneheapClearPlain();
   }
 

@@ -7,8 +7,8 @@ import io.oneheap.node.Handle;
 import io.oneheap.node.Slots;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.Hold;
-import io.oneheap.runtime.Monitors;
 import io.oneheap.runtime.Shared;
+import io.oneheap.runtime.Sharing;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -138,7 +138,7 @@ final class Gauge implements Assembly {
   private Handle settle() {
     Handle shared = handle;
     if (shared == null) {
-      Monitors.awaitSharing();
+      Sharing.awaitHandles();
       shared = requireNonNull(attached);
       local.lock();
       try {

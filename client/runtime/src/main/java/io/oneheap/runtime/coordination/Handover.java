@@ -7,20 +7,17 @@ import io.oneheap.node.Handle;
 import io.oneheap.node.Node;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Mode;
-import io.oneheap.runtime.Monitors;
-import java.util.Set;
+import io.oneheap.runtime.Background;
+import io.oneheap.runtime.Passes;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps the exclusion of a lock that was shared while it was held. A thread of its own holds the
- * shared lock until the plain one is free. Not for programs.
+ * shared lock until the plain one is free.
  */
-public final class Handover {
-  private static final Set<Handover> OPEN = ConcurrentHashMap.newKeySet();
-
+final class Handover implements Passes.Issuer {
   private final Node node;
   private final LockCore core;
   private final Handle handle;
@@ -36,21 +33,19 @@ public final class Handover {
     this.handle = handle;
   }
 
-  /** Gives this thread's strand a write lock, if a handover holds one on its behalf. */
-  public static boolean startWriting() {
-    for (Handover each : OPEN) {
-      if (each.core.plainHolds(Mode.WRITE) > 0) {
-        each.takePass();
-        return true;
-      }
+  @Override
+  public boolean issue() {
+    boolean holds = core.plainHolds(Mode.WRITE) > 0;
+    if (holds) {
+      takePass();
     }
-    return false;
+    return holds;
   }
 
   /** Takes the shared lock, which nobody else knows yet, and then runs {@code reveal}. */
   void start(Runnable reveal) {
     CompletableFuture<Handover> started = new CompletableFuture<>();
-    Monitors.inBackground(
+    Background.start(
         () -> {
           Strand strand = node.strand();
           try {
@@ -59,7 +54,7 @@ public final class Handover {
             failure = e;
           }
           proxy = strand;
-          OPEN.add(this);
+          Passes.add(this);
           reveal.run();
           started.complete(this);
           finish(strand);
@@ -71,7 +66,7 @@ public final class Handover {
     Lock plain = core.plain(Mode.WRITE);
     plain.lock();
     try {
-      OPEN.remove(this);
+      Passes.remove(this);
       core.wakePlainWaiters();
     } finally {
       plain.unlock();
@@ -97,7 +92,7 @@ public final class Handover {
   /** Returns a lock that this thread holds, and that lasts no longer than the shared one. */
   Handle takePass() {
     if (pass == null) {
-      Handle taken = Monitors.takePass();
+      Handle taken = Passes.take();
       try {
         fencingToken();
       } catch (HeapException e) {
@@ -112,7 +107,7 @@ public final class Handover {
   /** Saves the holder's writes, as leaving the shared lock would. */
   void publish() {
     if (node.strand().holdsWriteLock()) {
-      Handle held = pass != null ? pass : Monitors.takePass();
+      Handle held = pass != null ? pass : Passes.take();
       pass = null;
       node.release(node.strand(), held);
     }
