@@ -85,4 +85,73 @@
       <disallow pkg="io.oneheap.replication"/>
     </subpackage>
   </subpackage>
+  <!-- spi < jvm < types < sharing < calls, arrays, monitors < fields
+       < collections, atomics < coordination, delegation < boot -->
+  <subpackage name="runtime">
+    <disallow pkg="io.oneheap.runtime"/>
+    <subpackage name="spi">
+      <allow pkg="io\.oneheap\.runtime\.(spi)" regex="true"/>
+    </subpackage>
+    <subpackage name="jvm">
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm)" regex="true"/>
+    </subpackage>
+    <subpackage name="types">
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types)" regex="true"/>
+    </subpackage>
+    <subpackage name="sharing">
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing)" regex="true"/>
+    </subpackage>
+    <subpackage name="calls">
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls)" regex="true"/>
+    </subpackage>
+    <subpackage name="arrays">
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|arrays)" regex="true"/>
+    </subpackage>
+    <subpackage name="monitors">
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|monitors)" regex="true"/>
+    </subpackage>
+    <subpackage name="fields">
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|arrays|fields)" regex="true"/>
+    </subpackage>
+    <subpackage name="atomics">
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|fields|atomics)" regex="true"/>
+    </subpackage>
+    <subpackage name="delegation">
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|fields|delegation)" regex="true"/>
+    </subpackage>
+    <!-- contents < lists, maps < values, early < buckets < collections -->
+    <subpackage name="collections">
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|monitors|collections)" regex="true"/>
+      <subpackage name="contents">
+        <allow pkg="io\.oneheap\.runtime\.collections\.(contents)" regex="true"/>
+        <disallow pkg="io.oneheap.runtime.collections"/>
+      </subpackage>
+      <subpackage name="lists">
+        <allow pkg="io\.oneheap\.runtime\.collections\.(contents|lists)" regex="true"/>
+        <disallow pkg="io.oneheap.runtime.collections"/>
+      </subpackage>
+      <subpackage name="maps">
+        <allow pkg="io\.oneheap\.runtime\.collections\.(contents|maps)" regex="true"/>
+        <disallow pkg="io.oneheap.runtime.collections"/>
+      </subpackage>
+      <subpackage name="values">
+        <allow pkg="io\.oneheap\.runtime\.collections\.(contents|maps|values)" regex="true"/>
+        <disallow pkg="io.oneheap.runtime.collections"/>
+      </subpackage>
+      <subpackage name="early">
+        <allow pkg="io\.oneheap\.runtime\.collections\.(contents|maps|early)" regex="true"/>
+        <disallow pkg="io.oneheap.runtime.collections"/>
+      </subpackage>
+      <subpackage name="buckets">
+        <allow pkg="io\.oneheap\.runtime\.collections\.(contents|maps|values|buckets)" regex="true"/>
+        <disallow pkg="io.oneheap.runtime.collections"/>
+      </subpackage>
+    </subpackage>
+    <subpackage name="coordination">
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|monitors|collections|coordination)" regex="true"/>
+    </subpackage>
+    <subpackage name="boot">
+      <allow pkg="io.oneheap.runtime"/>
+    </subpackage>
+  </subpackage>
 </import-control>

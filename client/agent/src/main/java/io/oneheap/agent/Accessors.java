@@ -13,10 +13,10 @@ import static org.objectweb.asm.Opcodes.F_NEW;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import io.oneheap.node.Handle;
-import io.oneheap.runtime.FieldAccess;
-import io.oneheap.runtime.Maker;
-import io.oneheap.runtime.Shareable;
-import io.oneheap.runtime.Woven;
+import io.oneheap.runtime.fields.FieldAccess;
+import io.oneheap.runtime.sharing.Maker;
+import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.spi.Woven;
 import java.lang.invoke.VarHandle;
 import java.util.List;
 import org.objectweb.asm.AnnotationVisitor;

@@ -1,9 +1,9 @@
 package io.oneheap.agent;
 
 import io.oneheap.HeapSetupException;
-import io.oneheap.runtime.Boot;
-import io.oneheap.runtime.Installation;
-import io.oneheap.runtime.Packages;
+import io.oneheap.runtime.boot.Boot;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.Packages;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandles.Lookup;

@@ -17,9 +17,9 @@ import static org.objectweb.asm.Type.INT_TYPE;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
 import io.oneheap.agent.Code.Temporary;
-import io.oneheap.runtime.ArrayAccess;
-import io.oneheap.runtime.ArrayCalls;
-import io.oneheap.runtime.Showing;
+import io.oneheap.runtime.arrays.ArrayAccess;
+import io.oneheap.runtime.arrays.ArrayCalls;
+import io.oneheap.runtime.sharing.ArrayMirror;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -99,7 +99,8 @@ final class ArrayWeaver {
         && (stacks.arrayAt(instruction, 0) != null || stacks.mayBeObjectAt(instruction, 0))) {
       method.instructions.insertBefore(
           instruction,
-          Code.listOf(new InsnNode(DUP), Code.hook(Showing.class, "returning", VOID_TYPE, OBJECT)));
+          Code.listOf(
+              new InsnNode(DUP), Code.hook(ArrayMirror.class, "returning", VOID_TYPE, OBJECT)));
     }
   }
 
@@ -205,7 +206,7 @@ final class ArrayWeaver {
       if (!mayBeArray[i]) {
         continue;
       } else if (call.name.startsWith("deep") && declarer.startsWith("java/util/")) {
-        before.add(Code.hook(Showing.class, "deeplyReadable", OBJECT, OBJECT));
+        before.add(Code.hook(ArrayMirror.class, "deeplyReadable", OBJECT, OBJECT));
         before.add(new TypeInsnNode(CHECKCAST, parameters[i].getInternalName()));
         continue;
       }
@@ -213,7 +214,7 @@ final class ArrayWeaver {
       if (parameters[i].getSort() != Type.ARRAY
           && !ArrayCallees.mayWriteInside(declarer, call.name)
           && !(i == 0 && ArrayCallees.indexesObject(call.owner, call.desc))) {
-        before.add(Code.hook(Showing.class, "show", VOID_TYPE, OBJECT));
+        before.add(Code.hook(ArrayMirror.class, "show", VOID_TYPE, OBJECT));
       } else if (parameters[i].getSort() == Type.ARRAY
           && ArrayCallees.letsGo(declarer, call.name)) {
         lend(call, argument, before, after);

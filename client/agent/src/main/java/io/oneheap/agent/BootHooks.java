@@ -9,8 +9,8 @@ import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.V17;
 
-import io.oneheap.runtime.ArrayAccess;
-import io.oneheap.runtime.JdkInternals;
+import io.oneheap.runtime.arrays.ArrayAccess;
+import io.oneheap.runtime.jvm.JdkInternals;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Method;

@@ -10,7 +10,7 @@ import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.RETURN;
 
 import io.oneheap.agent.Code.Temporary;
-import io.oneheap.runtime.CallMoments;
+import io.oneheap.runtime.calls.CallMoments;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;

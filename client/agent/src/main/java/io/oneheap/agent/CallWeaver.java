@@ -10,8 +10,8 @@ import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.SALOAD;
 
-import io.oneheap.runtime.CallMoments;
-import io.oneheap.runtime.Woven;
+import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.spi.Woven;
 import java.util.Arrays;
 import java.util.Set;
 import org.objectweb.asm.Type;

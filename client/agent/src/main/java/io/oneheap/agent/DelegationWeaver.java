@@ -11,8 +11,8 @@ import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.NOP;
 
 import io.oneheap.Delegated;
-import io.oneheap.runtime.DelegatedMethod;
-import io.oneheap.runtime.Delegation;
+import io.oneheap.runtime.delegation.DelegatedMethod;
+import io.oneheap.runtime.delegation.Delegation;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

@@ -14,7 +14,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
-/** Has {@code Enum.hashCode} ask {@link io.oneheap.runtime.EnumHashes} first. */
+/** Has {@code Enum.hashCode} ask {@link io.oneheap.runtime.types.EnumHashes} first. */
 final class EnumWeaver {
   private EnumWeaver() {}
 

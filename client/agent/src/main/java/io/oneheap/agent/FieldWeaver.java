@@ -9,8 +9,8 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import io.oneheap.agent.Code.Temporary;
-import io.oneheap.runtime.Copies;
-import io.oneheap.runtime.Packages;
+import io.oneheap.runtime.fields.ObjectCopies;
+import io.oneheap.runtime.jvm.Packages;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
@@ -105,7 +105,7 @@ final class FieldWeaver {
           && hierarchy.unwovenDeclarer(call).isPresent()) {
         method.instructions.insertBefore(call, new InsnNode(DUP));
         method.instructions.insert(
-            call, Code.hook(Copies.class, "cloned", Code.OBJECT, Code.OBJECT, Code.OBJECT));
+            call, Code.hook(ObjectCopies.class, "cloned", Code.OBJECT, Code.OBJECT, Code.OBJECT));
       }
     }
   }

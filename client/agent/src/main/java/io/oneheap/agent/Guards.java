@@ -11,7 +11,7 @@ import static org.objectweb.asm.Opcodes.SALOAD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
 import io.oneheap.agent.Code.Temporary;
-import io.oneheap.runtime.Unwoven;
+import io.oneheap.runtime.sharing.Unwoven;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;

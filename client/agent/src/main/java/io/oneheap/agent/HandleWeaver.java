@@ -3,7 +3,7 @@ package io.oneheap.agent;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 
 import io.oneheap.agent.Code.Temporary;
-import io.oneheap.runtime.GuardedHandles;
+import io.oneheap.runtime.arrays.GuardedHandles;
 import java.lang.invoke.MethodHandle;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

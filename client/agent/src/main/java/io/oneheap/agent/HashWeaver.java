@@ -9,8 +9,8 @@ import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
-import io.oneheap.runtime.KeptHashes;
-import io.oneheap.runtime.OwnCode;
+import io.oneheap.runtime.fields.KeptHashes;
+import io.oneheap.runtime.jvm.OwnCode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;

@@ -1,6 +1,6 @@
 package io.oneheap.agent;
 
-import io.oneheap.runtime.Packages;
+import io.oneheap.runtime.jvm.Packages;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;

@@ -5,8 +5,8 @@ import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 
-import io.oneheap.runtime.CallMoments;
-import io.oneheap.runtime.collections.SharedSpliterator;
+import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.collections.contents.SharedSpliterator;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;

@@ -12,9 +12,9 @@ import static org.objectweb.asm.Opcodes.MONITOREXIT;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
 import io.oneheap.agent.Code.Temporary;
-import io.oneheap.runtime.Monitors;
-import io.oneheap.runtime.Unwinding;
 import io.oneheap.runtime.coordination.QueuedThreads;
+import io.oneheap.runtime.monitors.Monitors;
+import io.oneheap.runtime.monitors.Unwinding;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

@@ -7,7 +7,7 @@ import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.V17;
 
-import io.oneheap.runtime.LambdaKind;
+import io.oneheap.runtime.types.LambdaKind;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

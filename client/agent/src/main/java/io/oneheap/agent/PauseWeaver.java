@@ -8,7 +8,7 @@ import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 
-import io.oneheap.runtime.CallMoments;
+import io.oneheap.runtime.calls.CallMoments;
 import java.util.List;
 import java.util.Set;
 import org.objectweb.asm.Type;

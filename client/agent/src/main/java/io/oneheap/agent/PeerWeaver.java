@@ -11,7 +11,7 @@ import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.RETURN;
 
-import io.oneheap.runtime.collections.Peers;
+import io.oneheap.runtime.collections.JdkCollectionHooks;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Collection;
@@ -37,7 +37,7 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Has the JDK's {@code BitSet}, {@code EnumMap}, {@code EnumSet} and {@code PriorityQueue} call
- * {@link Peers} wherever they would use the private state of a shared instance.
+ * {@link JdkCollectionHooks} wherever they would use the private state of a shared instance.
  */
 final class PeerWeaver {
   private static final Method APPLY = Method.getMethod("Object apply(Object)");
@@ -54,9 +54,9 @@ final class PeerWeaver {
   private PeerWeaver() {}
 
   static void connect() throws ReflectiveOperationException {
-    Function<@Nullable Object, @Nullable Object> backing = Peers::backingOf;
-    Function<@Nullable Object, @Nullable Object> readable = Peers::readable;
-    BiConsumer<Object, Boolean> plain = Peers::requirePlain;
+    Function<@Nullable Object, @Nullable Object> backing = JdkCollectionHooks::backingOf;
+    Function<@Nullable Object, @Nullable Object> readable = JdkCollectionHooks::readable;
+    BiConsumer<Object, Boolean> plain = JdkCollectionHooks::requirePlain;
     // Loading a class may itself use one of these collections. So all that they ask is linked
     // first.
     plain.accept(

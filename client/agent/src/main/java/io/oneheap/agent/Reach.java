@@ -1,6 +1,6 @@
 package io.oneheap.agent;
 
-import io.oneheap.runtime.Packages;
+import io.oneheap.runtime.jvm.Packages;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.Set;

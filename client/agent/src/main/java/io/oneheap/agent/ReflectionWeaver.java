@@ -8,10 +8,10 @@ import static org.objectweb.asm.Type.INT_TYPE;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
 import io.oneheap.agent.Code.Temporary;
-import io.oneheap.runtime.ArrayCalls;
-import io.oneheap.runtime.Lookups;
-import io.oneheap.runtime.ReflectiveAccess;
-import io.oneheap.runtime.Showing;
+import io.oneheap.runtime.arrays.ArrayCalls;
+import io.oneheap.runtime.fields.Lookups;
+import io.oneheap.runtime.fields.ReflectiveAccess;
+import io.oneheap.runtime.sharing.ArrayMirror;
 import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.util.List;
@@ -201,7 +201,9 @@ final class ReflectionWeaver {
       method.instructions.insertBefore(
           call,
           Code.listOf(
-              index.store(), Code.hook(Showing.class, "readable", OBJECT, OBJECT), index.load()));
+              index.store(),
+              Code.hook(ArrayMirror.class, "readable", OBJECT, OBJECT),
+              index.load()));
       return;
     }
     // The JDK checks and converts the value by setting it in a scratch array.

@@ -1,6 +1,6 @@
 package io.oneheap.agent;
 
-import io.oneheap.runtime.CallMoments;
+import io.oneheap.runtime.calls.CallMoments;
 import java.util.Map;
 import java.util.Set;
 import org.objectweb.asm.ClassReader;

@@ -5,13 +5,13 @@ import static org.objectweb.asm.Opcodes.SIPUSH;
 
 import io.oneheap.HeapSetupException;
 import io.oneheap.UnshareableException;
-import io.oneheap.runtime.EnumHashes;
-import io.oneheap.runtime.JdkInternals;
-import io.oneheap.runtime.Rewriter;
-import io.oneheap.runtime.SharedSorts;
-import io.oneheap.runtime.Showing;
-import io.oneheap.runtime.Unwoven;
-import io.oneheap.runtime.atomics.Diversion;
+import io.oneheap.runtime.atomics.AtomicHooks;
+import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.sharing.ArrayMirror;
+import io.oneheap.runtime.sharing.SharedSorts;
+import io.oneheap.runtime.sharing.Unwoven;
+import io.oneheap.runtime.spi.Rewriter;
+import io.oneheap.runtime.types.EnumHashes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.ObjectOutputStream;
@@ -214,8 +214,8 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     if (changed.contains(ObjectOutputStream.class)) {
       return;
     }
-    Predicate<Object> diverts = Diversion::diverts;
-    Function<@Nullable Object, @Nullable Object> readable = Showing::readable;
+    Predicate<Object> diverts = AtomicHooks::diverts;
+    Function<@Nullable Object, @Nullable Object> readable = ArrayMirror::readable;
     BiConsumer<@Nullable Object, String> refuse = Unwoven::refuseArray;
     // Loading a class may itself use an atomic or a keeper. So all that they ask is linked first.
     for (Object unshared : List.of(this, new byte[0])) {
@@ -225,8 +225,8 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
       }
     }
     Bridge.DIVERTS.set(diverts);
-    Bridge.CALL.set((Function<@Nullable Object[], @Nullable Object>) Diversion::call);
-    Bridge.FOR_SERIALIZATION.set((Function<Object, Object>) Diversion::forSerialization);
+    Bridge.CALL.set((Function<@Nullable Object[], @Nullable Object>) AtomicHooks::call);
+    Bridge.FOR_SERIALIZATION.set((Function<Object, Object>) AtomicHooks::forSerialization);
     Bridge.ARRAY_TO_READ.set(readable);
     Bridge.REFUSE.set(refuse);
     JdkCallWeaver.connect();

@@ -6,7 +6,7 @@ import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
 
-import io.oneheap.runtime.Copies;
+import io.oneheap.runtime.fields.ObjectCopies;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.commons.SerialVersionUIDAdder;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -53,7 +53,7 @@ final class SerializationWeaver {
         for (AbstractInsnNode instruction : method.instructions.toArray()) {
           if (instruction.getOpcode() == ARETURN) {
             method.instructions.insertBefore(
-                instruction, Code.hook(Copies.class, "forSerialization", OBJECT, OBJECT));
+                instruction, Code.hook(ObjectCopies.class, "forSerialization", OBJECT, OBJECT));
           }
         }
       }

@@ -7,7 +7,7 @@ import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.SWAP;
 
 import io.oneheap.agent.Code.Temporary;
-import io.oneheap.runtime.TaskHooks;
+import io.oneheap.runtime.calls.TaskHooks;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;

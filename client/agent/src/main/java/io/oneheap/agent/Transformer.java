@@ -1,7 +1,7 @@
 package io.oneheap.agent;
 
-import io.oneheap.runtime.Installation;
-import io.oneheap.runtime.JdkInternals;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.JdkInternals;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
 import java.security.ProtectionDomain;

@@ -5,7 +5,7 @@ import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
-import io.oneheap.runtime.OwnCode;
+import io.oneheap.runtime.jvm.OwnCode;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;

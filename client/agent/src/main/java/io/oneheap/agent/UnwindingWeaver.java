@@ -15,7 +15,7 @@ import static org.objectweb.asm.Opcodes.TOP;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
 import io.oneheap.agent.Code.Temporary;
-import io.oneheap.runtime.Unwinding;
+import io.oneheap.runtime.monitors.Unwinding;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.LinkedHashMap;

@@ -5,8 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.example.Samples;
 import io.oneheap.UnshareableException;
-import io.oneheap.runtime.Installation;
-import io.oneheap.runtime.Packages;
+import io.oneheap.runtime.boot.Boot;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.Packages;
 import java.lang.invoke.MethodHandles;
 import java.util.function.Consumer;
 import java.util.function.IntSupplier;
@@ -69,7 +70,7 @@ class RefusalTest {
   @Test
   void aClassFileThatCannotBeReadDoesNotLoad() throws Exception {
     Installation installation =
-        Installation.install(
+        Boot.install(
             Packages.fromAgentOptions("packages=org.odd"),
             MethodHandles.lookup(),
             new Retransformer(null));

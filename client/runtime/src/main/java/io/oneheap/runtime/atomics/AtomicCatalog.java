@@ -1,7 +1,7 @@
 package io.oneheap.runtime.atomics;
 
-import io.oneheap.runtime.Catalog;
-import io.oneheap.runtime.Kind;
+import io.oneheap.runtime.spi.Catalog;
+import io.oneheap.runtime.spi.Kind;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;

@@ -2,7 +2,7 @@ package io.oneheap.runtime.atomics;
 
 import io.oneheap.node.Handle;
 import io.oneheap.node.Slots;
-import io.oneheap.runtime.Kind;
+import io.oneheap.runtime.spi.Kind;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -40,8 +40,8 @@ abstract class AtomicKind<T> implements Kind {
 
   @Override
   public final @Nullable Object[] contents(Object instance) {
-    Diversion.start(type);
-    return Diversion.bypass(() -> new @Nullable Object[] {getter.apply(type.cast(instance))});
+    AtomicHooks.start(type);
+    return AtomicHooks.bypass(() -> new @Nullable Object[] {getter.apply(type.cast(instance))});
   }
 
   @Override
@@ -58,7 +58,7 @@ abstract class AtomicKind<T> implements Kind {
   @Override
   public final void shared(Object instance, Handle handle, @Nullable Object[] values) {
     if (instance instanceof AtomicReference<?> reference) {
-      Diversion.bypass(
+      AtomicHooks.bypass(
           () -> {
             reference.set(null);
             return reference;
@@ -68,7 +68,7 @@ abstract class AtomicKind<T> implements Kind {
 
   @Override
   public final Object newShell(Slots version) {
-    Diversion.start(type);
+    AtomicHooks.start(type);
     return maker.apply(null);
   }
 

@@ -5,7 +5,7 @@ import io.oneheap.node.Node;
 import io.oneheap.node.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
-import io.oneheap.runtime.Shared;
+import io.oneheap.runtime.sharing.Shared;
 import java.util.concurrent.TimeUnit;
 
 /**

@@ -3,8 +3,10 @@ package io.oneheap.runtime.collections;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Slots;
-import io.oneheap.runtime.Kind;
-import io.oneheap.runtime.PrivateFields;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.early.Early;
+import io.oneheap.runtime.jvm.PrivateFields;
+import io.oneheap.runtime.spi.Kind;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -48,7 +50,7 @@ final class BitSetKind implements Kind {
           "OneHeap does not know BitSet's %s of Java %s. Use a long[]."
               .formatted(Jdk.UNKNOWN_METHODS, Runtime.version()));
     }
-    Peers.watch(BitSet.class);
+    JdkCollectionHooks.watch(BitSet.class);
   }
 
   @Override

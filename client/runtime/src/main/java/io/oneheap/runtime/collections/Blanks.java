@@ -1,7 +1,12 @@
 package io.oneheap.runtime.collections;
 
 import io.oneheap.node.Slots;
-import io.oneheap.runtime.PrivateFields;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.ReflectiveCalls;
+import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.maps.AccessedMap;
+import io.oneheap.runtime.collections.maps.EnumSlotMap;
+import io.oneheap.runtime.jvm.PrivateFields;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Constructor;
 import java.util.EnumMap;
@@ -49,15 +54,17 @@ final class Blanks {
       return copy;
     }
     Class<?> source = ((Substitute) shell.oneheapSubstitute()).copySource();
-    return Calls.construct(Calls.constructor(type, source), shell);
+    return ReflectiveCalls.construct(ReflectiveCalls.constructor(type, source), shell);
   }
 
   private static Map<Object, Object> enumMap(Class<?> type, Class<?> keyType) {
-    return Contents.cast(Calls.construct(Calls.constructor(type, Class.class), keyType));
+    return Contents.cast(
+        ReflectiveCalls.construct(ReflectiveCalls.constructor(type, Class.class), keyType));
   }
 
   private static Map<Object, Object> accessOrdered(Class<?> type) {
-    Constructor<?> constructor = Calls.constructor(type, int.class, float.class, boolean.class);
-    return Contents.cast(Calls.construct(constructor, CAPACITY, LOAD_FACTOR, true));
+    Constructor<?> constructor =
+        ReflectiveCalls.constructor(type, int.class, float.class, boolean.class);
+    return Contents.cast(ReflectiveCalls.construct(constructor, CAPACITY, LOAD_FACTOR, true));
   }
 }

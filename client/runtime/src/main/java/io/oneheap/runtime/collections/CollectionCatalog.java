@@ -1,8 +1,13 @@
 package io.oneheap.runtime.collections;
 
-import io.oneheap.runtime.Catalog;
-import io.oneheap.runtime.Kind;
-import io.oneheap.runtime.ValueKind;
+import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.values.CollectionValue;
+import io.oneheap.runtime.collections.values.Immutable;
+import io.oneheap.runtime.collections.values.Ordering;
+import io.oneheap.runtime.collections.values.ReadOnlyView;
+import io.oneheap.runtime.spi.Catalog;
+import io.oneheap.runtime.spi.Kind;
+import io.oneheap.runtime.spi.ValueKind;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.EnumSet;

@@ -1,5 +1,10 @@
 package io.oneheap.runtime.collections;
 
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.ReflectiveCalls;
+import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.early.Early;
+import io.oneheap.runtime.collections.early.EarlyEntries;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -40,7 +45,9 @@ final class EarlyProxy implements InvocationHandler {
                   : new Class<?>[] {type, Replaced.class};
           ClassLoader loader = Replaced.class.getClassLoader();
           Object sample = Proxy.newProxyInstance(loader, interfaces, (proxy, call, given) -> null);
-          return sample.getClass().getConstructors()[0];
+          Constructor<?> constructor = sample.getClass().getConstructors()[0];
+          constructor.setAccessible(true); // The class is private to this package, like Replaced.
+          return constructor;
         }
       };
 
@@ -67,7 +74,7 @@ final class EarlyProxy implements InvocationHandler {
       EarlyProxy reversed = (EarlyProxy) Proxy.getInvocationHandler(map.descendingMap());
       view = ((NavigableMap<?, ?>) reversed.plain).descendingMap().navigableKeySet();
     }
-    return guard(view, shell, call, () -> Calls.invoke(shell, call, arguments), false);
+    return guard(view, shell, call, () -> ReflectiveCalls.invoke(shell, call, arguments), false);
   }
 
   private static Object guard(
@@ -81,7 +88,8 @@ final class EarlyProxy implements InvocationHandler {
     }
     // A sublist is a pair of positions in the old state.
     Supplier<?> onceShared = call.getName().equals("subList") ? EarlyProxy::outdated : again;
-    return Calls.construct(PROXIES.get(type), new EarlyProxy(plain, shell, onceShared, entries));
+    return ReflectiveCalls.construct(
+        PROXIES.get(type), new EarlyProxy(plain, shell, onceShared, entries));
   }
 
   private static Object outdated() {
@@ -96,13 +104,14 @@ final class EarlyProxy implements InvocationHandler {
     } else if (call.getName().equals("equals") && arguments[0] == proxy) {
       return true;
     } else if (shell.oneheapBacking() != null) {
-      return Calls.invoke(again.get(), call, arguments);
+      return ReflectiveCalls.invoke(again.get(), call, arguments);
     } else if (call.getName().equals("stream") || call.getName().equals("parallelStream")) {
       return InvocationHandler.invokeDefault(proxy, call, arguments);
     } else if (ofEntries && call.getDeclaringClass().isAssignableFrom(Set.class)) {
-      return Calls.invoke(new EarlyEntries<>(Contents.cast(plain), shell, again), call, arguments);
+      return ReflectiveCalls.invoke(
+          new EarlyEntries<>(Contents.cast(plain), shell, again), call, arguments);
     }
-    Object result = Calls.invoke(plain, call, arguments);
+    Object result = ReflectiveCalls.invoke(plain, call, arguments);
     Class<?> type = call.getReturnType();
     Early.fence(null);
     if (shell.oneheapBacking() != null) {
@@ -115,7 +124,11 @@ final class EarlyProxy implements InvocationHandler {
       return Early.spliterator((Spliterator<?>) result, shell);
     } else if (Collection.class.isAssignableFrom(type) || Map.class.isAssignableFrom(type)) {
       return guard(
-          result, shell, call, () -> Calls.invoke(again.get(), call, arguments), ofEntries);
+          result,
+          shell,
+          call,
+          () -> ReflectiveCalls.invoke(again.get(), call, arguments),
+          ofEntries);
     }
     return ofEntries ? new EarlyEntries.Entry<>((Map.Entry<?, ?>) result, shell) : result;
   }

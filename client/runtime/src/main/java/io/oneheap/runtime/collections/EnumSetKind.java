@@ -2,8 +2,12 @@ package io.oneheap.runtime.collections;
 
 import io.oneheap.node.Handle;
 import io.oneheap.node.Slots;
-import io.oneheap.runtime.Kind;
-import io.oneheap.runtime.PrivateFields;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.early.Early;
+import io.oneheap.runtime.collections.maps.EnumSlotMap;
+import io.oneheap.runtime.collections.maps.SharedSet;
+import io.oneheap.runtime.jvm.PrivateFields;
+import io.oneheap.runtime.spi.Kind;
 import java.lang.invoke.VarHandle;
 import java.util.BitSet;
 import java.util.EnumSet;
@@ -47,7 +51,7 @@ final class EnumSetKind implements Kind {
 
   @Override
   public @Nullable Object[] contents(Object instance) {
-    Peers.watch(EnumSet.class);
+    JdkCollectionHooks.watch(EnumSet.class);
     Early.announce();
     @Nullable Object[] fields = PrivateFields.read(FIELDS.get(instance.getClass()), instance);
     Class<?> type = Contents.cast(fields[0]);
@@ -65,7 +69,7 @@ final class EnumSetKind implements Kind {
   @Override
   @SuppressWarnings({"unchecked", "rawtypes"})
   public Object newShell(Slots version) {
-    Peers.watch(EnumSet.class);
+    JdkCollectionHooks.watch(EnumSet.class);
     return EnumSet.noneOf((Class) EnumSlotMap.keyType(version));
   }
 }

@@ -1,5 +1,13 @@
 package io.oneheap.runtime.collections;
 
+import io.oneheap.runtime.collections.contents.Backing;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.ReflectiveCalls;
+import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.early.Early;
+import io.oneheap.runtime.collections.maps.LinkedMap;
+import io.oneheap.runtime.collections.maps.LinkedSet;
+import io.oneheap.runtime.collections.maps.MapViews;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
@@ -58,11 +66,11 @@ record SequencedView(LinkedMap<?, ?> map, Function<LinkedMap<?, ?>, Object> part
     } else if (target instanceof MapViews.Values && name.equals("hashCode")) {
       return System.identityHashCode(proxy);
     } else if (!isSequenced(call.getDeclaringClass())) {
-      return Calls.invoke(target, call, arguments);
+      return ReflectiveCalls.invoke(target, call, arguments);
     } else if (isSequenced(call.getReturnType())) {
       return view(name);
     } else if (target instanceof Backing) {
-      return Calls.invoke(
+      return ReflectiveCalls.invoke(
           target, target.getClass().getMethod(name, call.getParameterTypes()), arguments);
     } else if (name.startsWith("add")) {
       throw new UnsupportedOperationException();

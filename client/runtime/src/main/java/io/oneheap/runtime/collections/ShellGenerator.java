@@ -14,8 +14,11 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.V17;
 
-import io.oneheap.runtime.CallMoments;
-import io.oneheap.runtime.Maker;
+import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.early.Early;
+import io.oneheap.runtime.sharing.Maker;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
@@ -163,7 +166,7 @@ final class ShellGenerator {
     // concurrent list does so under a lock that other nodes do not know.
     boolean sequence =
         List.class.isAssignableFrom(plainType) || Deque.class.isAssignableFrom(plainType);
-    // The agent changes the one final method, in PriorityQueue. See Peers.
+    // The agent changes the one final method, in PriorityQueue. See JdkCollectionHooks.
     return (method.getModifiers() & (Modifier.STATIC | Modifier.FINAL)) == 0
         && method.getDeclaringClass() != Object.class
         && !(sequence && !substitute.isConcurrent() && method.getName().equals("reversed"));

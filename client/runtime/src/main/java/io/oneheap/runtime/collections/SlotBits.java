@@ -1,6 +1,7 @@
 package io.oneheap.runtime.collections;
 
 import io.oneheap.node.Slots;
+import io.oneheap.runtime.collections.contents.Contents;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.function.IntToLongFunction;

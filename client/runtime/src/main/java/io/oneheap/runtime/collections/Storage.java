@@ -1,8 +1,24 @@
 package io.oneheap.runtime.collections;
 
-import static io.oneheap.runtime.collections.Contents.cast;
+import static io.oneheap.runtime.collections.contents.Contents.cast;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.collections.buckets.BucketMap;
+import io.oneheap.runtime.collections.contents.Backing;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.PlainContents;
+import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.lists.LockingList;
+import io.oneheap.runtime.collections.lists.SlotDeque;
+import io.oneheap.runtime.collections.lists.SlotHeap;
+import io.oneheap.runtime.collections.lists.SlotList;
+import io.oneheap.runtime.collections.maps.AccessedMap;
+import io.oneheap.runtime.collections.maps.EnumSlotMap;
+import io.oneheap.runtime.collections.maps.HashedMap;
+import io.oneheap.runtime.collections.maps.LinkedSet;
+import io.oneheap.runtime.collections.maps.SharedSet;
+import io.oneheap.runtime.collections.maps.SortedKeys;
+import io.oneheap.runtime.collections.maps.SortedSlotMap;
 import java.util.Comparator;
 import java.util.PriorityQueue;
 import java.util.SortedMap;

@@ -3,7 +3,12 @@ package io.oneheap.runtime.collections;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.Handle;
 import io.oneheap.node.Slots;
-import io.oneheap.runtime.Kind;
+import io.oneheap.runtime.collections.contents.Backing;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.ReflectiveCalls;
+import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.early.Early;
+import io.oneheap.runtime.spi.Kind;
 import java.lang.reflect.Constructor;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -114,10 +119,10 @@ public final class Substitute implements Kind, Backing.Factory {
   <T> T create() {
     Constructor<?> constructor = emptyShell;
     if (constructor == null) {
-      constructor = Calls.constructor(shellType());
+      constructor = ReflectiveCalls.constructor(shellType());
       emptyShell = constructor;
     }
-    return Contents.cast(Calls.construct(constructor));
+    return Contents.cast(ReflectiveCalls.construct(constructor));
   }
 
   /** Returns a new hashed collection that holds {@code expected} entries without growing. */
@@ -127,7 +132,8 @@ public final class Substitute implements Kind, Backing.Factory {
       throw new IllegalArgumentException("Negative number of entries: " + expected);
     }
     int capacity = isConcurrent() ? expected : (int) Math.ceil(expected / LOAD_FACTOR);
-    return Contents.cast(Calls.construct(Calls.constructor(shellType(), int.class), capacity));
+    return Contents.cast(
+        ReflectiveCalls.construct(ReflectiveCalls.constructor(shellType(), int.class), capacity));
   }
 
   private synchronized Class<?> generate() {
@@ -139,7 +145,7 @@ public final class Substitute implements Kind, Backing.Factory {
 
   private void watchPeers() {
     if (plainType == EnumMap.class || plainType == PriorityQueue.class) {
-      Peers.watch(plainType);
+      JdkCollectionHooks.watch(plainType);
     }
   }
 

@@ -1,11 +1,12 @@
 package io.oneheap.runtime.collections;
 
-import static io.oneheap.runtime.collections.Contents.cast;
+import static io.oneheap.runtime.collections.contents.Contents.cast;
 
 import io.oneheap.node.Slots;
-import io.oneheap.runtime.Kind;
-import io.oneheap.runtime.Shareable;
-import io.oneheap.runtime.Shared;
+import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.Kind;
+import io.oneheap.runtime.spi.Shareable;
 import java.lang.reflect.Proxy;
 import java.util.Collection;
 import java.util.Collections;

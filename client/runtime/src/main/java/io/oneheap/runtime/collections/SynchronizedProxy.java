@@ -1,8 +1,10 @@
 package io.oneheap.runtime.collections;
 
 import io.oneheap.node.Handle;
-import io.oneheap.runtime.Monitors;
-import io.oneheap.runtime.Shareable;
+import io.oneheap.runtime.collections.contents.ReflectiveCalls;
+import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.monitors.Monitors;
+import io.oneheap.runtime.spi.Shareable;
 import java.io.Serializable;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Method;
@@ -82,7 +84,7 @@ final class SynchronizedProxy implements InvocationHandler {
       Object copy = target instanceof Shell shell ? shell.writeReplace() : target;
       return Synchronized.nearestTo(type).jdk().apply(copy);
     }
-    Object result = Calls.invoke(target, call, arguments);
+    Object result = ReflectiveCalls.invoke(target, call, arguments);
     Class<?> declared = call.getReturnType();
     boolean view =
         Collection.class.isAssignableFrom(declared) || Map.class.isAssignableFrom(declared);

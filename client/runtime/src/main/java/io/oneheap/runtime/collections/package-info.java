@@ -1,6 +1,6 @@
 /**
- * The JDK's collections, made shareable. Woven code creates a {@link Shell}: a generated subclass
- * that is the plain JDK collection until it is shared, and then forwards every call to a {@link
+ * The JDK's collections, made shareable. Woven code creates a {@code Shell}: a generated subclass
+ * that is the plain JDK collection until it is shared, and then forwards every call to a {@code
  * Backing} that keeps the contents in the heap.
  *
  * <p>A change ships only the slots that it touched. No hash code leaves a JVM, since enums and

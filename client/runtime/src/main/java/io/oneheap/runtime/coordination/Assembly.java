@@ -1,6 +1,6 @@
 package io.oneheap.runtime.coordination;
 
-import io.oneheap.runtime.Shareable;
+import io.oneheap.runtime.spi.Shareable;
 import org.jspecify.annotations.Nullable;
 
 /**

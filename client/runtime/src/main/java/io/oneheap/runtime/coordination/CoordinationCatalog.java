@@ -4,9 +4,9 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.Handle;
 import io.oneheap.node.Slots;
-import io.oneheap.runtime.Catalog;
-import io.oneheap.runtime.Kind;
-import io.oneheap.runtime.Shared;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.Catalog;
+import io.oneheap.runtime.spi.Kind;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;

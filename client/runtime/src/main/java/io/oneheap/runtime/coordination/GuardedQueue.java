@@ -3,8 +3,8 @@ package io.oneheap.runtime.coordination;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.Handle;
-import io.oneheap.runtime.Shared;
-import io.oneheap.runtime.collections.BinaryHeap;
+import io.oneheap.runtime.collections.lists.BinaryHeap;
+import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;

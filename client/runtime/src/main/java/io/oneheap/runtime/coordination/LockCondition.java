@@ -2,6 +2,8 @@ package io.oneheap.runtime.coordination;
 
 import io.oneheap.node.Handle;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.monitors.HeapLock;
+import io.oneheap.runtime.monitors.Waiters;
 import java.util.Date;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;

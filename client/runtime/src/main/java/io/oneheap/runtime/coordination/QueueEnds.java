@@ -2,6 +2,7 @@ package io.oneheap.runtime.coordination;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.runtime.monitors.Waiters;
 import java.util.AbstractQueue;
 import java.util.Deque;
 import java.util.NoSuchElementException;
@@ -18,15 +19,15 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
   final Gauge gauge;
   final Queue<E> elements;
   final int capacity;
-  private final Line takers;
-  private final Line putters;
+  private final WaitingLine takers;
+  private final WaitingLine putters;
 
   QueueEnds(Gauge gauge, Queue<E> elements, int capacity, boolean fair) {
     this.gauge = gauge;
     this.elements = elements;
     this.capacity = capacity;
-    takers = new Line(gauge, fair);
-    putters = new Line(gauge, fair);
+    takers = new WaitingLine(gauge, fair);
+    putters = new WaitingLine(gauge, fair);
   }
 
   /** Returns the result of {@code change}, or null if it was not {@code possible}. */

@@ -9,8 +9,8 @@ import static org.objectweb.asm.Opcodes.V17;
 import static org.objectweb.asm.commons.Method.getMethod;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.runtime.collections.BinaryHeap;
 import io.oneheap.runtime.collections.Substitute;
+import io.oneheap.runtime.collections.lists.BinaryHeap;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;

@@ -53,7 +53,7 @@ public final class QueuedThreads {
   }
 
   private static <T> T plain(T lock, String method, Class<T> type) {
-    LockCore core = Locks.coreOf(lock);
+    LockCore core = LockOperations.coreOf(lock);
     return core == null ? lock : core.plainFor(method, type);
   }
 }

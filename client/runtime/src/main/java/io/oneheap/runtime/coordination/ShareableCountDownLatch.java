@@ -1,6 +1,7 @@
 package io.oneheap.runtime.coordination;
 
 import io.oneheap.node.Handle;
+import io.oneheap.runtime.monitors.Waiters;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -8,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 /** What woven code creates for a {@link CountDownLatch}. Not for programs. */
 public final class ShareableCountDownLatch extends CountDownLatch implements Assembly {
   private final Gauge count;
-  private final Line line;
+  private final WaitingLine line;
   private @Nullable Handle handle;
 
   public ShareableCountDownLatch(int count) {
@@ -18,7 +19,7 @@ public final class ShareableCountDownLatch extends CountDownLatch implements Ass
   ShareableCountDownLatch(int checked, Gauge count) {
     super(checked);
     this.count = count;
-    this.line = new Line(count, false);
+    this.line = new WaitingLine(count, false);
   }
 
   @Override
@@ -47,7 +48,7 @@ public final class ShareableCountDownLatch extends CountDownLatch implements Ass
 
   @Override
   public String toString() {
-    return Locks.nameOf(this) + "[Count = " + getCount() + "]";
+    return LockOperations.nameOf(this) + "[Count = " + getCount() + "]";
   }
 
   @Override

@@ -80,7 +80,7 @@ public final class ShareableReadWriteLock extends ReentrantReadWriteLock impleme
 
   @Override
   public String toString() {
-    return Locks.nameOf(this) + core;
+    return LockOperations.nameOf(this) + core;
   }
 
   @Override
@@ -143,7 +143,7 @@ public final class ShareableReadWriteLock extends ReentrantReadWriteLock impleme
 
     @Override
     public String toString() {
-      return Locks.nameOf(this) + core;
+      return LockOperations.nameOf(this) + core;
     }
 
     @Override
@@ -222,7 +222,7 @@ public final class ShareableReadWriteLock extends ReentrantReadWriteLock impleme
 
     @Override
     public String toString() {
-      return Locks.nameOf(this) + core;
+      return LockOperations.nameOf(this) + core;
     }
 
     @Override

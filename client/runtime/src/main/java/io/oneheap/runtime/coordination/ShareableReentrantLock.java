@@ -86,7 +86,7 @@ public final class ShareableReentrantLock extends ReentrantLock implements Assem
 
   @Override
   public String toString() {
-    return Locks.nameOf(this) + core;
+    return LockOperations.nameOf(this) + core;
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.coordination;
 
 import io.oneheap.node.Handle;
+import io.oneheap.runtime.monitors.Waiters;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 public final class ShareableSemaphore extends Semaphore implements Assembly {
   private static final long serialVersionUID = 1;
 
-  final transient Line line;
+  final transient WaitingLine line;
   private final transient Gauge permits;
   private transient @Nullable Handle handle;
 
@@ -24,7 +25,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
   ShareableSemaphore(Gauge permits, boolean fair) {
     super(0, fair);
     this.permits = permits;
-    this.line = new Line(permits, fair);
+    this.line = new WaitingLine(permits, fair);
   }
 
   private @Nullable Long take(int count) {
@@ -126,7 +127,7 @@ public final class ShareableSemaphore extends Semaphore implements Assembly {
 
   @Override
   public String toString() {
-    return Locks.nameOf(this) + "[Permits = " + availablePermits() + "]";
+    return LockOperations.nameOf(this) + "[Permits = " + availablePermits() + "]";
   }
 
   @Override

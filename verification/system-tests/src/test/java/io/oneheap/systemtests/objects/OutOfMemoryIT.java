@@ -120,7 +120,7 @@ class OutOfMemoryIT extends TwoNodes {
    * or it would wait for the lease of the last one to expire.
    */
   private static Heap joinAnew(Heap first) throws ReflectiveOperationException {
-    field(Class.forName("io.oneheap.runtime.Boot"), "heap").set(null, null);
+    field(Class.forName("io.oneheap.runtime.boot.Boot"), "heap").set(null, null);
     Heap heap = Heap.connect();
     Field node = field(heap.getClass(), "node");
     Field ids = field(node.getType(), "ids");

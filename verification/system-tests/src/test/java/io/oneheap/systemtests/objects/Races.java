@@ -23,7 +23,7 @@ final class Races {
   /** Shares no factor with the number of kinds of object that a test takes in turn. */
   private static final int STAGED_EVERY = 5;
 
-  private static final String SHARING = "io.oneheap.runtime.Sharing";
+  private static final String SHARING = "io.oneheap.runtime.sharing.Sharing";
 
   private final Box root;
   private final Thread sharer = Thread.currentThread();

@@ -1,0 +1,305 @@
+package io.oneheap.runtime.arrays;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.sharing.ArrayMirror;
+import io.oneheap.runtime.sharing.Elements;
+import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.SharedSorts;
+import io.oneheap.runtime.sharing.Unwoven;
+import io.oneheap.runtime.spi.KindWithFields;
+import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.types.Kinds;
+import java.io.Serializable;
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.function.IntFunction;
+import java.util.function.IntToDoubleFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.IntUnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls where an array leaves it. Not for programs.
+ *
+ * <p>A shared array's real elements are not its contents. A callee that is known to let go of the
+ * array is <i>lent</i> a copy, and its changes are written back. One that takes it as an {@code
+ * Object} is {@linkplain ArrayMirror shown} it. Any other call is refused.
+ */
+public final class ArrayCalls {
+  private record Loan(Object array, Handle handle, Object before, Object copy) {}
+
+  private ArrayCalls() {}
+
+  /** Returns a loan, or the array itself if it is not shared. */
+  public static @Nullable Object lend(@Nullable Object array) {
+    Handle handle = handleOf(array);
+    if (array == null || handle == null) {
+      return array;
+    }
+    int length = Array.getLength(array);
+    Object before = copyOf(array, handle, 0, length);
+    Object copy = Elements.newLike(array, length);
+    System.arraycopy(before, 0, copy, 0, length);
+    return new Loan(array, handle, before, copy);
+  }
+
+  public static @Nullable Object argument(@Nullable Object array, @Nullable Object loan) {
+    return loan instanceof Loan lent ? lent.copy() : array;
+  }
+
+  /** Writes back what the callee changed. */
+  public static void settle(@Nullable Object loan) {
+    if (loan instanceof Loan lent) {
+      Elements elements = Elements.of(lent.array());
+      int[] changed =
+          IntStream.range(0, Array.getLength(lent.array()))
+              .filter(i -> !elements.isSame(lent.before(), lent.copy(), i))
+              .toArray();
+      write(lent.copy(), changed, lent.handle(), 0);
+    } else {
+      written(loan);
+    }
+  }
+
+  /** Follows a call that may have written to the real elements of an array that was not shared. */
+  public static void written(@Nullable Object array) {
+    if (SharedSorts.mask() != 0 && array != null && array.getClass().isArray()) {
+      ArrayAccess.written(array, Elements.of(array).sort(), Array.getLength(array));
+    }
+  }
+
+  /** Swaps a returned copy for its array, as after {@code list.toArray(array)}. */
+  public static @Nullable Object result(@Nullable Object result, @Nullable Object loan) {
+    return loan instanceof Loan lent && result == lent.copy() ? lent.array() : result;
+  }
+
+  public static void refuseIfShared(@Nullable Object array, String callee) {
+    if (array != null && handleOf(array) != null) {
+      throw new UnshareableException(
+          ("Cannot pass a shared %s to %s, which may keep or change it where OneHeap cannot see."
+                  + " Pass array.clone(), and copy any result back with System.arraycopy.")
+              .formatted(array.getClass().getTypeName(), callee));
+    }
+    ArrayMirror.show(array); // It may hold shared arrays.
+  }
+
+  /** Precedes a call that may keep an array out of OneHeap's sight for good. */
+  public static void giveAway(@Nullable Object array, String callee) {
+    if (array != null && array.getClass().isArray()) {
+      refuseIfShared(array, callee);
+      KeptArrays.note(array, callee);
+    }
+  }
+
+  /** Precedes a native call, which would find a shared object's real fields dead too. */
+  public static void giveToNative(@Nullable Object value, String callee) {
+    if (value instanceof Shareable && Kinds.of(value.getClass()) instanceof KindWithFields) {
+      Unwoven.refuse(value, "the native method " + callee + ". Pass an unshared copy");
+    }
+    giveAway(value, callee);
+  }
+
+  /** Precedes a call by reflection, which may lead to the JDK or to native code. */
+  public static void invoking(
+      @Nullable Executable callee, @Nullable Object @Nullable [] arguments) {
+    if (callee == null || arguments == null) {
+      return;
+    }
+    if (callee.getDeclaringClass() == Field.class
+        && arguments.length > 0
+        && !callee.getName().equals("equals")) {
+      Unwoven.refuse(
+          arguments[0], nameOf(callee) + " by reflection. Call it directly, or use an accessor");
+    }
+    boolean isJdk = isJdk(callee);
+    boolean isNative = Modifier.isNative(callee.getModifiers());
+    for (int i = 0; (isJdk || isNative) && i < arguments.length; i++) {
+      if (!isJdk) {
+        giveToNative(arguments[i], nameOf(callee));
+      } else if (handleOf(arguments[i]) != null
+          && i < callee.getParameterCount()
+          && (looksInside(callee) || callee.getParameterTypes()[i].isArray())) {
+        refuseIfShared(arguments[i], nameOf(callee) + " by reflection");
+      }
+    }
+  }
+
+  static boolean isJdk(Executable callee) {
+    Class<?> declarer = callee.getDeclaringClass();
+    ClassLoader loader = declarer.getClassLoader();
+    return declarer.getModule().isNamed()
+        && (loader == null || loader == ClassLoader.getPlatformClassLoader());
+  }
+
+  /** Tells whether a JDK method may use the elements of an array that it takes as an object. */
+  static boolean looksInside(Executable callee) {
+    return Modifier.isNative(callee.getModifiers())
+        || callee.getName().equals("deepEquals")
+        || callee.getDeclaringClass().getName().endsWith(".Unsafe");
+  }
+
+  /** Follows a native call, which may have kept an array that it made. */
+  public static void takenFromNative(@Nullable Object result, String callee) {
+    if (result != null && result.getClass().isArray() && handleOf(result) == null) {
+      KeptArrays.note(result, callee);
+    }
+  }
+
+  static String nameOf(Executable callee) {
+    String name = callee instanceof Constructor ? "<init>" : callee.getName();
+    return callee.getDeclaringClass().getName() + "." + name;
+  }
+
+  public static void arraycopy(Object source, int from, Object target, int to, int count) {
+    Handle sourceHandle = handleOf(source);
+    Handle targetHandle = handleOf(target);
+    if (sourceHandle == null && targetHandle == null) {
+      System.arraycopy(source, from, target, to, count);
+      written(target);
+    } else {
+      copyShared(source, sourceHandle, from, target, targetHandle, to, count);
+    }
+  }
+
+  private static void copyShared(
+      Object source,
+      @Nullable Handle sourceHandle,
+      int from,
+      Object target,
+      @Nullable Handle targetHandle,
+      int to,
+      int count) {
+    System.arraycopy(source, from, target, to, 0); // The JVM checks the types and both starts.
+    if (count < 0
+        || count > Math.min(Array.getLength(source) - from, Array.getLength(target) - to)) {
+      throw new ArrayIndexOutOfBoundsException("arraycopy: cannot copy " + count + " elements");
+    }
+    Object values = sourceHandle == null ? source : copyOf(source, sourceHandle, from, count);
+    int start = sourceHandle == null ? from : 0;
+    if (targetHandle == null) {
+      System.arraycopy(values, start, target, to, count);
+      written(target);
+    } else {
+      Object checked = Elements.newLike(target, count);
+      System.arraycopy(values, start, checked, 0, count);
+      write(checked, IntStream.range(0, count).toArray(), targetHandle, to);
+    }
+  }
+
+  /** A generator may read earlier elements, so it cannot fill a lent copy. */
+  public static void setAll(int[] array, IntUnaryOperator generator) {
+    Objects.requireNonNull(generator);
+    for (int i = 0; i < array.length; i++) {
+      ArrayAccess.store(array, i, generator.applyAsInt(i));
+    }
+  }
+
+  public static void setAll(long[] array, IntToLongFunction generator) {
+    Objects.requireNonNull(generator);
+    for (int i = 0; i < array.length; i++) {
+      ArrayAccess.store(array, i, generator.applyAsLong(i));
+    }
+  }
+
+  public static void setAll(double[] array, IntToDoubleFunction generator) {
+    Objects.requireNonNull(generator);
+    for (int i = 0; i < array.length; i++) {
+      ArrayAccess.store(array, i, generator.applyAsDouble(i));
+    }
+  }
+
+  public static void setAll(@Nullable Object[] array, IntFunction<?> generator) {
+    Objects.requireNonNull(generator);
+    for (int i = 0; i < array.length; i++) {
+      ArrayAccess.store(array, i, generator.apply(i));
+    }
+  }
+
+  public static List<@Nullable Object> asList(@Nullable Object[] array) {
+    return handleOf(array) == null ? Arrays.asList(array) : new SharedArrayList(array);
+  }
+
+  /** Stands in for Kotlin's function, whose callers always pass a new array. */
+  public static List<@Nullable Object> listOf(@Nullable Object[] elements) {
+    return Arrays.stream(elements).toList();
+  }
+
+  /** Returns a list that follows the array, also if that is shared later. */
+  public static List<@Nullable Object> viewOf(@Nullable Object[] array) {
+    return new SharedArrayList(Objects.requireNonNull(array));
+  }
+
+  private static @Nullable Handle handleOf(@Nullable Object array) {
+    Identities.Entry entry = Identities.findArray(array);
+    return entry == null ? null : entry.handle();
+  }
+
+  private static Object copyOf(Object array, Handle handle, int from, int count) {
+    return Elements.copy(array, Shared.read(handle), from, count);
+  }
+
+  /** Writes some elements of a local array to the slots {@code offset} further on. */
+  private static void write(Object local, int[] indexes, Handle handle, int offset) {
+    if (indexes.length == 0) {
+      return;
+    }
+    String label = ArrayKind.labelOf(local);
+    Strand strand = Shared.writer(label);
+    Elements elements = Elements.of(local);
+    @Nullable Object[] values = new Object[indexes.length];
+    if (local instanceof Object[] references) {
+      Arrays.setAll(values, i -> references[indexes[i]]);
+      values = Shared.encodeAll(values, Ids.partition(handle.id()), label);
+    } else {
+      Arrays.setAll(values, i -> elements.bits(local, indexes[i]));
+    }
+    for (int i = 0; i < indexes.length; i++) {
+      Shared.node().set(strand, handle, offset + indexes[i], values[i]);
+    }
+  }
+
+  private static final class SharedArrayList extends AbstractList<@Nullable Object>
+      implements RandomAccess, Serializable {
+    private static final long serialVersionUID = 1;
+
+    private final @Nullable Object[] array;
+
+    SharedArrayList(@Nullable Object[] array) {
+      this.array = array;
+    }
+
+    @Override
+    public int size() {
+      return array.length;
+    }
+
+    @Override
+    public @Nullable Object get(int index) {
+      return ArrayAccess.load(array, index);
+    }
+
+    @Override
+    public @Nullable Object set(int index, @Nullable Object value) {
+      Object old = get(index);
+      ArrayAccess.store(array, index, value);
+      return old;
+    }
+
+    private Object writeReplace() {
+      return Arrays.asList(toArray());
+    }
+  }
+}

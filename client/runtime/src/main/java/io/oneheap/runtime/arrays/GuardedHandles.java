@@ -1,0 +1,118 @@
+package io.oneheap.runtime.arrays;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Executable;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.WeakHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls when it makes a method handle. One that leads to the JDK or to native code
+ * gets a guard on its arrays, which holds however it is adapted and called. Not for programs.
+ */
+public final class GuardedHandles {
+  private static final MethodHandle REFUSE = hook("refuseIfShared");
+  private static final MethodHandle GIVE_TO_NATIVE = hook("giveToNative");
+
+  /** What each guarded handle was made from. */
+  private static final Map<Object, MethodHandle> ORIGINALS =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  private GuardedHandles() {}
+
+  private static MethodHandle hook(String name) {
+    try {
+      return MethodHandles.lookup()
+          .findStatic(ArrayCalls.class, name, methodType(void.class, Object.class, String.class));
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("ArrayCalls lacks " + name, e);
+    }
+  }
+
+  /** Guards a direct handle to a method or a constructor. */
+  public static MethodHandle guardDirect(MethodHandle direct) {
+    MethodHandle guarded;
+    try {
+      guarded = guard(direct, MethodHandles.reflectAs(Executable.class, direct));
+    } catch (IllegalArgumentException | LinkageError e) {
+      // An invoker, an array's clone, or a method of a class whose dependency is absent.
+      return guardArrays(direct);
+    }
+    return remember(guarded, direct);
+  }
+
+  private static MethodHandle guard(MethodHandle direct, Executable callee) {
+    boolean isJdk = ArrayCalls.isJdk(callee);
+    if (!isJdk && !Modifier.isNative(callee.getModifiers())) {
+      return direct;
+    }
+    // The receiver, if there is one, comes before the parameters.
+    int first = Math.max(0, direct.type().parameterCount() - callee.getParameterCount());
+    MethodHandle guarded = direct;
+    for (int i = 0; i < direct.type().parameterCount(); i++) {
+      Class<?> type = direct.type().parameterType(i);
+      if (!isJdk && !type.isPrimitive()) {
+        guarded = guard(guarded, i, GIVE_TO_NATIVE, ArrayCalls.nameOf(callee));
+      } else if (type.isArray()
+          || (type == Object.class && i >= first && ArrayCalls.looksInside(callee))) {
+        guarded = guard(guarded, i, REFUSE, ArrayCalls.nameOf(callee) + " by a method handle");
+      }
+    }
+    return guarded;
+  }
+
+  /** Guards a handle from {@link Lookup#bind}, which does not tell what it calls. */
+  public static MethodHandle bind(Lookup lookup, Object receiver, String name, MethodType type)
+      throws ReflectiveOperationException {
+    MethodHandle guarded = lookup.bind(receiver, name, type);
+    for (Method callee : receiver.getClass().getMethods()) {
+      if (callee.getName().equals(name)
+          && List.of(callee.getParameterTypes()).equals(type.parameterList())) {
+        return guard(guarded, callee);
+      }
+    }
+    return guarded;
+  }
+
+  /** Guards a handle that may use the elements of its first argument, if that is an array. */
+  public static MethodHandle guardArrays(MethodHandle handle) {
+    return handle.type().parameterCount() > 0 && handle.type().parameterType(0).isArray()
+        ? remember(guard(handle, 0, REFUSE, "a method handle"), handle)
+        : handle;
+  }
+
+  /** Takes the guard off a handle, or off those in an array, for a call that needs them direct. */
+  public static @Nullable Object direct(@Nullable Object value) {
+    if (value instanceof Object[] values) {
+      @Nullable Object[] copy = values.clone();
+      Arrays.setAll(copy, i -> values[i] instanceof MethodHandle ? direct(values[i]) : values[i]);
+      return copy;
+    }
+    MethodHandle original = ORIGINALS.get(value);
+    return original != null ? original : value;
+  }
+
+  private static MethodHandle guard(MethodHandle target, int at, MethodHandle hook, String callee) {
+    MethodType type = methodType(void.class, target.type().parameterType(at));
+    return MethodHandles.foldArguments(
+            target, at, MethodHandles.insertArguments(hook, 1, callee).asType(type))
+        .withVarargs(target.isVarargsCollector());
+  }
+
+  private static MethodHandle remember(MethodHandle guarded, MethodHandle direct) {
+    if (guarded != direct) {
+      ORIGINALS.put(guarded, direct);
+    }
+    return guarded;
+  }
+}

@@ -1,0 +1,73 @@
+package io.oneheap.runtime.atomics;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.sharing.Shared;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the JDK's atomic classes call once the agent has rewritten them. Not for programs. */
+public final class AtomicHooks {
+  private static final Set<Class<?>> STARTED = ConcurrentHashMap.newKeySet();
+
+  /** Set while the runtime itself uses the real fields of a shared atomic. */
+  private static final ThreadLocal<@Nullable Boolean> BYPASSING = new ThreadLocal<>();
+
+  private AtomicHooks() {}
+
+  /** Precedes the first shared instance of a class. Until then the JDK's code is untouched. */
+  static void start(Class<?> type) {
+    if (!STARTED.contains(type)) {
+      Installation.get().rewriter().divert(type);
+      STARTED.add(type);
+    }
+  }
+
+  static <T> T bypass(Supplier<T> action) {
+    BYPASSING.set(true);
+    try {
+      return action.get();
+    } finally {
+      BYPASSING.remove();
+    }
+  }
+
+  /** Every atomic in the JVM asks this, also in the JDK's schedulers, so it never waits. */
+  public static boolean diverts(Object atomic) {
+    return Shared.handleByIdentity(atomic) != null && BYPASSING.get() == null;
+  }
+
+  /**
+   * Runs a method of a shared atomic.
+   *
+   * @param call the atomic, whether the method has already run on the real fields, its name, and
+   *     two arguments
+   */
+  public static @Nullable Object call(@Nullable Object[] call) {
+    Object atomic = requireNonNull(call[0]);
+    boolean ranLocally = (Boolean) requireNonNull(call[1]);
+    String method = (String) requireNonNull(call[2]);
+    AtomicKind<?> kind = AtomicCatalog.kindOfInstance(atomic);
+    if (ranLocally && !kind.onlyReads(method)) {
+      throw new UnshareableException(
+          ("This thread called %s on a %s while another was sharing it, and the change may be"
+                  + " lost. Share an object before other threads use it.")
+              .formatted(method, kind.name()));
+    }
+    Handle handle = requireNonNull(Shared.handleByIdentity(atomic));
+    return kind.call(handle, method, call[3], call[4]);
+  }
+
+  /** Returns the object whose real fields serialization should write for this one. */
+  public static Object forSerialization(Object object) {
+    return Identities.isAtomic(object.getClass()) && diverts(object)
+        ? AtomicCatalog.kindOfInstance(object).copyOf(object)
+        : object;
+  }
+}

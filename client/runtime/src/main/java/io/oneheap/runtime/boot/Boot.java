@@ -1,0 +1,85 @@
+package io.oneheap.runtime.boot;
+
+import io.oneheap.Heap;
+import io.oneheap.node.Node;
+import io.oneheap.node.NodeSettings;
+import io.oneheap.runtime.arrays.ArrayKind;
+import io.oneheap.runtime.atomics.AtomicCatalog;
+import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.calls.TaskHooks;
+import io.oneheap.runtime.collections.CollectionCatalog;
+import io.oneheap.runtime.coordination.CoordinationCatalog;
+import io.oneheap.runtime.delegation.Delegation;
+import io.oneheap.runtime.fields.LayoutCatalog;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.jvm.Packages;
+import io.oneheap.runtime.sharing.Constants;
+import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.spi.Catalog;
+import io.oneheap.runtime.spi.Rewriter;
+import io.oneheap.runtime.types.JdkValues;
+import io.oneheap.runtime.types.JoinedHeap;
+import io.oneheap.runtime.types.KotlinValues;
+import io.oneheap.runtime.types.LambdaKind;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts the runtime together in two steps: {@link #install} as the JVM starts, and {@link #start}
+ * once there is a node. Thread-safe. Not for programs.
+ */
+public final class Boot {
+  private static @Nullable Heap heap;
+
+  private Boot() {}
+
+  /** Takes a lookup that can reach {@link JdkInternals the JDK's internals}. */
+  public static Installation install(Packages packages, Lookup insider, Rewriter rewriter) {
+    return Installation.install(packages, insider, rewriter, Boot::catalogs);
+  }
+
+  /** Called on first use, so that the agent's start loads none of these. */
+  private static List<Catalog> catalogs() {
+    return List.of(
+        new ArrayKind.Finder(),
+        new LayoutCatalog(),
+        new JdkValues(),
+        Constants.KIND,
+        new KotlinValues(),
+        new CoordinationCatalog(),
+        new CollectionCatalog(),
+        new AtomicCatalog(),
+        new LambdaKind.Finder());
+  }
+
+  /** Has the node leave the heap at exit, once the application's hooks have finished with it. */
+  public static void leaveAtExit() {
+    JdkInternals.runAfterShutdownHooks(
+        () -> {
+          if (JoinedHeap.exists()) {
+            JoinedHeap.get().node().close();
+          }
+        });
+  }
+
+  /** Returns this JVM's heap. The first call joins the one that the settings name. */
+  static synchronized Heap connect() {
+    Installation.get(); // Reports a missing agent before any server is asked.
+    return heap != null ? heap : start(Node.connect(NodeSettings.load()));
+  }
+
+  /** Hands the runtime its node, and returns the heap as a program sees it. */
+  static synchronized Heap start(Node node) {
+    node.names(new HeapNames());
+    Heap started = new ConnectedHeap(node);
+    node.serveCalls(Delegation::serve);
+    TaskHooks.connect(node.tasks());
+    CallMoments.start(node);
+    JoinedHeap.use(node);
+    heap = started;
+    Identities.startSweeping(node);
+    return started;
+  }
+}

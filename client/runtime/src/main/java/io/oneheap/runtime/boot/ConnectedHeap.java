@@ -1,0 +1,86 @@
+package io.oneheap.runtime.boot;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.Heap;
+import io.oneheap.NodeStatistics;
+import io.oneheap.node.Node;
+import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.collections.buckets.BucketTable;
+import io.oneheap.runtime.coordination.LockOperations;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.RegisteredValue;
+import java.util.Collection;
+import java.util.concurrent.locks.Lock;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The heap as a program sees it. */
+final class ConnectedHeap implements Heap {
+  private final Node node;
+  private final BucketTable roots;
+
+  ConnectedHeap(Node node) {
+    this.node = node;
+    this.roots = new BucketTable(node, node.handle(Ids.ROOTS));
+  }
+
+  @Override
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // The caller's cast checks it.
+  public <T> T root(String name, Supplier<? extends T> initial) {
+    requireNonNull(initial);
+    String where = "root \"" + requireNonNull(name) + "\"";
+    // A strand of its own, so that naming a root does not publish what the caller has written.
+    Object value =
+        roots.computeIfAbsent(
+            node.newStrand(),
+            name,
+            partition -> {
+              T made =
+                  requireNonNull(initial.get(), () -> "The supplier of " + where + " gave null");
+              return requireNonNull(Shared.encode(made, partition, where));
+            });
+    return (T) requireNonNull(Shared.decode(value));
+  }
+
+  @Override
+  public boolean removeRoot(String name) {
+    return roots.remove(node.newStrand(), requireNonNull(name));
+  }
+
+  @Override
+  public <T extends @Nullable Object> T snapshot(Supplier<T> body) {
+    return node.snapshot(node.strand(), body);
+  }
+
+  @Override
+  public <T extends @Nullable Object> T atomically(Collection<?> locks, Supplier<T> body) {
+    if (locks.isEmpty()) {
+      throw new IllegalArgumentException("atomically needs at least one shared object to lock.");
+    }
+    return LockOperations.atomically(locks, body);
+  }
+
+  @Override
+  public Lock lock(String name) {
+    return LockOperations.named(name);
+  }
+
+  @Override
+  public long fencingToken(Object shared) {
+    return LockOperations.fencingToken(shared);
+  }
+
+  @Override
+  public <T> void registerValue(
+      Class<T> type, Function<? super T, String> toText, Function<String, ? extends T> fromText) {
+    Kinds.register(new RegisteredValue<>(type, requireNonNull(toText), requireNonNull(fromText)));
+  }
+
+  @Override
+  public NodeStatistics statistics() {
+    return node.statistics();
+  }
+}

@@ -1,0 +1,94 @@
+package io.oneheap.runtime.calls;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.spi.Shareable;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls so that all the reads of one call, or of one rendering, show one moment.
+ * Not for programs.
+ *
+ * <p>Entering gives a <i>cell</i>, or null if there is nothing to end: the object is unshared, or
+ * an outer call has the moment. Storing false in the cell ends the moment. That takes no call, so
+ * it works even when the stack is full.
+ */
+public final class CallMoments {
+  /** Null until this JVM has joined a heap. */
+  private static volatile @Nullable Node node;
+
+  private CallMoments() {}
+
+  public static void start(Node joined) {
+    Installation.get().rewriter().watchCalls();
+    node = joined;
+  }
+
+  /** Begins a method of the object whose {@code Woven.STATE_FIELD} holds {@code state}. */
+  public static boolean @Nullable [] enterCall(@Nullable Object state) {
+    return state instanceof Handle ? enterSharedCall() : null;
+  }
+
+  /** Begins a method of an inner class, which also acts for the object that encloses it. */
+  public static boolean @Nullable [] enterInnerCall(
+      @Nullable Object state, @Nullable Object outer) {
+    return state instanceof Handle ? enterSharedCall() : enterCallOn(outer);
+  }
+
+  /** Begins a method of an interface. */
+  public static boolean @Nullable [] enterCallOn(@Nullable Object object) {
+    return object instanceof Shareable shareable && shareable.oneheapHandle() != null
+        ? enterSharedCall()
+        : null;
+  }
+
+  /** Begins a call on something that is known to be shared. */
+  public static boolean @Nullable [] enterSharedCall() {
+    Node joined = node;
+    return joined == null ? null : joined.strand().viewpoint().enterCall();
+  }
+
+  /** Begins to write any object out, since an unshared one may hold shared ones. */
+  public static boolean @Nullable [] enterRendering() {
+    Node joined = node;
+    return joined == null ? null : joined.strand().viewpoint().enterRendering();
+  }
+
+  /** Ends a call that returns. One that throws makes the same store by itself. */
+  public static void leave(boolean @Nullable [] cell) {
+    if (cell != null) {
+      cell[0] = false;
+    }
+  }
+
+  /** Runs one of the runtime's own methods as a call on a shared object. */
+  public static <T extends @Nullable Object> T call(Supplier<T> body) {
+    boolean[] cell = enterSharedCall();
+    try {
+      return body.get();
+    } finally {
+      if (cell != null) {
+        cell[0] = false;
+      }
+    }
+  }
+
+  /** Does {@link #call} for a method with no result. */
+  public static void run(Runnable body) {
+    call(
+        () -> {
+          body.run();
+          return true;
+        });
+  }
+
+  /** Has the thread's next read start a new moment. */
+  public static void renew() {
+    Node joined = node;
+    if (joined != null) {
+      joined.strand().viewpoint().renew();
+    }
+  }
+}

@@ -1,0 +1,65 @@
+package io.oneheap.runtime.calls;
+
+import io.oneheap.node.Tasks;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.ForkJoinWorkerThread;
+import org.jspecify.annotations.Nullable;
+
+/** What executors call as a task passes from one thread to another. Not for programs. */
+public final class TaskHooks {
+  /** Null until the JVM joins a heap. */
+  private static volatile @Nullable Tasks joined;
+
+  private TaskHooks() {}
+
+  public static void connect(Tasks tasks) {
+    joined = tasks;
+  }
+
+  /** Called as {@code task} is given to {@code taker}, which is the task itself if it is made. */
+  public static void handOver(Object taker, @Nullable Object task) {
+    Tasks tasks = joined;
+    if (tasks != null && task != null && !schedulesVirtualThreads(taker) && !servesOthers(task)) {
+      tasks.handOver(task);
+    }
+  }
+
+  /** Called as a fork-join task, such as a part of a parallel stream, is forked. */
+  public static void fork(Object task) {
+    Tasks tasks = joined;
+    if (tasks != null) {
+      tasks.fork(task);
+    }
+  }
+
+  /** Its tasks are whole threads, and are handed over by whoever wakes them. */
+  private static boolean schedulesVirtualThreads(Object taker) {
+    return taker instanceof ForkJoinPool pool
+        && pool.getFactory().getClass().getName().startsWith("java.lang.VirtualThread");
+  }
+
+  /** These threads do no work for the one that happens to start them. */
+  private static boolean servesOthers(Object task) {
+    return task instanceof ForkJoinWorkerThread
+        || (task instanceof Thread thread && thread.getName().startsWith("oneheap-"));
+  }
+
+  /** Called as a task starts. Returns what to run when it ends. */
+  public static Runnable begin(Object task) {
+    Tasks tasks = joined;
+    Runnable end = tasks == null ? null : tasks.begin(task);
+    return end == null ? TaskHooks::nothing : end;
+  }
+
+  private static void nothing() {}
+
+  /** Replaces the call with which a pool's thread runs its next task. */
+  public static void runInPool(Runnable task) {
+    Tasks tasks = joined;
+    if (tasks == null) {
+      task.run();
+    } else {
+      tasks.runInPool(task);
+    }
+  }
+}

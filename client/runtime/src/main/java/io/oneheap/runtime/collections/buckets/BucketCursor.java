@@ -1,0 +1,110 @@
+package io.oneheap.runtime.collections.buckets;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Page;
+import io.oneheap.node.Slots;
+import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.collections.contents.ReadAhead;
+import io.oneheap.runtime.collections.maps.SharedMap;
+import io.oneheap.runtime.sharing.Shared;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.NoSuchElementException;
+
+/**
+ * Walks a concurrent map a page of buckets at a time, with no locks. It meets each entry that is
+ * there throughout exactly once, and may or may not meet the others.
+ */
+final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
+  private static final int FIRST_PAGE_BUCKETS = 32;
+
+  private record Place(Slots version, int entry) {}
+
+  private final BucketMap<K, V> map;
+  private final Node node;
+  private final List<Place> page = new ArrayList<>();
+  private int pageBuckets = FIRST_PAGE_BUCKETS;
+  private long afterBucket;
+  private boolean morePages = true;
+  private int next;
+
+  /** A bit for each part of an entry that this page has fetched ahead. */
+  private int partsAsked;
+
+  private Place current = new Place(Slots.of(), BucketTable.ABSENT);
+
+  BucketCursor(BucketMap<K, V> map) {
+    this.map = map;
+    node = map.contents.node();
+  }
+
+  @Override
+  public boolean hasNext() {
+    while (next == page.size() && morePages) {
+      turnPage();
+    }
+    return next < page.size();
+  }
+
+  private void turnPage() {
+    Page scanned = map.table.scan(node.strand(), afterBucket, pageBuckets);
+    List<Place> places = new ArrayList<>();
+    for (Handle bucket : scanned.buckets()) {
+      Slots version = Shared.read(bucket);
+      for (int entry : map.table.entries(version)) {
+        places.add(new Place(version, entry));
+      }
+    }
+    node.requireUncollected(node.strand(), map.contents.handle());
+    // Nothing changes until every read has succeeded, so the caller may try again.
+    page.clear();
+    page.addAll(places);
+    scanned.buckets().forEach(bucket -> afterBucket = bucket.id());
+    morePages = scanned.more();
+    pageBuckets = Math.min(2 * pageBuckets, ReadAhead.maxWindow(node));
+    next = 0;
+    partsAsked = 0;
+  }
+
+  @Override
+  public void advance() {
+    if (!hasNext()) {
+      throw new NoSuchElementException();
+    }
+    current = page.get(next++);
+  }
+
+  @Override
+  public K key() {
+    return read(BucketTable.KEY);
+  }
+
+  @Override
+  public V value() {
+    return read(BucketTable.VALUE);
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  private <T> T read(int part) {
+    if ((partsAsked & 1 << part) == 0) {
+      partsAsked |= 1 << part;
+      node.prefetch(
+          page.stream()
+              .filter(place -> place.version.get(place.entry + part) instanceof Ref)
+              .map(place -> node.resolve(place.version, place.entry + part))
+              .toList());
+    }
+    return map.contents.get(current.version, current.entry + part);
+  }
+
+  @Override
+  public void remove() {
+    map.remove(key());
+  }
+
+  @Override
+  public boolean removeIfUnchanged() {
+    return map.remove(key(), value());
+  }
+}

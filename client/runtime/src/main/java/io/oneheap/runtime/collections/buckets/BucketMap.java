@@ -1,0 +1,345 @@
+package io.oneheap.runtime.collections.buckets;
+
+import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
+import static io.oneheap.runtime.collections.buckets.BucketTable.KEY;
+import static io.oneheap.runtime.collections.buckets.BucketTable.VALUE;
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Page;
+import io.oneheap.node.Slots;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.LateSpliterators;
+import io.oneheap.runtime.collections.contents.PlainContents;
+import io.oneheap.runtime.collections.contents.ReadAhead;
+import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.maps.SharedMap;
+import io.oneheap.runtime.sharing.Shared;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Enumeration;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Spliterator;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A concurrent map of any size, on a {@link BucketTable}. A node holds only the entries that it has
+ * used lately. Each write is atomic across nodes and counts as a release. A conditional write looks
+ * under the read lock first, so that one which changes nothing publishes nothing.
+ */
+public final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMap<K, V> {
+  private static final int CHUNK_ENTRIES = 8192;
+
+  final BucketTable table;
+  private final Node node;
+
+  public BucketMap(Contents contents) {
+    super(contents);
+    node = contents.node();
+    table = new BucketTable(node, contents.handle());
+  }
+
+  /** Returns alternating keys and values, once sure that a shared map can have those keys. */
+  public static @Nullable Object[] requireKeys(@Nullable Object[] pairs) {
+    for (int i = 0; i < pairs.length; i += 2) {
+      KeyHash.requireStable(requireNonNull(pairs[i]));
+      requireNonNull(pairs[i + 1]);
+    }
+    return pairs;
+  }
+
+  /** Writes on a strand of its own, so the caller's writes stay private. */
+  @Override
+  public void savePendingEntries(Shell shell) {
+    Strand strand = node.newStrand();
+    for (Iterator<?> plain = shell.oneheapIteratePlain(); plain.hasNext(); ) {
+      store(strand, PlainContents.pairs(shell, plain, CHUNK_ENTRIES));
+    }
+  }
+
+  /** Returns the thread's strand, once the entries from before the sharing are in their buckets. */
+  private Strand reader() {
+    Shared.finishSharing(contents.handle());
+    return node.strand();
+  }
+
+  /** In a snapshot, throws before a function is called or a value shared. */
+  private Strand writer() {
+    Strand strand = reader();
+    return strand.isInSnapshot() ? Shared.writer(contents.name()) : strand;
+  }
+
+  @Override
+  public @Nullable V getOrDefault(@Nullable Object key, @Nullable V absent) {
+    Slots version = lookUp(requireNonNull(key));
+    int entry = find(version, key);
+    return entry == ABSENT ? absent : contents.get(version, entry + VALUE);
+  }
+
+  @Override
+  public boolean containsKey(@Nullable Object key) {
+    return find(lookUp(requireNonNull(key)), key) != ABSENT;
+  }
+
+  private Slots lookUp(Object key) {
+    Strand strand = reader();
+    long hash = KeyHash.of(key);
+    return hash == KeyHash.NONE ? Slots.of() : table.read(strand, hash);
+  }
+
+  private int find(Slots version, Object key) {
+    return table.find(version, entry -> key.equals(contents.get(version, entry + KEY)));
+  }
+
+  @Override
+  public @Nullable V put(K key, V value) {
+    requireNonNull(value);
+    return update(key, old -> value).before;
+  }
+
+  @Override
+  public @Nullable V putIfAbsent(K key, V value) {
+    requireNonNull(value);
+    return updateIf(key, old -> old == null, old -> value).before;
+  }
+
+  @Override
+  public @Nullable V remove(@Nullable Object key) {
+    return updateIf(key, old -> old != null, old -> null).before;
+  }
+
+  @Override
+  public boolean removeKey(@Nullable Object key) {
+    return remove(key) != null;
+  }
+
+  @Override
+  public boolean remove(@Nullable Object key, @Nullable Object value) {
+    requireNonNull(key);
+    return value != null && updateIf(key, value::equals, old -> null).applied;
+  }
+
+  @Override
+  public @Nullable V replace(K key, V value) {
+    requireNonNull(value);
+    return updateIf(key, old -> old != null, old -> value).before;
+  }
+
+  @Override
+  public boolean replace(K key, V expected, V value) {
+    requireNonNull(value);
+    return updateIf(key, expected::equals, old -> value).applied;
+  }
+
+  @Override
+  public @Nullable V computeIfAbsent(K key, Function<? super K, ? extends V> function) {
+    requireNonNull(function);
+    return updateIf(key, old -> old == null, old -> function.apply(key)).after;
+  }
+
+  @Override
+  public @Nullable V computeIfPresent(
+      K key, BiFunction<? super K, ? super V, ? extends V> function) {
+    requireNonNull(function);
+    return updateIf(key, old -> old != null, old -> function.apply(key, old)).after;
+  }
+
+  @Override
+  public @Nullable V compute(K key, BiFunction<? super K, ? super V, ? extends V> function) {
+    requireNonNull(function);
+    return update(key, old -> function.apply(key, old)).after;
+  }
+
+  @Override
+  public @Nullable V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
+    requireNonNull(value);
+    requireNonNull(function);
+    return update(key, old -> old == null ? value : function.apply(old, value)).after;
+  }
+
+  /** A key's value around one call. Null stands for no entry. */
+  private record Update<V>(@Nullable V before, @Nullable V after, boolean applied) {}
+
+  private Update<V> updateIf(
+      @Nullable Object key, Predicate<@Nullable V> condition, UnaryOperator<@Nullable V> change) {
+    V seen = get(key);
+    return condition.test(seen) ? update(key, condition, change) : new Update<>(seen, seen, false);
+  }
+
+  private Update<V> update(K key, UnaryOperator<@Nullable V> change) {
+    return update(key, old -> true, change);
+  }
+
+  private Update<V> update(
+      @Nullable Object key, Predicate<@Nullable V> condition, UnaryOperator<@Nullable V> change) {
+    Strand strand = writer();
+    Handle bucket = node.handle(bucketToWrite(requireNonNull(key)));
+    return table.write(
+        strand,
+        bucket,
+        version -> {
+          V before = valueIn(version, key);
+          if (!condition.test(before)) {
+            return new Update<>(before, before, false);
+          }
+          V after = change.apply(before);
+          // The function may have written to this very bucket.
+          Slots latest = node.read(strand, bucket);
+          if (latest != version && !Objects.equals(before, valueIn(latest, key))) {
+            throw new IllegalStateException("Recursive update");
+          }
+          save(strand, bucket, find(latest, key), key, after);
+          return new Update<>(before, after, true);
+        });
+  }
+
+  private @Nullable V valueIn(Slots version, Object key) {
+    int entry = find(version, key);
+    return entry == ABSENT ? null : contents.get(version, entry + VALUE);
+  }
+
+  private void save(Strand strand, Handle bucket, int entry, Object key, @Nullable V value) {
+    int partition = Ids.partition(bucket.id());
+    if (entry == ABSENT && value != null) {
+      @Nullable Object[] pair =
+          Shared.encodeAll(new Object[] {key, value}, partition, contents.name());
+      table.append(strand, bucket, pair[0], pair[1]);
+    } else if (value != null) {
+      table.replace(strand, bucket, entry, Shared.encode(value, partition, contents.name()));
+    } else if (entry != ABSENT) {
+      table.remove(strand, bucket, entry);
+    }
+  }
+
+  /** A key that is compared by identity hashes by its id, so it has to be shared first. */
+  private long bucketToWrite(Object key) {
+    KeyHash.requireStable(key);
+    long hash = KeyHash.of(key);
+    if (hash == KeyHash.NONE) {
+      Shared.encode(key, Ids.partition(contents.handle().id()), contents.name());
+      hash = KeyHash.of(key);
+    }
+    return table.bucketId(hash);
+  }
+
+  @Override
+  public boolean putPairs(@Nullable Object[] pairs) {
+    return store(writer(), requireKeys(pairs));
+  }
+
+  /** Shares every key and value before it writes any. Returns whether a key was new. */
+  private boolean store(Strand strand, @Nullable Object[] pairs) {
+    long[] buckets = new long[pairs.length / 2];
+    List<@Nullable Object[]> stored = new ArrayList<>();
+    for (int i = 0; i < pairs.length; i += 2) {
+      buckets[i / 2] = bucketToWrite(requireNonNull(pairs[i]));
+      @Nullable Object[] pair = {pairs[i], pairs[i + 1]};
+      stored.add(Shared.encodeAll(pair, Ids.partition(buckets[i / 2]), contents.name()));
+    }
+    boolean[] added = {false};
+    table.writeAll(
+        strand,
+        buckets,
+        (i, bucket, version) -> {
+          int entry = find(version, requireNonNull(pairs[2 * i]));
+          if (entry == ABSENT) {
+            table.append(strand, bucket, stored.get(i)[0], stored.get(i)[1]);
+            added[0] = true;
+          } else {
+            table.replace(strand, bucket, entry, stored.get(i)[1]);
+          }
+        });
+    return added[0];
+  }
+
+  @Override
+  public void clear() {
+    Strand strand = writer();
+    long afterBucket = 0;
+    for (boolean more = true; more; ) {
+      Page page = table.scan(strand, afterBucket, ReadAhead.maxWindow(node));
+      table.writeAll(
+          strand,
+          page.buckets().stream().mapToLong(Handle::id).toArray(),
+          (i, bucket, version) -> {
+            int[] entries = table.entries(version);
+            for (int last = entries.length - 1; last >= 0; last--) {
+              table.remove(strand, bucket, entries[last]);
+            }
+          });
+      more = page.more();
+      afterBucket = more ? page.buckets().get(page.buckets().size() - 1).id() : 0;
+    }
+  }
+
+  public long mappingCount() {
+    return table.count(reader());
+  }
+
+  @Override
+  public int size() {
+    return (int) Math.min(mappingCount(), Integer.MAX_VALUE);
+  }
+
+  @Override
+  public boolean containsValue(@Nullable Object value) {
+    return super.containsValue(requireNonNull(value));
+  }
+
+  public boolean contains(Object value) {
+    return containsValue(value);
+  }
+
+  public Enumeration<K> keys() {
+    return Collections.enumeration(keySet());
+  }
+
+  public Enumeration<V> elements() {
+    return Collections.enumeration(values());
+  }
+
+  @Override
+  public boolean containsEntry(@Nullable Object key, @Nullable Object value) {
+    return key != null && value != null && value.equals(get(key));
+  }
+
+  @Override
+  public boolean addEntry(Map.Entry<K, V> entry) {
+    return put(entry.getKey(), entry.getValue()) == null;
+  }
+
+  @Override
+  public void setValue(K key, V value) {
+    put(key, value);
+  }
+
+  @Override
+  public Cursor<K, V> cursor() {
+    Shared.finishSharing(contents.handle());
+    return new BucketCursor<>(this);
+  }
+
+  @Override
+  public SharedMap<K, V> oneVersion() {
+    return this;
+  }
+
+  @Override
+  public <E extends @Nullable Object> Spliterator<E> spliterator(
+      Function<SharedMap<K, V>, Collection<E>> view, int characteristics) {
+    return LateSpliterators.unsized(
+        view.apply(this), characteristics | Spliterator.CONCURRENT | Spliterator.NONNULL);
+  }
+}

@@ -1,0 +1,229 @@
+package io.oneheap.runtime.collections.buckets;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Page;
+import io.oneheap.node.Slots;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.collections.contents.ReadAhead;
+import io.oneheap.runtime.monitors.Unwinding;
+import io.oneheap.runtime.types.StableHash;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Function;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One map's entries, each in the bucket that its key hashes to, as slot values. A bucket is read
+ * under its read lock, so it is never stale, and written under its write lock. An entry is named by
+ * its first slot.
+ */
+public final class BucketTable {
+  static final int ABSENT = -1;
+  static final int KEY = 1;
+  static final int VALUE = 2;
+  static final int ENTRY_SLOTS = 3;
+
+  private final Node node;
+  private final Handle map;
+
+  /** Only the id of {@code map} matters: it need not exist as an object. */
+  public BucketTable(Node node, Handle map) {
+    this.node = node;
+    this.map = map;
+  }
+
+  /** Returns the slot value under a name, with a reference as its handle, or null. */
+  public @Nullable Object get(Strand strand, String name) {
+    return valueOf(read(strand, StableHash.ofText(name)), name);
+  }
+
+  /** Returns the slot value under a name. If there is none, saves one made for the partition. */
+  public Object computeIfAbsent(Strand strand, String name, IntFunction<Object> make) {
+    Object present = get(strand, name);
+    if (present != null) {
+      return present;
+    }
+    Handle bucket = bucket(StableHash.ofText(name));
+    return write(
+        strand,
+        bucket,
+        version -> {
+          Object value = valueOf(version, name);
+          if (value == null) {
+            value = make.apply(Ids.partition(bucket.id()));
+            append(strand, bucket, name, value);
+          }
+          return value;
+        });
+  }
+
+  /** Removes the entry under a name, and returns whether there was one. */
+  public boolean remove(Strand strand, String name) {
+    Handle bucket = bucket(StableHash.ofText(name));
+    return write(
+        strand,
+        bucket,
+        version -> {
+          int entry = find(version, at -> name.equals(version.get(at + KEY)));
+          if (entry != ABSENT) {
+            remove(strand, bucket, entry);
+          }
+          return entry != ABSENT;
+        });
+  }
+
+  private @Nullable Object valueOf(Slots version, String name) {
+    int entry = find(version, at -> name.equals(version.get(at + KEY)));
+    if (entry == ABSENT) {
+      return null;
+    }
+    Object value = version.get(entry + VALUE);
+    return value instanceof Ref ? node.resolve(version, entry + VALUE) : value;
+  }
+
+  Handle bucket(long keyHash) {
+    return node.handle(bucketId(keyHash));
+  }
+
+  long bucketId(long keyHash) {
+    long id = Ids.bucket(StableHash.combine(keyHash, map.id()));
+    return id == Ids.TYPE_TABLE ? id + 1 : id;
+  }
+
+  /** Returns the first of this map's entries that {@code matches}, or {@link #ABSENT}. */
+  int find(Slots version, IntPredicate matches) {
+    for (int entry = 0; entry < version.length(); entry += ENTRY_SLOTS) {
+      if (isOurs(version, entry) && matches.test(entry)) {
+        return entry;
+      }
+    }
+    return ABSENT;
+  }
+
+  /** Returns this map's entries, leaving out those of maps whose hashes collide. */
+  int[] entries(Slots version) {
+    return IntStream.iterate(0, entry -> entry < version.length(), entry -> entry + ENTRY_SLOTS)
+        .filter(entry -> isOurs(version, entry))
+        .toArray();
+  }
+
+  private boolean isOurs(Slots version, int entry) {
+    return version.get(entry) instanceof Ref owner && owner.id() == map.id();
+  }
+
+  /** Returns the buckets of one saved page, and those in its range that only the strand has. */
+  Page scan(Strand strand, long afterBucket, int limit) {
+    Page saved = node.scan(map, afterBucket, limit);
+    List<Handle> drafted = drafted(strand);
+    if (drafted.isEmpty()) {
+      return saved;
+    }
+    List<Handle> listed = saved.buckets();
+    long last = saved.more() ? listed.get(listed.size() - 1).id() : Long.MAX_VALUE;
+    List<Handle> buckets =
+        Stream.concat(listed.stream(), drafted.stream())
+            .filter(bucket -> bucket.id() > afterBucket && bucket.id() <= last)
+            .distinct()
+            .sorted(Comparator.comparingLong(Handle::id))
+            .toList();
+    return new Page(saved.entries(), buckets, saved.more());
+  }
+
+  /** Returns how many entries are saved, corrected for what the strand has yet to publish. */
+  long count(Strand strand) {
+    long count = node.scan(map, 0, 0).entries();
+    for (Handle bucket : drafted(strand)) {
+      count += entries(node.read(strand, bucket)).length;
+      count -= entries(node.read(node.newStrand(), bucket)).length;
+    }
+    return count;
+  }
+
+  /** Outside an atomic body, each change is published as its lock is left. */
+  private List<Handle> drafted(Strand strand) {
+    return strand.isAtomic() || strand.isTask() ? node.draftedBuckets(strand) : List.of();
+  }
+
+  Slots read(Strand strand, long keyHash) {
+    Slots version = node.readLocked(strand, bucketId(keyHash));
+    node.requireUncollected(strand, map);
+    return version;
+  }
+
+  /** Runs {@code change} under a bucket's write lock, and publishes what the strand has written. */
+  <T extends @Nullable Object> T write(Strand strand, Handle bucket, Function<Slots, T> change) {
+    // First, since running out of memory just after the acquire would leak the lock.
+    Supplier<T> body = () -> change.apply(readLocked(strand, bucket));
+    node.acquire(strand, bucket, Mode.WRITE);
+    return Unwinding.releasing(strand, bucket, body);
+  }
+
+  /**
+   * Makes many changes in few batches. It waits for a lock only while it holds none of the others,
+   * so it cannot deadlock where one change at a time would not. The grants that arrive while one
+   * batch is being saved make up the next.
+   *
+   * @param buckets ids, since so many handles at once would flush the cache
+   */
+  void writeAll(Strand strand, long[] buckets, Change change) {
+    List<Handle> requested = new ArrayList<>();
+    for (int done = 0; done < buckets.length; ) {
+      int window = Math.min(buckets.length - done, ReadAhead.maxWindow(node));
+      while (requested.size() < window) {
+        Handle bucket = node.handle(buckets[done + requested.size()]);
+        node.request(bucket, Mode.WRITE);
+        requested.add(bucket);
+      }
+      node.acquire(strand, requested.get(0), Mode.WRITE);
+      int held = 1;
+      try {
+        while (held < requested.size()
+            && node.tryAcquire(strand, requested.get(held), Mode.WRITE)) {
+          held++;
+        }
+        for (Handle bucket : requested.subList(0, held)) {
+          change.apply(done++, bucket, readLocked(strand, bucket));
+        }
+      } finally {
+        node.releaseFirst(strand, requested, held);
+      }
+      requested.subList(0, held).clear();
+    }
+  }
+
+  /** One of the changes in {@link #writeAll}, which makes them in order. */
+  interface Change {
+    void apply(int index, Handle bucket, Slots version);
+  }
+
+  private Slots readLocked(Strand strand, Handle bucket) {
+    Slots version = node.read(strand, bucket);
+    node.requireUncollected(strand, map);
+    return version;
+  }
+
+  void append(Strand strand, Handle bucket, @Nullable Object key, @Nullable Object value) {
+    int entry = node.read(strand, bucket).length();
+    node.set(strand, bucket, entry, map);
+    node.set(strand, bucket, entry + KEY, key);
+    node.set(strand, bucket, entry + VALUE, value);
+  }
+
+  void replace(Strand strand, Handle bucket, int entry, @Nullable Object value) {
+    node.set(strand, bucket, entry + VALUE, value);
+  }
+
+  void remove(Strand strand, Handle bucket, int entry) {
+    node.splice(strand, bucket, entry, ENTRY_SLOTS, 0);
+  }
+}

@@ -1,0 +1,122 @@
+package io.oneheap.runtime.collections.buckets;
+
+import static io.oneheap.runtime.types.StableHash.combine;
+import static io.oneheap.runtime.types.StableHash.ofBits;
+import static io.oneheap.runtime.types.StableHash.ofText;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.runtime.collections.maps.SharedMap;
+import io.oneheap.runtime.collections.values.Immutable;
+import io.oneheap.runtime.sharing.Constants;
+import io.oneheap.runtime.sharing.Shared;
+import java.net.URI;
+import java.util.Collection;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Hashes a concurrent map's key to the same number in every JVM, whenever keys are equal. A key's
+ * class is left out: {@code equals} tells apart the few keys that collide.
+ */
+final class KeyHash {
+  /** The hash of a key that no shared map can have. Every other hash is odd. */
+  static final long NONE = 0;
+
+  private KeyHash() {}
+
+  /** Returns {@link #NONE} if the key is of a refused class, or holds an unshared identity. */
+  static long of(@Nullable Object key) {
+    long scalar = ofScalar(key);
+    if (key == null || scalar != NONE) {
+      return scalar;
+    }
+    if (Equality.of(key.getClass()).isIdentity()) {
+      Handle handle = Shared.handleOf(key);
+      if (handle != null) {
+        return ofBits(handle.id());
+      }
+      String constant = Constants.nameOf(key);
+      return constant == null ? NONE : ofText(constant);
+    }
+    @Nullable Object[] parts = partsOf(key);
+    return parts == null ? NONE : ofParts(parts, key instanceof Set || key instanceof Map);
+  }
+
+  private static long ofScalar(@Nullable Object key) {
+    if (key instanceof String text) {
+      return ofText(text);
+    } else if (key instanceof Long
+        || key instanceof Integer
+        || key instanceof Short
+        || key instanceof Byte) {
+      return ofBits(((Number) key).longValue());
+    } else if (key instanceof Enum<?> constant) {
+      return ofText(Shared.heapNameOf(constant));
+    } else if (key instanceof Double || key instanceof Float) {
+      return ofBits(Double.doubleToLongBits(((Number) key).doubleValue()));
+    } else if (key instanceof Character character) {
+      return ofBits(character);
+    } else if (key instanceof Boolean flag) {
+      return ofBits(flag ? 1 : 0);
+    }
+    return key == null ? ofBits(0) : NONE;
+  }
+
+  /** Throws unless the key, once shared, has a hash that will never change. */
+  static void requireStable(@Nullable Object key) {
+    if (key == null
+        || ofScalar(key) != NONE
+        || (Equality.of(key.getClass()).isIdentity() && Shared.partsOfValue(key) == null)) {
+      return;
+    }
+    @Nullable Object[] parts = partsOf(key);
+    if (parts == null || isMutableCollection(key) || Equality.of(key.getClass()).isIdentity()) {
+      throw new UnshareableException(
+          key.getClass().getName()
+              + " cannot be, or be part of, a shared ConcurrentHashMap's key: it has its own"
+              + " equals, so other nodes could not tell where its entry is. Use a string, box,"
+              + " enum, List.of or record with the default equals, or a HashMap under a lock.");
+    }
+    for (Object part : parts) {
+      requireStable(part);
+    }
+  }
+
+  private static boolean isMutableCollection(Object key) {
+    return (key instanceof Collection || key instanceof Map)
+        && Immutable.ALL.stream().noneMatch(kind -> kind.covers(key.getClass()));
+  }
+
+  /** Returns what the key's equality rests on, or null if that is not known. */
+  private static @Nullable Object @Nullable [] partsOf(Object key) {
+    if (key instanceof List<?> || key instanceof Set<?>) {
+      return ((Collection<?>) key).toArray();
+    } else if (key instanceof Map<?, ?> map) {
+      return SharedMap.pairs(map);
+    } else if (key instanceof URI uri) {
+      // Equal URIs may differ in case, and in how they write a port.
+      String rest =
+          uri.isOpaque() ? uri.getRawSchemeSpecificPart() : uri.getRawPath() + uri.getRawQuery();
+      return new Object[] {(uri.getHost() + rest).toLowerCase(Locale.ROOT)};
+    } else if (key instanceof Record) {
+      return Equality.of(key.getClass()).components(key);
+    }
+    return Shared.partsOfValue(key);
+  }
+
+  private static long ofParts(@Nullable Object[] parts, boolean unordered) {
+    long hash = parts.length;
+    for (Object part : parts) {
+      long partHash = of(part);
+      if (partHash == NONE) {
+        return NONE;
+      }
+      hash = unordered ? hash + partHash : combine(hash, partHash);
+    }
+    return ofBits(hash);
+  }
+}

@@ -1,0 +1,21 @@
+package io.oneheap.runtime.collections.contents;
+
+import io.oneheap.node.Handle;
+import org.jspecify.annotations.Nullable;
+
+/** What a shared {@link Shell} forwards to. It has a public method for each of the shell's. */
+public interface Backing {
+  /** Makes the backing for the shells of one class. */
+  interface Factory {
+    Backing back(Handle handle);
+  }
+
+  Contents contents();
+
+  default boolean isBackingOf(@Nullable Object collection) {
+    return collection instanceof Shell shell && shell.oneheapBacking() == this;
+  }
+
+  /** Saves those of a shell's plain contents that the first version left out. */
+  default void savePendingEntries(Shell shell) {}
+}

@@ -1,0 +1,135 @@
+package io.oneheap.runtime.collections.contents;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
+import io.oneheap.node.StackRoom;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Premises.Scope;
+import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.sharing.Shared;
+import org.jspecify.annotations.Nullable;
+
+/** A shared collection's slots, as the current thread reads and writes them. */
+public final class Contents {
+  private static final String OVERFLOWED =
+      "None of the batch was saved. The stack overflowed in a change to a shared collection, which"
+          + " may be half done. Recurse less deeply, or raise -Xss.";
+
+  private final Handle handle;
+  private final String name;
+  private final @Nullable Slots onlyVersion;
+
+  /** Plain, because a thread relies only on seeing the edits that it made itself. */
+  private Edits edits = Edits.NONE;
+
+  /** Errors call the collection by {@code name}. */
+  public Contents(Handle handle, String name) {
+    this(handle, name, null);
+    handle.scope(Scope.ELEMENTS);
+  }
+
+  private Contents(Handle handle, String name, @Nullable Slots onlyVersion) {
+    this.handle = handle;
+    this.name = name;
+    this.onlyVersion = onlyVersion;
+  }
+
+  /** Slots have no types, just as a JDK collection's arrays have none. */
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals", "NullAway"})
+  public static <T extends @Nullable Object> T cast(@Nullable Object element) {
+    return (T) element;
+  }
+
+  public Handle handle() {
+    return handle;
+  }
+
+  public String name() {
+    return name;
+  }
+
+  public Node node() {
+    return Shared.node();
+  }
+
+  public Edits edits() {
+    return edits;
+  }
+
+  public Slots read() {
+    return onlyVersion != null ? onlyVersion : Shared.read(handle);
+  }
+
+  /** Returns contents, for reading only, that stay as they are now. */
+  public Contents oneVersion() {
+    return new Contents(handle, name, read());
+  }
+
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  public <T extends @Nullable Object> T get(Slots version, int slot) {
+    return cast(Shared.get(version, slot));
+  }
+
+  /** Returns a slot's value in the form that {@link #set} takes, without loading it. */
+  public @Nullable Object stored(Slots version, int slot) {
+    Object value = version.get(slot);
+    return value instanceof Ref ? node().resolve(version, slot) : value;
+  }
+
+  /** Shares an element, but only if this thread may go on to store it. */
+  public @Nullable Object encode(@Nullable Object element) {
+    StackRoom.forOperation();
+    Shared.writer(name);
+    return Shared.encode(element, Ids.partition(handle.id()), name);
+  }
+
+  /** Shares all of the elements or none. */
+  public @Nullable Object[] encodeAll(@Nullable Object[] elements) {
+    StackRoom.forOperation();
+    Shared.writer(name);
+    return Shared.encodeAll(elements, Ids.partition(handle.id()), name);
+  }
+
+  public void set(int slot, @Nullable Object stored) {
+    try {
+      node().set(writer(), handle, slot, stored);
+      edits = edits.replaced();
+    } catch (OutOfMemoryError e) {
+      throw outOfMemory(e);
+    }
+  }
+
+  /** Notes that elements have changed places, which ends this thread's iterations. */
+  public void reordered() {
+    edits = Edits.resized();
+  }
+
+  public void splice(int slot, int removed, int inserted) {
+    try {
+      node().splice(writer(), handle, slot, removed, inserted);
+      reordered();
+    } catch (OutOfMemoryError e) {
+      throw outOfMemory(e);
+    }
+  }
+
+  /** Makes sure that a change to a shared collection, which may be half done, is never saved. */
+  public static Error outOfMemory(OutOfMemoryError error) {
+    return Shared.node().strand().hasDrafts() ? Shared.node().breakDown(error) : error;
+  }
+
+  /** One change may take several writes, so an overflow here must not let the others be saved. */
+  private Strand writer() {
+    Strand strand = Shared.writer(name);
+    try {
+      StackRoom.forWrite();
+    } catch (StackOverflowError e) {
+      node().fail(strand, new BatchRefusedException(OVERFLOWED));
+      throw e;
+    }
+    return strand;
+  }
+}

@@ -1,0 +1,57 @@
+package io.oneheap.runtime.collections.contents;
+
+import java.lang.reflect.Constructor;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import org.jspecify.annotations.Nullable;
+
+/** Reflective calls that fail as direct ones would. */
+public final class ReflectiveCalls {
+  private ReflectiveCalls() {}
+
+  public static @Nullable Object invoke(
+      @Nullable Object target, Method method, @Nullable Object @Nullable ... arguments) {
+    try {
+      return method.invoke(target, arguments);
+    } catch (InvocationTargetException e) {
+      throw causeOf(e);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("cannot call " + method, e);
+    }
+  }
+
+  /** Calls a method with no parameters that a later JDK has added to {@code type}. */
+  @SuppressWarnings("TypeParameterUnusedInFormals")
+  public static <T> T invoke(Object target, Class<?> type, String name) {
+    try {
+      return Contents.cast(invoke(target, type.getMethod(name)));
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("cannot call " + name, e);
+    }
+  }
+
+  public static Object construct(Constructor<?> constructor, Object... arguments) {
+    try {
+      return constructor.newInstance(arguments);
+    } catch (InvocationTargetException e) {
+      throw causeOf(e);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot call " + constructor, e);
+    }
+  }
+
+  public static Constructor<?> constructor(Class<?> type, Class<?>... parameters) {
+    try {
+      return type.getConstructor(parameters);
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError("cannot create a " + type.getName(), e);
+    }
+  }
+
+  private static RuntimeException causeOf(InvocationTargetException e) {
+    if (e.getCause() instanceof Error error) {
+      throw error;
+    }
+    return e.getCause() instanceof RuntimeException thrown ? thrown : new IllegalStateException(e);
+  }
+}

@@ -1,0 +1,253 @@
+package io.oneheap.runtime.collections.lists;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.collections.contents.Backing;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.ReflectiveCalls;
+import io.oneheap.runtime.collections.contents.SharedSpliterator;
+import io.oneheap.runtime.monitors.Unwinding;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.ListIterator;
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.Spliterator;
+import java.util.Spliterators;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A copy-on-write list, or a range of one in either direction: a {@link SlotList} under a lock of
+ * its own. Versions are immutable already, so nothing is copied, and a read holds the lock only to
+ * pick one. As in the JDK, the lock is not the list's monitor.
+ */
+public final class LockingList<E extends @Nullable Object> extends OneMomentList<E>
+    implements Backing, RandomAccess {
+  private final SlotList<E> range;
+  private final boolean backwards;
+
+  /** The range in this view's direction. */
+  private final List<E> slots;
+
+  public LockingList(Contents contents) {
+    this(new SlotList<>(contents), false);
+  }
+
+  private LockingList(SlotList<E> range, boolean backwards) {
+    this.range = range;
+    this.backwards = backwards;
+    slots = directed(range);
+  }
+
+  /** Only Java 21 and later ask for a reverse, and they can make one of any list. */
+  private List<E> directed(List<E> list) {
+    return backwards ? ReflectiveCalls.invoke(list, List.class, "reversed") : list;
+  }
+
+  @Override
+  public Contents contents() {
+    return range.contents();
+  }
+
+  public List<E> reversed() {
+    return new LockingList<>(range, !backwards);
+  }
+
+  private <T extends @Nullable Object> T locked(Mode mode, Supplier<T> call) {
+    Node node = contents().node();
+    Strand strand = node.strand();
+    Handle lock = node.guardOf(contents().handle());
+    node.acquire(strand, lock, mode);
+    return Unwinding.releasing(strand, lock, call);
+  }
+
+  private List<E> now() {
+    Node node = contents().node();
+    Slots version = node.readGuarded(node.strand(), contents().handle());
+    return Collections.unmodifiableList(directed(range.elementsOf(version)));
+  }
+
+  private <T extends @Nullable Object> T change(Supplier<T> call) {
+    return locked(Mode.WRITE, call);
+  }
+
+  private void apply(Runnable call) {
+    change(
+        () -> {
+          call.run();
+          return true;
+        });
+  }
+
+  @Override
+  public int size() {
+    return now().size();
+  }
+
+  @Override
+  public E get(int index) {
+    return now().get(index);
+  }
+
+  public E getFirst() {
+    return locked(Mode.READ, backwards ? range::getLast : range::getFirst);
+  }
+
+  public E getLast() {
+    return locked(Mode.READ, backwards ? range::getFirst : range::getLast);
+  }
+
+  @Override
+  public int lastIndexOf(@Nullable Object element) {
+    return CallMoments.call(() -> now().lastIndexOf(element));
+  }
+
+  public int indexOf(E element, int from) {
+    List<E> now = now();
+    int found = now.subList(Math.min(from, now.size()), now.size()).indexOf(element);
+    return found < 0 ? found : from + found;
+  }
+
+  public int lastIndexOf(E element, int from) {
+    return now().subList(0, Math.max(from, -1) + 1).lastIndexOf(element);
+  }
+
+  @Override
+  public boolean containsAll(Collection<?> wanted) {
+    return CallMoments.call(() -> now().containsAll(wanted));
+  }
+
+  @Override
+  public Iterator<E> iterator() {
+    return now().iterator();
+  }
+
+  @Override
+  public ListIterator<E> listIterator(int index) {
+    return now().listIterator(index);
+  }
+
+  @Override
+  public Spliterator<E> spliterator() {
+    return new SharedSpliterator<>(
+        Spliterators.spliterator(now(), Spliterator.IMMUTABLE | Spliterator.ORDERED));
+  }
+
+  @Override
+  public List<E> subList(int from, int to) {
+    return locked(
+        Mode.READ,
+        () -> {
+          int size = range.size();
+          Objects.checkFromToIndex(from, to, size);
+          return new LockingList<>(
+              backwards ? range.subList(size - to, size - from) : range.subList(from, to),
+              backwards);
+        });
+  }
+
+  @Override
+  public E set(int index, E element) {
+    return change(() -> slots.set(index, element));
+  }
+
+  @Override
+  public boolean add(E element) {
+    return change(() -> slots.add(element));
+  }
+
+  @Override
+  public void add(int index, E element) {
+    apply(() -> slots.add(index, element));
+  }
+
+  public boolean addIfAbsent(E element) {
+    return !contains(element) && change(() -> !slots.contains(element) && slots.add(element));
+  }
+
+  @Override
+  public boolean addAll(Collection<? extends E> added) {
+    List<E> copy = new ArrayList<>(added);
+    return change(() -> slots.addAll(copy));
+  }
+
+  @Override
+  public boolean addAll(int index, Collection<? extends E> added) {
+    List<E> copy = new ArrayList<>(added);
+    return change(() -> slots.addAll(index, copy));
+  }
+
+  public int addAllAbsent(Collection<? extends E> added) {
+    List<E> candidates = new ArrayList<>(added);
+    return change(
+        () -> {
+          List<E> absent = new ArrayList<>();
+          for (E each : candidates) {
+            if (!slots.contains(each) && !absent.contains(each)) {
+              absent.add(each);
+            }
+          }
+          slots.addAll(absent);
+          return absent.size();
+        });
+  }
+
+  @Override
+  public E remove(int index) {
+    return change(() -> slots.remove(index));
+  }
+
+  @Override
+  public boolean remove(@Nullable Object element) {
+    return contains(element) && change(() -> slots.remove(element));
+  }
+
+  public E removeFirst() {
+    return change(backwards ? range::removeLast : range::removeFirst);
+  }
+
+  public E removeLast() {
+    return change(backwards ? range::removeFirst : range::removeLast);
+  }
+
+  @Override
+  public boolean removeIf(Predicate<? super E> filter) {
+    return change(() -> slots.removeIf(filter));
+  }
+
+  @Override
+  public boolean removeAll(Collection<?> unwanted) {
+    return change(() -> slots.removeAll(unwanted));
+  }
+
+  @Override
+  public boolean retainAll(Collection<?> wanted) {
+    return change(() -> slots.retainAll(wanted));
+  }
+
+  @Override
+  public void clear() {
+    apply(slots::clear);
+  }
+
+  @Override
+  public void replaceAll(UnaryOperator<E> operator) {
+    apply(() -> slots.replaceAll(operator));
+  }
+
+  @Override
+  public void sort(@Nullable Comparator<? super E> order) {
+    apply(() -> slots.sort(order));
+  }
+}

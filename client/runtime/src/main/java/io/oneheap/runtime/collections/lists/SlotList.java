@@ -1,0 +1,324 @@
+package io.oneheap.runtime.collections.lists;
+
+import io.oneheap.node.Slots;
+import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.collections.contents.Backing;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.Edits;
+import io.oneheap.runtime.collections.contents.LateSpliterators;
+import io.oneheap.runtime.collections.contents.ReadAhead;
+import java.util.AbstractList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Collection;
+import java.util.Comparator;
+import java.util.ConcurrentModificationException;
+import java.util.Iterator;
+import java.util.List;
+import java.util.ListIterator;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.RandomAccess;
+import java.util.Spliterator;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A list whose elements are an object's slots. Each call reads one version, and a bulk change does
+ * all that can fail before its first write.
+ */
+public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
+    implements Backing, RandomAccess {
+  /** A splice ships little, but moves every later slot on each machine. One call makes few. */
+  private static final int MAX_SPLICES = 128;
+
+  private final Contents contents;
+
+  public SlotList(Contents contents) {
+    this.contents = contents;
+  }
+
+  @Override
+  public final Contents contents() {
+    return contents;
+  }
+
+  /** Returns the slot of the first element. */
+  int offset() {
+    return 0;
+  }
+
+  int size(Slots version) {
+    return version.length();
+  }
+
+  void splice(int slot, int removed, int inserted) {
+    contents.splice(slot, removed, inserted);
+  }
+
+  @Override
+  public int size() {
+    return size(contents.read());
+  }
+
+  @Override
+  public E get(int index) {
+    Slots version = contents.read();
+    return contents.get(version, offset() + Objects.checkIndex(index, size(version)));
+  }
+
+  @Override
+  public E set(int index, E element) {
+    E previous = get(index);
+    contents.set(offset() + index, contents.encode(element));
+    return previous;
+  }
+
+  @Override
+  public void add(int index, E element) {
+    Objects.checkIndex(index, size() + 1);
+    insert(index, new @Nullable Object[] {contents.encode(element)});
+  }
+
+  @Override
+  public boolean addAll(Collection<? extends E> added) {
+    return addAll(size(), added);
+  }
+
+  @Override
+  public boolean addAll(int index, Collection<? extends E> added) {
+    Objects.checkIndex(index, size() + 1);
+    @Nullable Object[] elements = added.toArray();
+    if (elements.length == 0) {
+      return false;
+    }
+    insert(index, contents.encodeAll(elements));
+    return true;
+  }
+
+  private void insert(int index, @Nullable Object[] values) {
+    splice(offset() + index, 0, values.length);
+    for (int i = 0; i < values.length; i++) {
+      contents.set(offset() + index + i, values[i]);
+    }
+  }
+
+  @Override
+  public E remove(int index) {
+    E removed = get(index);
+    removeRange(index, index + 1);
+    return removed;
+  }
+
+  @Override
+  protected void removeRange(int from, int to) {
+    if (from < to) {
+      splice(offset() + from, to - from, 0);
+    }
+  }
+
+  @Override
+  public boolean removeAll(Collection<?> unwanted) {
+    return removeIf(unwanted::contains);
+  }
+
+  @Override
+  public boolean retainAll(Collection<?> wanted) {
+    Objects.requireNonNull(wanted);
+    return removeIf(element -> !wanted.contains(element));
+  }
+
+  @Override
+  public boolean removeIf(Predicate<? super E> filter) {
+    Objects.requireNonNull(filter);
+    Edits before = contents.edits();
+    List<E> elements = oneVersion();
+    BitSet unwanted = new BitSet();
+    for (int index = 0; index < elements.size(); index++) {
+      unwanted.set(index, filter.test(elements.get(index)));
+    }
+    contents.edits().requireNoResizeSince(before);
+    int end = unwanted.length();
+    for (int runs = 0; end > 0 && runs < MAX_SPLICES; runs++) {
+      int start = unwanted.previousClearBit(end - 1) + 1;
+      removeRange(start, end);
+      end = unwanted.previousSetBit(start - 1) + 1;
+    }
+    if (end > 0) {
+      closeGaps(unwanted, end);
+    }
+    return !unwanted.isEmpty();
+  }
+
+  /** Removes the unwanted elements before {@code end} by moving the others down. */
+  private void closeGaps(BitSet unwanted, int end) {
+    Slots version = contents.read();
+    int gap = unwanted.nextSetBit(0);
+    for (int kept = unwanted.nextClearBit(gap);
+        kept < end;
+        kept = unwanted.nextClearBit(kept + 1)) {
+      contents.set(offset() + gap++, contents.stored(version, offset() + kept));
+    }
+    removeRange(gap, end);
+  }
+
+  @Override
+  public void replaceAll(UnaryOperator<E> operator) {
+    Objects.requireNonNull(operator);
+    rewrite(elements -> elements.replaceAll(operator));
+  }
+
+  @Override
+  public void sort(@Nullable Comparator<? super E> order) {
+    rewrite(elements -> elements.sort(order));
+  }
+
+  /** Lets {@code change} work on a copy, then writes the elements that it replaced. */
+  @SuppressWarnings("unchecked")
+  private void rewrite(Consumer<List<E>> change) {
+    Edits before = contents.edits();
+    @Nullable Object[] old = toArray();
+    @Nullable Object[] elements = old.clone();
+    change.accept((List<E>) Arrays.asList(elements));
+    contents.edits().requireNoResizeSince(before);
+    int[] replaced = IntStream.range(0, old.length).filter(i -> old[i] != elements[i]).toArray();
+    if (replaced.length > 0) {
+      @Nullable Object[] values = contents.encodeAll(elements);
+      for (int index : replaced) {
+        contents.set(offset() + index, values[index]);
+      }
+    }
+  }
+
+  @Override
+  public Iterator<E> iterator() {
+    return listIterator(0);
+  }
+
+  @Override
+  public ListIterator<E> listIterator(int index) {
+    return new SlotListIterator<>(this, index);
+  }
+
+  @Override
+  public Spliterator<E> spliterator() {
+    return LateSpliterators.sized(this::oneVersion, Spliterator.ORDERED);
+  }
+
+  @Override
+  public int lastIndexOf(@Nullable Object element) {
+    return CallMoments.call(() -> oneVersion().lastIndexOf(element));
+  }
+
+  @Override
+  public boolean containsAll(Collection<?> elements) {
+    return CallMoments.call(() -> oneVersion().containsAll(elements));
+  }
+
+  @Override
+  public SlotList<E> subList(int from, int to) {
+    Slots version = contents.read();
+    Objects.checkFromToIndex(Math.min(from, Math.max(to, 0)), to, size(version));
+    if (from > to) {
+      throw new IllegalArgumentException("fromIndex(" + from + ") > toIndex(" + to + ")");
+    }
+    return new Range<>(this, offset() + from, to - from, version.length());
+  }
+
+  // Lists have these four from Java 21 on, and deques always.
+
+  public E getFirst() {
+    return requireElements().get(0);
+  }
+
+  public E getLast() {
+    List<E> elements = requireElements();
+    return elements.get(elements.size() - 1);
+  }
+
+  public E removeFirst() {
+    requireElements();
+    return remove(0);
+  }
+
+  public E removeLast() {
+    return remove(requireElements().size() - 1);
+  }
+
+  private List<E> requireElements() {
+    List<E> elements = oneVersion();
+    if (elements.isEmpty()) {
+      throw new NoSuchElementException();
+    }
+    return elements;
+  }
+
+  /** Slots have no spare capacity, so this and {@link #trimToSize} have nothing to do. */
+  public void ensureCapacity(int capacity) {}
+
+  public void trimToSize() {}
+
+  /** Returns a read-only list of the elements now. */
+  final List<E> oneVersion() {
+    return elementsOf(contents.read());
+  }
+
+  final List<E> elementsOf(Slots version) {
+    int size = size(version);
+    ReadAhead reader = new ReadAhead(contents, 1);
+    return new AbstractList<E>() {
+      @Override
+      public E get(int index) {
+        return reader.get(version, offset() + Objects.checkIndex(index, size));
+      }
+
+      @Override
+      public int size() {
+        return size;
+      }
+    };
+  }
+
+  /** A sublist. It fails once the list is resized other than through it. */
+  private static final class Range<E extends @Nullable Object> extends SlotList<E> {
+    private final SlotList<E> parent;
+    private final int offset;
+    private int size;
+    private int wholeLength;
+    private Edits seen;
+
+    Range(SlotList<E> parent, int offset, int size, int wholeLength) {
+      super(parent.contents);
+      this.parent = parent;
+      this.offset = offset;
+      this.size = size;
+      this.wholeLength = wholeLength;
+      seen = contents().edits();
+    }
+
+    @Override
+    int offset() {
+      return offset;
+    }
+
+    @Override
+    int size(Slots version) {
+      contents().edits().requireNoResizeSince(seen);
+      if (version.length() != wholeLength) {
+        throw new ConcurrentModificationException();
+      }
+      return size;
+    }
+
+    @Override
+    void splice(int slot, int removed, int inserted) {
+      parent.splice(slot, removed, inserted);
+      size += inserted - removed;
+      wholeLength += inserted - removed;
+      seen = contents().edits();
+    }
+  }
+}

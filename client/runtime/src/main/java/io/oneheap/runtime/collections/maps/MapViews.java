@@ -1,0 +1,273 @@
+package io.oneheap.runtime.collections.maps;
+
+import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.collections.maps.SharedMap.Cursor;
+import java.util.AbstractCollection;
+import java.util.AbstractMap;
+import java.util.Collection;
+import java.util.Iterator;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.Spliterator;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The keys, values and entries of any {@link SharedMap}. */
+public final class MapViews {
+  private MapViews() {}
+
+  /** One part of each entry. */
+  private abstract static class View<
+          K extends @Nullable Object, V extends @Nullable Object, E extends @Nullable Object>
+      extends AbstractCollection<E> {
+    final SharedMap<K, V> map;
+
+    View(SharedMap<K, V> map) {
+      this.map = map;
+    }
+
+    abstract E element(Cursor<K, V> cursor);
+
+    /** Returns this view of another version of the map. */
+    abstract Collection<E> of(SharedMap<K, V> version);
+
+    @Override
+    public int size() {
+      return map.size();
+    }
+
+    @Override
+    public void clear() {
+      map.clear();
+    }
+
+    @Override
+    public boolean removeIf(Predicate<? super E> filter) {
+      Objects.requireNonNull(filter);
+      boolean changed = false;
+      for (Cursor<K, V> cursor = map.cursor(); cursor.hasNext(); ) {
+        cursor.advance();
+        changed |= filter.test(element(cursor)) && removeJudged(cursor);
+      }
+      return changed;
+    }
+
+    /** A verdict on an old value must not remove a new one. */
+    boolean removeJudged(Cursor<K, V> cursor) {
+      return cursor.removeIfUnchanged();
+    }
+
+    @Override
+    public boolean containsAll(Collection<?> elements) {
+      return CallMoments.call(() -> elements.stream().allMatch(of(map.oneVersion())::contains));
+    }
+
+    @Override
+    public void forEach(Consumer<? super E> action) {
+      CallMoments.run(() -> super.forEach(action));
+    }
+
+    @Override
+    public String toString() {
+      return CallMoments.call(() -> super.toString());
+    }
+
+    @Override
+    public Spliterator<E> spliterator() {
+      return map.spliterator(this::of, this instanceof Set ? Spliterator.DISTINCT : 0);
+    }
+
+    @Override
+    public Iterator<E> iterator() {
+      Cursor<K, V> cursor = map.cursor();
+      return new Iterator<E>() {
+        private boolean removable;
+
+        @Override
+        public boolean hasNext() {
+          return cursor.hasNext();
+        }
+
+        @Override
+        public E next() {
+          cursor.advance();
+          removable = true;
+          return element(cursor);
+        }
+
+        @Override
+        public void remove() {
+          if (!removable) {
+            throw new IllegalStateException();
+          }
+          cursor.remove();
+          removable = false;
+        }
+      };
+    }
+  }
+
+  /** A view with a set's equality. */
+  private abstract static class SetView<
+          K extends @Nullable Object, V extends @Nullable Object, E extends @Nullable Object>
+      extends View<K, V, E> implements Set<E> {
+    SetView(SharedMap<K, V> map) {
+      super(map);
+    }
+
+    @Override
+    public boolean removeAll(Collection<?> unwanted) {
+      if (unwanted.size() >= size()) {
+        return super.removeAll(unwanted);
+      }
+      boolean changed = false;
+      for (Object element : unwanted) {
+        changed |= remove(element);
+      }
+      return changed;
+    }
+
+    @Override
+    public final boolean equals(@Nullable Object other) {
+      return other instanceof Set<?> set && CallMoments.call(() -> hasElementsOf(set));
+    }
+
+    private boolean hasElementsOf(Set<?> set) {
+      Collection<E> version = of(map.oneVersion());
+      try {
+        return set == this || (version.size() == set.size() && version.containsAll(set));
+      } catch (ClassCastException | NullPointerException cannotBeHere) {
+        return false;
+      }
+    }
+
+    @Override
+    public final int hashCode() {
+      return CallMoments.call(this::sumOfHashes);
+    }
+
+    private int sumOfHashes() {
+      int sum = 0;
+      for (E element : this) {
+        sum += Objects.hashCode(element);
+      }
+      return sum;
+    }
+  }
+
+  /** A map's {@link Map#keySet}. */
+  static class Keys<K extends @Nullable Object, V extends @Nullable Object>
+      extends SetView<K, V, K> {
+    Keys(SharedMap<K, V> map) {
+      super(map);
+    }
+
+    @Override
+    K element(Cursor<K, V> cursor) {
+      return cursor.key();
+    }
+
+    @Override
+    Collection<K> of(SharedMap<K, V> version) {
+      return version.keySet();
+    }
+
+    @Override
+    boolean removeJudged(Cursor<K, V> cursor) {
+      cursor.remove();
+      return true;
+    }
+
+    @Override
+    public boolean contains(@Nullable Object key) {
+      return map.containsKey(key);
+    }
+
+    @Override
+    public boolean remove(@Nullable Object key) {
+      return map.removeKey(key);
+    }
+  }
+
+  /** A map's {@link Map#values}. */
+  public static final class Values<K extends @Nullable Object, V extends @Nullable Object>
+      extends View<K, V, V> {
+    Values(SharedMap<K, V> map) {
+      super(map);
+    }
+
+    @Override
+    V element(Cursor<K, V> cursor) {
+      return cursor.value();
+    }
+
+    @Override
+    Collection<V> of(SharedMap<K, V> version) {
+      return version.values();
+    }
+
+    @Override
+    public boolean contains(@Nullable Object value) {
+      return map.containsValue(value);
+    }
+  }
+
+  /** A map's {@link Map#entrySet}. */
+  static final class Entries<K extends @Nullable Object, V extends @Nullable Object>
+      extends SetView<K, V, Map.Entry<K, V>> {
+    private final SharedMap<K, V> written;
+
+    /** Reads {@code map}, which may be one version of {@code written}. */
+    Entries(SharedMap<K, V> map, SharedMap<K, V> written) {
+      super(map);
+      this.written = written;
+    }
+
+    @Override
+    Map.Entry<K, V> element(Cursor<K, V> cursor) {
+      return new WriteThrough<>(written, cursor.key(), cursor.value());
+    }
+
+    @Override
+    Collection<Map.Entry<K, V>> of(SharedMap<K, V> version) {
+      return new Entries<>(version, written);
+    }
+
+    @Override
+    public boolean contains(@Nullable Object element) {
+      return element instanceof Map.Entry<?, ?> entry
+          && CallMoments.call(() -> map.containsEntry(entry.getKey(), entry.getValue()));
+    }
+
+    @Override
+    public boolean remove(@Nullable Object element) {
+      return element instanceof Map.Entry<?, ?> entry
+          && map.containsEntry(entry.getKey(), entry.getValue())
+          && map.remove(entry.getKey(), entry.getValue());
+    }
+
+    @Override
+    public boolean add(Map.Entry<K, V> entry) {
+      return map.addEntry(entry);
+    }
+  }
+
+  @SuppressWarnings("serial")
+  private static final class WriteThrough<K extends @Nullable Object, V extends @Nullable Object>
+      extends AbstractMap.SimpleEntry<K, V> {
+    private final SharedMap<K, V> map;
+
+    WriteThrough(SharedMap<K, V> map, K key, V value) {
+      super(key, value);
+      this.map = map;
+    }
+
+    @Override
+    public V setValue(V value) {
+      map.setValue(getKey(), value);
+      return super.setValue(value);
+    }
+  }
+}

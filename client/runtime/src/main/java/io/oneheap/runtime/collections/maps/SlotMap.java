@@ -1,0 +1,240 @@
+package io.oneheap.runtime.collections.maps;
+
+import io.oneheap.node.Slots;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Premises.Scope;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.Edits;
+import io.oneheap.runtime.collections.contents.ReadAhead;
+import io.oneheap.runtime.collections.contents.Walk;
+import java.util.Map;
+import java.util.NoSuchElementException;
+import java.util.Objects;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A map kept in one object's slots: a header, then entries of equal length that start with a key
+ * and its value. An entry is named by its first slot. Subclasses decide where entries go.
+ */
+public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Object>
+    extends SharedMap<K, V> {
+  static final int ABSENT = -1;
+  static final int VALUE = 1;
+
+  final int headerSlots;
+  final int entrySlots;
+
+  SlotMap(Contents contents, int headerSlots, int entrySlots) {
+    super(contents);
+    contents.handle().scope(Scope.ENTRIES);
+    this.headerSlots = headerSlots;
+    this.entrySlots = entrySlots;
+  }
+
+  /** Returns the key's entry, or a negative number that {@link #insert} understands. */
+  abstract int find(Slots version, @Nullable Object key);
+
+  /** Throws unless a key that is absent may be put. */
+  void requireInsertable(Slots version, @Nullable Object key) {}
+
+  /** Makes room for an absent key and returns its entry. */
+  abstract int insert(Slots version, int notFound);
+
+  /** Removes an entry, and returns where the one after it now is, or {@link #ABSENT}. */
+  abstract int delete(Slots version, int entry);
+
+  int first(Slots version) {
+    return version.length() > headerSlots ? headerSlots : ABSENT;
+  }
+
+  int after(Slots version, int entry) {
+    return entry + entrySlots < version.length() ? entry + entrySlots : ABSENT;
+  }
+
+  int size(Slots version) {
+    return (version.length() - headerSlots) / entrySlots;
+  }
+
+  /** Returns a copy of an entry, which it may also remove, or null for {@link #ABSENT}. */
+  final Map.@Nullable Entry<K, V> copyOf(Slots version, int entry, boolean remove) {
+    if (entry == ABSENT) {
+      return null;
+    }
+    Map.Entry<K, V> copy =
+        new SimpleImmutableEntry<>(
+            contents.get(version, entry), contents.get(version, entry + VALUE));
+    if (remove) {
+      delete(version, entry);
+    }
+    return copy;
+  }
+
+  static <K extends @Nullable Object> K requireKey(Map.@Nullable Entry<K, ?> entry) {
+    if (entry == null) {
+      throw new NoSuchElementException();
+    }
+    return entry.getKey();
+  }
+
+  static <K extends @Nullable Object> @Nullable K keyOrNull(Map.@Nullable Entry<K, ?> entry) {
+    return entry == null ? null : entry.getKey();
+  }
+
+  @Override
+  public final int size() {
+    return size(contents.read());
+  }
+
+  @Override
+  public final boolean containsKey(@Nullable Object key) {
+    return find(contents.read(), key) >= 0;
+  }
+
+  @Override
+  public @Nullable V getOrDefault(@Nullable Object key, @Nullable V absent) {
+    Slots version = contents.read();
+    int entry = find(version, key);
+    return entry < 0 ? absent : contents.get(version, entry + VALUE);
+  }
+
+  @Override
+  public @Nullable V put(K key, V value) {
+    Slots version = contents.read();
+    int entry = find(version, key);
+    if (entry < 0) {
+      requireInsertable(version, key);
+      @Nullable Object[] pair = contents.encodeAll(new @Nullable Object[] {key, value});
+      fill(insert(version, entry), pair[0], pair[1]);
+      return null;
+    }
+    V previous = contents.get(version, entry + VALUE);
+    contents.set(entry + VALUE, contents.encode(value));
+    return previous;
+  }
+
+  @Override
+  public boolean putPairs(@Nullable Object[] pairs) {
+    if (pairs.length == 0) {
+      return false;
+    }
+    Slots before = contents.read();
+    @Nullable Object[] stored = pairs.clone();
+    for (int i = 0; i < pairs.length; i += 2) {
+      if (find(before, pairs[i]) >= 0) {
+        stored[i] = null; // The map keeps its own key, so this one need not become shared.
+      } else {
+        requireInsertable(before, pairs[i]);
+      }
+    }
+    stored = contents.encodeAll(stored);
+    for (int i = 0; i < pairs.length; i += 2) {
+      Slots version = contents.read();
+      int entry = find(version, pairs[i]);
+      if (entry < 0) {
+        fill(insert(version, entry), stored[i], stored[i + 1]);
+      } else if (!isSurelySame(version.get(entry + VALUE), stored[i + 1])) {
+        contents.set(entry + VALUE, stored[i + 1]);
+      }
+    }
+    return size() != size(before);
+  }
+
+  /** Floating-point numbers that are equal may differ in their bits, and so may values of them. */
+  private static boolean isSurelySame(@Nullable Object held, @Nullable Object stored) {
+    return !(held instanceof Double || held instanceof Float || held instanceof Composite)
+        && Objects.equals(held, stored);
+  }
+
+  private void fill(int entry, @Nullable Object key, @Nullable Object value) {
+    contents.set(entry, key);
+    contents.set(entry + VALUE, value);
+  }
+
+  @Override
+  public final void replaceAll(BiFunction<? super K, ? super V, ? extends V> function) {
+    Objects.requireNonNull(function);
+    Edits before = contents.edits();
+    @Nullable Object[] pairs = pairs(this);
+    for (int i = 0; i < pairs.length; i += 2) {
+      pairs[i + 1] = function.apply(Contents.cast(pairs[i]), Contents.cast(pairs[i + 1]));
+    }
+    contents.edits().requireNoResizeSince(before);
+    putPairs(pairs);
+  }
+
+  @Override
+  public final @Nullable V remove(@Nullable Object key) {
+    Slots version = contents.read();
+    int entry = find(version, key);
+    if (entry < 0) {
+      return null;
+    }
+    V removed = contents.get(version, entry + VALUE);
+    delete(version, entry);
+    return removed;
+  }
+
+  @Override
+  public final boolean removeKey(@Nullable Object key) {
+    Slots version = contents.read();
+    int entry = find(version, key);
+    if (entry >= 0) {
+      delete(version, entry);
+    }
+    return entry >= 0;
+  }
+
+  @Override
+  public void clear() {
+    int slots = contents.read().length() - headerSlots;
+    if (slots > 0) {
+      contents.splice(headerSlots, slots, 0);
+    }
+  }
+
+  @Override
+  public Cursor<K, V> cursor() {
+    return new SlotCursor();
+  }
+
+  private final class SlotCursor implements Cursor<K, V> {
+    private final Walk walk = new Walk(contents, headerSlots);
+    private final ReadAhead keys = new ReadAhead(contents, entrySlots);
+    private final ReadAhead values = new ReadAhead(contents, entrySlots);
+    private Slots version = walk.version();
+    private int next = first(version);
+    private int entry = ABSENT;
+
+    @Override
+    public boolean hasNext() {
+      return next != ABSENT;
+    }
+
+    @Override
+    public void advance() {
+      version = walk.version();
+      if (next == ABSENT) {
+        throw new NoSuchElementException();
+      }
+      entry = next;
+      next = after(version, entry);
+    }
+
+    @Override
+    public K key() {
+      return keys.get(version, entry);
+    }
+
+    @Override
+    public V value() {
+      return values.get(version, entry + VALUE);
+    }
+
+    @Override
+    public void remove() {
+      next = delete(walk.versionToChange(entry), entry);
+      walk.changed();
+    }
+  }
+}

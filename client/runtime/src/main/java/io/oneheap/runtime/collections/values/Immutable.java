@@ -1,0 +1,75 @@
+package io.oneheap.runtime.collections.values;
+
+import io.oneheap.runtime.collections.maps.SharedMap;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The JDK's collections that can never change, and so are copied into a slot as values. */
+public record Immutable(
+    String name, Function<@Nullable Object[], Object> maker, List<Object> samples)
+    implements CollectionValue {
+
+  public static final List<Immutable> ALL =
+      List.of(
+          new Immutable(
+              "java.util.List.of",
+              Immutable::list,
+              List.of(List.of(), List.of(1), List.of(1).subList(0, 1))),
+          new Immutable("java.util.Set.of", Set::of, List.of(Set.of(), Set.of(1))),
+          new Immutable("java.util.Map.of", Immutable::map, List.of(Map.of(), Map.of(1, 1))),
+          new Immutable(
+              "java.util.Collections.singletonList",
+              parts ->
+                  parts.length == 0 ? Collections.emptyList() : Collections.singletonList(parts[0]),
+              List.of(Collections.emptyList(), Collections.singletonList(1))),
+          new Immutable(
+              "java.util.Collections.singleton",
+              parts -> parts.length == 0 ? Collections.emptySet() : Collections.singleton(parts[0]),
+              List.of(Collections.emptySet(), Collections.singleton(1))),
+          new Immutable(
+              "java.util.Collections.singletonMap",
+              parts ->
+                  parts.length == 0
+                      ? Collections.emptyMap()
+                      : Collections.singletonMap(parts[0], parts[1]),
+              List.of(Collections.emptyMap(), Collections.singletonMap(1, 1))));
+
+  /** The classes are private, so they are known by their instances. */
+  @Override
+  public boolean covers(Class<?> type) {
+    return samples.stream().anyMatch(sample -> sample.getClass() == type);
+  }
+
+  @Override
+  public @Nullable Object[] parts(Object value) {
+    return value instanceof Map<?, ?> map
+        ? SharedMap.pairs(map)
+        : ((Collection<?>) value).toArray();
+  }
+
+  @Override
+  public Object make(@Nullable Object[] parts) {
+    return maker.apply(parts);
+  }
+
+  /** {@link Stream#toList} gives the same class as {@link List#of}, but allows nulls. */
+  private static Object list(@Nullable Object[] parts) {
+    return Arrays.stream(parts).toList();
+  }
+
+  private static Object map(@Nullable Object[] pairs) {
+    Map<@Nullable Object, @Nullable Object> map = new HashMap<>();
+    for (int i = 0; i < pairs.length; i += 2) {
+      map.put(pairs[i], pairs[i + 1]);
+    }
+    return Map.copyOf(map);
+  }
+}

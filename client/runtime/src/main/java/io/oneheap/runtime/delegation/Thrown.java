@@ -1,0 +1,184 @@
+package io.oneheap.runtime.delegation;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.protocol.Composite;
+import io.oneheap.runtime.fields.ReflectiveAccess;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.JdkInternals;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries an exception from a delegated method to its caller: its class, message, cause, fields and
+ * the frames of the body. The copy is made with no constructor, and only of the JDK's classes and
+ * those in the named packages.
+ */
+final class Thrown {
+  private static final int MAX_CAUSES = 8;
+  private static final int MAX_FRAMES = 32;
+
+  // The parts of a packed exception.
+  private static final int CLASS = 0;
+  private static final int MESSAGE = 1;
+  private static final int CAUSE = 2;
+  private static final int FRAMES = 3;
+  private static final int FIELDS = 4;
+
+  private Thrown() {}
+
+  /** Refuses whatever the copy would not show faithfully. */
+  static Composite pack(Throwable thrown, Class<?> declarer) throws CallArguments.CannotSend {
+    Composite packed = pack(thrown, new CallArguments(), 0);
+    Throwable copy;
+    try {
+      copy = unpack(packed, declarer, List.of());
+    } catch (UnshareableException e) {
+      throw cannotSend(thrown, "is not from the JDK or the agent's packages");
+    }
+    for (Throwable each = thrown; each != null; each = each.getCause(), copy = copy.getCause()) {
+      if (copy == null || !Objects.equals(each.getMessage(), copy.getMessage())) {
+        throw cannotSend(each, "builds its message anew");
+      }
+    }
+    return packed;
+  }
+
+  private static Composite pack(Throwable thrown, CallArguments packer, int depth)
+      throws CallArguments.CannotSend {
+    if (depth > MAX_CAUSES || thrown.getSuppressed().length > 0) {
+      throw cannotSend(thrown, "has suppressed exceptions, or too many causes");
+    }
+    List<@Nullable Object> frames = new ArrayList<>();
+    for (StackTraceElement frame : thrown.getStackTrace()) {
+      if (frames.size() == MAX_FRAMES
+          || frame.getClassName().equals(DelegatedMethod.class.getName())) {
+        break;
+      }
+      frames.add(
+          row(
+              packer.pack(frame.getClassName()),
+              packer.pack(frame.getMethodName()),
+              packer.pack(frame.getFileName()),
+              packer.pack(frame.getLineNumber())));
+    }
+    List<@Nullable Object> fields = new ArrayList<>();
+    for (Field field : fieldsOf(thrown.getClass())) {
+      fields.add(packer.pack(field.toString()));
+      fields.add(packer.pack(valueOf(field, thrown)));
+    }
+    Throwable cause = thrown.getCause();
+    return row(
+        packer.pack(thrown.getClass().getName()),
+        packer.pack(thrown.getMessage()),
+        cause == null ? null : pack(cause, packer, depth + 1),
+        row(frames.toArray()),
+        row(fields.toArray()));
+  }
+
+  /** Returns the copy, whose trace goes on into the current thread's. */
+  static Throwable unpack(@Nullable Object packed, Class<?> declarer) {
+    List<StackTraceElement> here = Arrays.asList(new Throwable().getStackTrace());
+    return unpack(packed, declarer, here.subList(1, here.size()));
+  }
+
+  private static Throwable unpack(
+      @Nullable Object packed, Class<?> declarer, List<StackTraceElement> beneath) {
+    List<@Nullable Object> parts = partsOf(packed);
+    Throwable copy = (Throwable) JdkInternals.allocate(classOf(parts, declarer));
+    Object cause = parts.get(CAUSE);
+    setInThrowable(copy, "detailMessage", parts.get(MESSAGE));
+    setInThrowable(copy, "cause", cause == null ? copy : unpack(cause, declarer, beneath));
+    setInThrowable(copy, "suppressedExceptions", Collections.emptyList());
+    List<StackTraceElement> trace = new ArrayList<>();
+    for (Object frame : partsOf(parts.get(FRAMES))) {
+      List<@Nullable Object> at = partsOf(frame);
+      int line = (Integer) requireNonNull(at.get(3));
+      trace.add(
+          new StackTraceElement((String) at.get(0), (String) at.get(1), (String) at.get(2), line));
+    }
+    trace.addAll(beneath);
+    setInThrowable(copy, "stackTrace", trace.toArray(StackTraceElement[]::new));
+    List<@Nullable Object> values = partsOf(parts.get(FIELDS));
+    for (Field field : fieldsOf(copy.getClass())) {
+      for (int i = 0; i < values.size(); i += 2) {
+        if (field.toString().equals(values.get(i))) {
+          JdkInternals.set(copy, field, CallArguments.unpack(values.get(i + 1)));
+        }
+      }
+    }
+    return copy;
+  }
+
+  @SuppressWarnings("EmptyCatch")
+  private static Class<?> classOf(List<@Nullable Object> parts, Class<?> declarer) {
+    String name = String.valueOf(parts.get(CLASS));
+    try {
+      if (isJdk(name) || Installation.get().packages().contain(name.replace('.', '/'))) {
+        return Class.forName(name, false, declarer.getClassLoader()).asSubclass(Throwable.class);
+      }
+    } catch (ClassNotFoundException | ClassCastException e) {
+      // It is reported below.
+    }
+    throw new UnshareableException(
+        "It threw %s: %s. This node has no such exception in the agent's packages."
+            .formatted(name, parts.get(MESSAGE)));
+  }
+
+  /** The JDK's transient fields are caches, such as that of a NullPointerException's message. */
+  private static List<Field> fieldsOf(Class<?> type) {
+    List<Field> fields = new ArrayList<>();
+    for (Class<?> each = type; each != Throwable.class; each = each.getSuperclass()) {
+      int left = Modifier.STATIC | (isJdk(each.getName()) ? Modifier.TRANSIENT : 0);
+      for (Field field : each.getDeclaredFields()) {
+        if ((field.getModifiers() & left) == 0 && !ReflectiveAccess.isHandleField(field)) {
+          fields.add(field);
+        }
+      }
+    }
+    return fields;
+  }
+
+  private static @Nullable Object valueOf(Field field, Throwable thrown)
+      throws CallArguments.CannotSend {
+    try {
+      if (field.trySetAccessible()) {
+        return field.get(thrown);
+      }
+      throw cannotSend(thrown, "has a field that the JDK hides");
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("Cannot read " + field, e);
+    }
+  }
+
+  private static void setInThrowable(Throwable copy, String field, @Nullable Object value) {
+    try {
+      JdkInternals.set(copy, Throwable.class.getDeclaredField(field), value);
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError("Java " + Runtime.version() + " has no Throwable." + field, e);
+    }
+  }
+
+  private static boolean isJdk(String className) {
+    return className.startsWith("java.");
+  }
+
+  private static CallArguments.CannotSend cannotSend(Throwable thrown, String why) {
+    return new CallArguments.CannotSend("a " + thrown.getClass().getName() + " " + why);
+  }
+
+  private static Composite row(@Nullable Object... parts) {
+    return new Composite(0, parts);
+  }
+
+  private static List<@Nullable Object> partsOf(@Nullable Object row) {
+    return ((Composite) requireNonNull(row)).parts();
+  }
+}

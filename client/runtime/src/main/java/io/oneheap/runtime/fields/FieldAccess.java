@@ -1,0 +1,158 @@
+package io.oneheap.runtime.fields;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.Shareable;
+import java.lang.invoke.VarHandle;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** What woven accessors call once their object is shared. Not for programs. */
+public final class FieldAccess {
+  /** By type; replaced, never changed. A layout is here before any handle has an instance of it. */
+  private static volatile @Nullable Layout[] layouts = new Layout[0];
+
+  private FieldAccess() {}
+
+  static synchronized void addLayout(int type, Layout layout) {
+    Layout present = findLayout(type);
+    if (present != null && present != layout) {
+      throw new UnshareableException(
+          "Two class loaders have each loaded "
+              + layout.name()
+              + ", and a node can share only one class of a name. Load it from a common parent.");
+    }
+    @Nullable Layout[] grown = Arrays.copyOf(layouts, Math.max(layouts.length, type + 1));
+    grown[type] = layout;
+    layouts = grown;
+  }
+
+  public static @Nullable Layout findLayout(int type) {
+    @Nullable Layout[] known = layouts;
+    return type < known.length ? known[type] : null;
+  }
+
+  static Stream<Layout> layouts() {
+    return Arrays.stream(layouts).filter(Objects::nonNull);
+  }
+
+  private static Layout layoutOf(Handle handle) {
+    return Objects.requireNonNull(layouts[handle.type()]);
+  }
+
+  public static @Nullable Handle handleIn(@Nullable Object state) {
+    return state instanceof Handle handle ? handle : null;
+  }
+
+  /** Keeps the load of a real field before the next load of its object's handle. */
+  public static void fence() {
+    VarHandle.loadLoadFence();
+  }
+
+  /** Code that another agent adds after the weaving can copy a handle, as a Mockito spy's does. */
+  public static Handle handleToWrite(Shareable instance) {
+    Handle handle = Objects.requireNonNull(instance.oneheapHandle());
+    if (handle.instance() != instance) {
+      throw new UnshareableException(
+          "Cannot write to this "
+              + instance.getClass().getName()
+              + ": a tool copied it field by field from a shared object, which the write would change. Give the tool an unshared copy.");
+    }
+    return handle;
+  }
+
+  public static void set(Handle handle, int number, @Nullable Object value) {
+    Layout layout = layoutOf(handle);
+    if (layout.isVolatile(number)) {
+      Guard.set(handle, layout.slot(number), value, layout.label(number));
+      return;
+    }
+    Strand strand = Shared.writer(layout.label(number));
+    Object encoded = Shared.encode(value, Ids.partition(handle.id()), layout.label(number));
+    Shared.node().set(strand, handle, layout.slot(number), encoded);
+  }
+
+  /**
+   * Follows a write to the real field that raced the sharing, which may or may not have seen it.
+   */
+  public static void setAfterRace(Handle handle, int number, @Nullable Object value) {
+    if (!Shared.isSame(value, layoutOf(handle).value(Shared.read(handle), number))) {
+      set(handle, number, value);
+    }
+  }
+
+  /** Returns the latest value of a volatile field, boxed. */
+  public static @Nullable Object getVolatile(Handle handle, int number) {
+    return layoutOf(handle).value(Guard.read(handle), number);
+  }
+
+  public static @Nullable Object getObject(Handle handle, int number) {
+    return Shared.load(box(handle, number));
+  }
+
+  /** A string is stored as it is, so its reads need none of the code for references. */
+  public static @Nullable Object getString(Handle handle, int number) {
+    return box(handle, number);
+  }
+
+  /** The compiler copies this into every read of a field, so each instruction counts many times. */
+  private static @Nullable Object box(Handle handle, int number) {
+    int[] slots = handle.fieldSlots();
+    @Nullable Object[] values = Shared.node().strand().viewpoint().cleanValues(handle);
+    int slot = number < slots.length ? slots[number] : Integer.MAX_VALUE;
+    return slot < values.length ? values[slot] : SlowRead.of(handle, number);
+  }
+
+  /** Reads a field's slot value through the node. */
+  static @Nullable Object slotValue(Handle handle, int number) {
+    if (handle.fieldSlots().length == 0) {
+      handle.fieldSlots(layoutOf(handle).slots());
+    }
+    return Shared.node().readSlot(Shared.node().strand(), handle, handle.fieldSlots()[number]);
+  }
+
+  public static boolean getBoolean(Handle handle, int number) {
+    Boolean box = (Boolean) box(handle, number);
+    return box != null && box;
+  }
+
+  public static byte getByte(Handle handle, int number) {
+    Byte box = (Byte) box(handle, number);
+    return box == null ? 0 : box;
+  }
+
+  public static char getChar(Handle handle, int number) {
+    Character box = (Character) box(handle, number);
+    return box == null ? 0 : box;
+  }
+
+  public static short getShort(Handle handle, int number) {
+    Short box = (Short) box(handle, number);
+    return box == null ? 0 : box;
+  }
+
+  public static int getInt(Handle handle, int number) {
+    Integer box = (Integer) box(handle, number);
+    return box == null ? 0 : box;
+  }
+
+  public static long getLong(Handle handle, int number) {
+    Long box = (Long) box(handle, number);
+    return box == null ? 0 : box;
+  }
+
+  public static float getFloat(Handle handle, int number) {
+    Float box = (Float) box(handle, number);
+    return box == null ? 0 : box;
+  }
+
+  public static double getDouble(Handle handle, int number) {
+    Double box = (Double) box(handle, number);
+    return box == null ? 0 : box;
+  }
+}

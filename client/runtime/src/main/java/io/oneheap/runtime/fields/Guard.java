@@ -1,0 +1,62 @@
+package io.oneheap.runtime.fields;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.sharing.Hold;
+import io.oneheap.runtime.sharing.Shared;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The lock on an object's volatile state. It is not the object's monitor, so a read never waits for
+ * a {@code synchronized} block. An instance is one hold of a write lock. Not for programs.
+ */
+public final class Guard extends Hold {
+  private final Handle object;
+  private final String what;
+
+  /**
+   * Takes {@code lock} in order to change {@code object}.
+   *
+   * @param what the field or class, for errors
+   */
+  public Guard(Handle object, Handle lock, String what) {
+    super(lock, Mode.WRITE);
+    this.object = object;
+    this.what = what;
+  }
+
+  public static Guard take(Handle object, String what) {
+    return new Guard(object, Shared.node().guardOf(object), what);
+  }
+
+  /** Returns an object's latest version. While the grant is here, that sends nothing. */
+  public static Slots read(Handle object) {
+    Node node = Shared.node();
+    return node.readGuarded(node.strand(), object);
+  }
+
+  /** Writes one slot, and returns when that and the thread's earlier writes are saved. */
+  public static void set(Handle object, int slot, @Nullable Object value, String what) {
+    try (Guard guard = take(object, what)) {
+      guard.set(slot, value);
+    }
+  }
+
+  public Slots version() {
+    return node.read(strand, object);
+  }
+
+  /** Shares a Java value, and drafts it. */
+  public void set(int slot, @Nullable Object value) {
+    Shared.writer(what); // It throws in a snapshot, before the value becomes shared.
+    setEncoded(slot, Shared.encode(value, Ids.partition(object.id()), what));
+  }
+
+  public void setEncoded(int slot, @Nullable Object slotValue) {
+    node.set(strand, object, slot, slotValue);
+    written(true);
+  }
+}

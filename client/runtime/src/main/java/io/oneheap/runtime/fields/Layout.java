@@ -1,0 +1,347 @@
+package io.oneheap.runtime.fields;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Slots;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.jvm.PrivateFields;
+import io.oneheap.runtime.jvm.Renames;
+import io.oneheap.runtime.sharing.Constants;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.KindWithFields;
+import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.spi.Woven;
+import io.oneheap.runtime.types.JoinedHeap;
+import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.TypeTable;
+import io.oneheap.runtime.types.WovenFields;
+import java.lang.invoke.VarHandle;
+import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.AbstractList;
+import java.util.AbstractMap;
+import java.util.AbstractMap.SimpleImmutableEntry;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A woven class's shared fields, inherited ones first. A field's index here is the <i>number</i>
+ * that its accessors pass, and the type table gives its slot.
+ *
+ * <p>Libraries build map entries on {@link SimpleImmutableEntry}. Its two fields come last, and the
+ * real ones stay filled, since the JDK reads them. They never change.
+ */
+public final class Layout implements KindWithFields {
+  /** The fields of these cache views, or count changes for this node's iterators. */
+  static final Set<Class<?>> JDK_BASES =
+      Set.of(AbstractMap.class, AbstractList.class, SimpleImmutableEntry.class);
+
+  private static final class EntryFields {
+    static final List<String> NAMES = List.of("key", "value");
+    static final List<VarHandle> HANDLES =
+        NAMES.stream().map(name -> PrivateFields.find(SimpleImmutableEntry.class, name)).toList();
+  }
+
+  private final Class<?> javaClass;
+  private final Field[] fields;
+  private final int wovenFields;
+  private final boolean isContainer;
+  private final String[] labels;
+  private final long[] referenceOffsets;
+
+  /** By field number. Filled before {@link #type} is set. */
+  private final int[] slots;
+
+  private volatile int type;
+  private volatile boolean used;
+  private volatile boolean writersWarned;
+
+  Layout(Class<?> javaClass) {
+    this.javaClass = javaClass;
+    List<Field> all = new ArrayList<>();
+    for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
+      all.addAll(0, WovenFields.declaredIn(each));
+    }
+    all.forEach(field -> field.setAccessible(true));
+    wovenFields = all.size();
+    isContainer = WovenFields.isContainer(javaClass);
+    if (SimpleImmutableEntry.class.isAssignableFrom(javaClass)) {
+      Arrays.stream(SimpleImmutableEntry.class.getDeclaredFields())
+          .filter(field -> EntryFields.NAMES.contains(field.getName()))
+          .forEach(all::add);
+    }
+    fields = all.toArray(Field[]::new);
+    labels = all.stream().map(field -> name() + "." + field.getName()).toArray(String[]::new);
+    slots = new int[fields.length];
+    referenceOffsets =
+        all.stream()
+            .limit(wovenFields)
+            .filter(field -> !field.getType().isPrimitive())
+            .mapToLong(JdkInternals::offsetOf)
+            .toArray();
+  }
+
+  /** Returns the layout of a shared instance of a woven class. */
+  static Layout of(Handle handle) {
+    return (Layout) Kinds.kindOf(handle.type());
+  }
+
+  boolean isContainer() {
+    return isContainer;
+  }
+
+  @Override
+  public int register() {
+    if (type == 0) {
+      Renames renames = Installation.get().renames();
+      Set<String> taken = new HashSet<>();
+      List<TypeTable.Field> wanted = new ArrayList<>();
+      for (Field field : fields) {
+        Class<?> declarer = field.getDeclaringClass();
+        Woven woven = declarer.getAnnotation(Woven.class);
+        List<String> siblings = woven == null ? EntryFields.NAMES : List.of(woven.fields());
+        String name = requireNonNull(renames.ofMembers(declarer, siblings).get(field.getName()));
+        String prefix = taken.add(name) ? "" : renames.ofType(declarer.getName()) + ".";
+        wanted.add(
+            new TypeTable.Field(prefix + name, renames.ofType(field.getType().getTypeName())));
+      }
+      TypeTable.Registration known =
+          JoinedHeap.get().types().register(renames.ofType(name()), wanted);
+      Arrays.setAll(slots, known.slots()::get);
+      FieldAccess.addLayout(known.type(), this);
+      Kinds.registered(known.type(), this);
+      type = known.type();
+    }
+    return type;
+  }
+
+  public int slot(int number) {
+    return slots[number];
+  }
+
+  /** Returns the slot of each field, in an array that nobody may change. */
+  public int[] slots() {
+    return slots;
+  }
+
+  boolean isVolatile(int number) {
+    return Modifier.isVolatile(fields[number].getModifiers());
+  }
+
+  /** Returns a version in which no volatile field is stale. */
+  Slots versionToCopy(Handle handle) {
+    boolean guarded = IntStream.range(0, fields.length).anyMatch(this::isVolatile);
+    return guarded ? Guard.read(handle) : Shared.read(handle);
+  }
+
+  @Override
+  public boolean keepsContentsInFields() {
+    return true;
+  }
+
+  boolean hasFieldAt(long offset) {
+    return Arrays.stream(fields).anyMatch(field -> JdkInternals.offsetOf(field) == offset);
+  }
+
+  @Override
+  public void requireStableHashes(Object instance) {
+    KeptHashes.requireStable(instance, this);
+  }
+
+  @Override
+  public String label(int number) {
+    return labels[number];
+  }
+
+  /** Tells whether this node has had shared instances, and they have this field. */
+  boolean hasShared(Field field) {
+    return used && field.getDeclaringClass().isAssignableFrom(javaClass);
+  }
+
+  /** Returns a field's value in one version, boxed. A slot that was never set is the default. */
+  @Nullable Object value(Slots version, int number) {
+    Object value = Shared.load(version, slots[number]);
+    Class<?> declared = fields[number].getType();
+    return value == null && declared.isPrimitive()
+        ? Array.get(Array.newInstance(declared, 1), 0)
+        : value;
+  }
+
+  @Override
+  public String name() {
+    return javaClass.getName();
+  }
+
+  @Override
+  public @Nullable Object[] contents(Object instance) {
+    startUsing();
+    if (!writersWarned) {
+      warnWriters();
+      writersWarned = true;
+    }
+    return realValues(instance);
+  }
+
+  /** Has this class's setters look for a race with sharing from now on. */
+  private void warnWriters() {
+    for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
+      for (Field field : each.getDeclaredFields()) {
+        if (field.getName().equals(Woven.IN_USE_FIELD)) {
+          field.setAccessible(true);
+          set(field, each, true);
+        }
+      }
+    }
+    // This stops every thread for a moment, so a write that missed the flag is visible after it.
+    Thread.getAllStackTraces();
+  }
+
+  public @Nullable Object[] realValues(Object instance) {
+    @Nullable Object[] values = new Object[fields.length];
+    Arrays.setAll(values, number -> realValue(instance, number));
+    return values;
+  }
+
+  /** Returns what some fields of an instance hold, whether it is shared or not. */
+  List<@Nullable Object> valuesOf(Object instance, Set<String> names) {
+    Handle handle = Shared.handleOf(instance);
+    List<@Nullable Object> values = new ArrayList<>();
+    for (int number = 0; number < fields.length; number++) {
+      if (!fields[number].getType().isPrimitive() && names.contains(fields[number].getName())) {
+        values.add(
+            handle == null ? realValue(instance, number) : value(Shared.read(handle), number));
+      }
+    }
+    return values;
+  }
+
+  @Override
+  public String step(int index) {
+    return "." + fields[index].getName();
+  }
+
+  @Override
+  public Slots image(Object instance, @Nullable Object[] values) {
+    @Nullable Object[] image = new Object[Arrays.stream(slots).max().orElse(-1) + 1];
+    for (int number = 0; number < slots.length; number++) {
+      image[slots[number]] = values[number];
+    }
+    return Slots.of(image);
+  }
+
+  /** Clears the real references, which would keep the first graph alive past its eviction. */
+  @Override
+  public void shared(Object instance, Handle handle, @Nullable Object[] values) {
+    for (long offset : referenceOffsets) {
+      JdkInternals.clear(javaClass.cast(instance), offset);
+    }
+  }
+
+  @Override
+  public Object newShell(Slots version) {
+    Object shell = newInstance();
+    startUsing(); // After the class's initialiser has run, since it may make a VarHandle.
+    fillEntry(shell, version);
+    return shell;
+  }
+
+  private void fillEntry(Object instance, Slots version) {
+    for (int number = wovenFields; number < fields.length; number++) {
+      JdkInternals.set(instance, fields[number], value(version, number));
+    }
+  }
+
+  /** Makes an unshared instance with no constructor. */
+  public Object newInstance() {
+    return JdkInternals.allocate(javaClass);
+  }
+
+  /** Makes an instance unshared, with the values of one version in its real fields. */
+  void detach(Object instance, Slots version) {
+    for (int number = 0; number < wovenFields; number++) {
+      set(fields[number], instance, value(version, number));
+    }
+    fillEntry(instance, version);
+    ((Shareable) instance).oneheapHandle(null);
+  }
+
+  /** Makes an unshared instance with the values of one version. */
+  Object copyOf(Object shared, Slots version) {
+    if (!javaClass.isRecord()) {
+      Object copy = newInstance();
+      detach(copy, version);
+      copyLocalFields(shared, copy);
+      return copy;
+    }
+    @Nullable Object[] values = new Object[fields.length];
+    Arrays.setAll(values, number -> value(version, number));
+    try {
+      Constructor<?> canonical =
+          javaClass.getDeclaredConstructor(
+              Arrays.stream(fields).map(Field::getType).toArray(Class<?>[]::new));
+      canonical.setAccessible(true);
+      return canonical.newInstance(values);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException("Cannot copy the shared record " + name(), e);
+    }
+  }
+
+  /** Copies the fields that stay on this node, which a class's own {@code writeObject} may read. */
+  private void copyLocalFields(Object from, Object to) {
+    for (Class<?> each = javaClass;
+        each != null && !JDK_BASES.contains(each);
+        each = each.getSuperclass()) {
+      for (Field field : each.getDeclaredFields()) {
+        if (Modifier.isTransient(field.getModifiers())
+            && WovenFields.numberOf(field) < 0
+            && !field.isSynthetic()
+            && !Modifier.isStatic(field.getModifiers())) {
+          field.setAccessible(true);
+          set(field, to, get(field, from));
+        }
+      }
+    }
+  }
+
+  @Nullable Object realValue(Object instance, int number) {
+    return number < wovenFields
+        ? get(fields[number], instance)
+        : EntryFields.HANDLES
+            .get(EntryFields.NAMES.indexOf(fields[number].getName()))
+            .get(instance);
+  }
+
+  private static @Nullable Object get(Field field, Object instance) {
+    try {
+      return field.get(instance);
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("Cannot read " + field, e);
+    }
+  }
+
+  private void set(Field field, Object instance, @Nullable Object value) {
+    try {
+      field.set(instance, value);
+    } catch (IllegalAccessException e) {
+      throw new UnshareableException(
+          "A shared record cannot be cloned. Make a new " + name() + " with its constructor.");
+    }
+  }
+
+  private void startUsing() {
+    if (!used) {
+      Constants.note(javaClass);
+      Lookups.unlessReachedDirectly(fields, () -> used = true);
+    }
+  }
+}

@@ -1,0 +1,44 @@
+package io.oneheap.runtime.fields;
+
+import io.oneheap.node.Handle;
+import io.oneheap.runtime.sharing.ArrayMirror;
+import io.oneheap.runtime.sharing.Elements;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.types.Kinds;
+import java.lang.reflect.Array;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** What woven code calls where the JDK copies an object's real fields. Not for programs. */
+public final class ObjectCopies {
+  private ObjectCopies() {}
+
+  /** Follows {@code clone}, and makes the copy of a shared object an unshared one. */
+  public static @Nullable Object cloned(Object original, @Nullable Object copy) {
+    Handle handle = Shared.handleOf(original);
+    if (handle == null || copy == null || copy == original) {
+      return copy;
+    }
+    if (original.getClass().isArray()) {
+      Elements.of(copy).load(Shared.read(handle), 0, Array.getLength(copy), copy);
+    } else if (Objects.equals(handle, Shared.handleOf(copy))
+        && Kinds.of(copy.getClass()) instanceof Layout layout) {
+      layout.detach(copy, layout.versionToCopy(handle));
+    }
+    return copy;
+  }
+
+  /** Returns what serialization should write for an object: a copy, if it is shared. */
+  public static @Nullable Object forSerialization(@Nullable Object object) {
+    if (object == null || !(Kinds.of(object.getClass()) instanceof Layout layout)) {
+      ArrayMirror.show(object);
+      return object;
+    }
+    Handle handle = Shared.handleOf(object);
+    Object written = handle == null ? object : layout.copyOf(object, layout.versionToCopy(handle));
+    for (Object value : layout.realValues(written)) {
+      ArrayMirror.show(value);
+    }
+    return written;
+  }
+}

@@ -1,0 +1,152 @@
+package io.oneheap.runtime.fields;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.runtime.arrays.ArrayCalls;
+import io.oneheap.runtime.sharing.ArrayMirror;
+import io.oneheap.runtime.sharing.Elements;
+import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.sharing.Maker;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.spi.Woven;
+import io.oneheap.runtime.types.WovenFields;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls around {@link Field}'s getters and setters. Not for programs.
+ *
+ * <p>Each {@code got} follows a getter, and takes what the real field held. The JDK has checked the
+ * call by then, so a primitive only ever needs widening.
+ */
+public final class ReflectiveAccess {
+  private ReflectiveAccess() {}
+
+  public static @Nullable Object got(Field field, @Nullable Object target, @Nullable Object real) {
+    if (isHandleField(field)) {
+      return null;
+    }
+    Handle handle = handleOf(field, target);
+    Object value = handle == null ? real : value(handle, field);
+    ArrayMirror.show(value);
+    return value;
+  }
+
+  public static boolean got(Field field, @Nullable Object target, boolean real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : (Boolean) requireNonNull(value(handle, field));
+  }
+
+  public static char got(Field field, @Nullable Object target, char real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : (char) number(handle, field).intValue();
+  }
+
+  public static byte got(Field field, @Nullable Object target, byte real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : number(handle, field).byteValue();
+  }
+
+  public static short got(Field field, @Nullable Object target, short real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : number(handle, field).shortValue();
+  }
+
+  public static int got(Field field, @Nullable Object target, int real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : number(handle, field).intValue();
+  }
+
+  public static long got(Field field, @Nullable Object target, long real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : number(handle, field).longValue();
+  }
+
+  public static float got(Field field, @Nullable Object target, float real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : number(handle, field).floatValue();
+  }
+
+  public static double got(Field field, @Nullable Object target, double real) {
+    Handle handle = handleOf(field, target);
+    return handle == null ? real : number(handle, field).doubleValue();
+  }
+
+  /** Returns the object on which to call a setter: a scratch one, if the field is in a slot. */
+  public static @Nullable Object scratchFor(Field field, @Nullable Object target) {
+    Handle handle = isHandleField(field) ? Shared.handleOf(target) : handleOf(field, target);
+    return handle == null ? target : Layout.of(handle).newInstance();
+  }
+
+  /** Follows a setter, and moves the value from the scratch object to the slot. */
+  public static void store(Field field, @Nullable Object target, @Nullable Object scratch) {
+    if (scratch != target && !isHandleField(field)) {
+      Handle handle = requireNonNull(Shared.handleOf(target));
+      int number = WovenFields.numberOf(field);
+      FieldAccess.set(handle, number, Layout.of(handle).realValue(requireNonNull(scratch), number));
+    } else if (scratch == target && target instanceof Shareable) {
+      requireStillUnshared(field, target);
+    }
+  }
+
+  /** Another thread may have shared the object since {@link #scratchFor}, and missed the write. */
+  private static void requireStillUnshared(Field field, Object target) {
+    Maker.fenceFor(target);
+    if (handleOf(field, target) != null) {
+      throw new UnshareableException(
+          "This thread set "
+              + field
+              + " while another was sharing its object, and the change may be lost. Share an object before other threads use it.");
+    }
+  }
+
+  /**
+   * Returns the array on which to call a setter of {@link Array}: a scratch one, if it is shared.
+   */
+  public static @Nullable Object scratchFor(@Nullable Object array, int index) {
+    if (array == null || Identities.findArray(array) == null) {
+      return array;
+    }
+    return index >= 0 && index < Array.getLength(array) ? Elements.newLike(array, 1) : array;
+  }
+
+  public static int indexIn(@Nullable Object array, @Nullable Object scratch, int index) {
+    return scratch == array ? index : 0;
+  }
+
+  /** Follows a setter of {@link Array}, and moves the value from the scratch array to the slot. */
+  public static void store(Object array, Object scratch, int index) {
+    if (scratch == array) {
+      ArrayCalls.written(array);
+    } else {
+      ArrayCalls.arraycopy(scratch, 0, array, index, 1);
+    }
+  }
+
+  /** A tool that copies every field must not give the copy its original's handle, or erase one. */
+  public static boolean isHandleField(Field field) {
+    return field.isSynthetic() && field.getName().equals(Woven.STATE_FIELD);
+  }
+
+  private static @Nullable Handle handleOf(Field field, @Nullable Object target) {
+    Handle handle = target instanceof Shareable shareable ? shareable.oneheapHandle() : null;
+    return handle != null && WovenFields.numberOf(field) >= 0 ? handle : null;
+  }
+
+  private static @Nullable Object value(Handle handle, Field field) {
+    int number = WovenFields.numberOf(field);
+    Layout layout = Layout.of(handle);
+    return layout.isVolatile(number)
+        ? FieldAccess.getVolatile(handle, number)
+        : layout.value(Shared.read(handle), number);
+  }
+
+  private static Number number(Handle handle, Field field) {
+    Object value = requireNonNull(value(handle, field));
+    return value instanceof Character character ? Integer.valueOf(character) : (Number) value;
+  }
+}

@@ -1,0 +1,113 @@
+package io.oneheap.runtime.jvm;
+
+import io.oneheap.HeapSetupException;
+import io.oneheap.UnshareableException;
+import io.oneheap.runtime.spi.Catalog;
+import io.oneheap.runtime.spi.Rewriter;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Set;
+import java.util.WeakHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the agent has set up in this JVM. Thread-safe. */
+public final class Installation {
+  private static volatile @Nullable Installation installed;
+
+  private final Packages packages;
+  private final Lookup insider;
+  private final Rewriter rewriter;
+  private final Supplier<List<Catalog>> catalogs;
+  private final Set<ClassLoader> loaders =
+      Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+
+  private Installation(
+      Packages packages, Lookup insider, Rewriter rewriter, Supplier<List<Catalog>> catalogs) {
+    this.packages = packages;
+    this.insider = insider;
+    this.rewriter = rewriter;
+    this.catalogs = catalogs;
+    loaders.add(Installation.class.getClassLoader());
+  }
+
+  /** Takes a lookup that can reach {@link JdkInternals the JDK's internals}. */
+  public static Installation install(
+      Packages packages, Lookup insider, Rewriter rewriter, Supplier<List<Catalog>> catalogs) {
+    if (installed != null) {
+      throw new HeapSetupException(
+          "The OneHeap agent is loaded twice. Give -javaagent once, with all the packages.");
+    }
+    Installation installation = new Installation(packages, insider, rewriter, catalogs);
+    installed = installation;
+    return installation;
+  }
+
+  public static Installation get() {
+    Installation installation = installed;
+    if (installation == null) {
+      throw HeapSetupException.missingAgent();
+    }
+    return installation;
+  }
+
+  public Packages packages() {
+    return packages;
+  }
+
+  /** Notes a loader of woven classes, in which to look for those that other nodes name. */
+  public void addLoader(ClassLoader loader) {
+    loaders.add(loader);
+  }
+
+  public Rewriter rewriter() {
+    return rewriter;
+  }
+
+  /** Returns the families of kinds, in the order in which to ask them. */
+  public List<Catalog> catalogs() {
+    return catalogs.get();
+  }
+
+  Lookup insider() {
+    return insider;
+  }
+
+  /** Reads the files afresh, since a container may have deployed more. */
+  public Renames renames() {
+    return new Renames(loaders());
+  }
+
+  /** Loads a class that the heap names. It is not initialised, so none of its code runs. */
+  public Class<?> load(String heapName) {
+    UnshareableException missing =
+        new UnshareableException(
+            "The heap holds a "
+                + heapName
+                + ", but this node has no such class. Add it to the class path or, if it has been renamed, to "
+                + Renames.FILE
+                + ".");
+    for (String name : renames().typesCalled(heapName)) {
+      for (ClassLoader loader : loaders()) {
+        try {
+          return Class.forName(name, false, loader);
+        } catch (ClassNotFoundException e) {
+          missing.addSuppressed(e);
+        }
+      }
+    }
+    throw missing;
+  }
+
+  private List<ClassLoader> loaders() {
+    List<ClassLoader> all = new ArrayList<>(loaders);
+    ClassLoader context = Thread.currentThread().getContextClassLoader();
+    if (context != null) {
+      all.remove(context);
+      all.add(0, context);
+    }
+    return all;
+  }
+}

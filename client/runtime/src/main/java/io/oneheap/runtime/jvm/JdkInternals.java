@@ -1,0 +1,189 @@
+package io.oneheap.runtime.jvm;
+
+import static java.lang.invoke.MethodType.methodType;
+
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.MethodType;
+import java.lang.reflect.Field;
+import java.security.ProtectionDomain;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** The few things that no public API of the JDK can do. Not for programs. */
+public final class JdkInternals {
+  /** The JVM runs its ten slots in order. The application's hooks are slot 1, and have ended. */
+  private static final int LAST_SHUTDOWN_SLOT = 9;
+
+  private static final int FIRST_WITH_VIRTUAL_THREADS = 21;
+  private static final String SECRETS = "jdk.internal.access.SharedSecrets";
+  private static final String LANG_ACCESS = "jdk.internal.access.JavaLangAccess";
+  private static final String CONTAINER = "jdk.internal.vm.ThreadContainer";
+  private static final Lookup INSIDER = Installation.get().insider();
+  private static final String UNSAFE = "jdk.internal.misc.Unsafe";
+  private static final MethodHandle ALLOCATE =
+      unsafe("allocateInstance", methodType(Object.class, Class.class));
+  private static final MethodHandle OFFSET =
+      unsafe("objectFieldOffset", methodType(long.class, Field.class));
+  private static final MethodHandle PUT =
+      unsafe("putReference", methodType(void.class, Object.class, long.class, Object.class));
+
+  private static final Map<Class<?>, MethodHandle> PUTS = new ConcurrentHashMap<>();
+
+  /** The class through which the JDK defines every hidden class. */
+  public static final Class<?> DEFINER_OF_HIDDEN_CLASSES =
+      call(() -> singleton(SECRETS, "getJavaLangAccess", LANG_ACCESS).getClass());
+
+  private interface Call<T extends @Nullable Object> {
+    T run() throws Throwable;
+  }
+
+  private JdkInternals() {}
+
+  /** Makes an instance with no constructor. It initialises the class. */
+  public static Object allocate(Class<?> type) {
+    return call(() -> (Object) ALLOCATE.invokeExact(type));
+  }
+
+  public static long offsetOf(Field field) {
+    return call(() -> (long) OFFSET.invokeExact(field));
+  }
+
+  /** Sets a reference field to null. Reflection refuses to do that to a record. */
+  public static void clear(Object instance, long offset) {
+    call(() -> PUT.invoke(instance, offset, (Object) null));
+  }
+
+  /**
+   * Brings all threads to a safepoint, which acts as a fence in each. {@link
+   * Thread#getAllStackTraces} does so too, but walks every stack meanwhile.
+   */
+  public static void stopEveryThreadOnce() {
+    call(
+        () ->
+            MethodHandles.privateLookupIn(Thread.class, INSIDER)
+                .findStatic(
+                    Thread.class,
+                    "dumpThreads",
+                    methodType(StackTraceElement[][].class, Thread[].class))
+                .invoke(new Thread[] {new Thread(null, null, "oneheap-unstarted", 0, false)}));
+  }
+
+  /** Defines a class that every loader sees. */
+  public static Class<?> defineInBootLoader(byte[] code) {
+    MethodHandle define =
+        unsafe(
+            "defineClass",
+            methodType(
+                Class.class,
+                String.class,
+                byte[].class,
+                int.class,
+                int.class,
+                ClassLoader.class,
+                ProtectionDomain.class));
+    return call(
+        () ->
+            (Class<?>)
+                define.invokeExact(
+                    (String) null,
+                    code,
+                    0,
+                    code.length,
+                    (ClassLoader) null,
+                    (ProtectionDomain) null));
+  }
+
+  /** Returns all threads. Unlike the public methods, it includes virtual ones. */
+  public static List<Thread> allThreads() {
+    List<Thread> threads = new ArrayList<>(Thread.getAllStackTraces().keySet());
+    if (Runtime.version().feature() >= FIRST_WITH_VIRTUAL_THREADS) {
+      if ("false".equalsIgnoreCase(System.getProperty("jdk.trackAllThreads"))) {
+        throw new IllegalStateException(
+            "-Djdk.trackAllThreads=false hides virtual threads, so remove it");
+      }
+      call(() -> addThreads(singleton(CONTAINER + "s", "root", CONTAINER), threads));
+    }
+    return threads;
+  }
+
+  private static List<Thread> addThreads(Object container, List<Thread> threads) throws Throwable {
+    Class<?> type = Class.forName(CONTAINER);
+    MethodType stream = methodType(Stream.class);
+    ((Stream<?>) INSIDER.findVirtual(type, "threads", stream).invoke(container))
+        .forEach(thread -> threads.add((Thread) thread));
+    for (Object child :
+        ((Stream<?>) INSIDER.findVirtual(type, "children", stream).invoke(container)).toList()) {
+      addThreads(child, threads);
+    }
+    return threads;
+  }
+
+  /** Sets any instance field, a record's too. The types are checked. */
+  public static void set(Object instance, Field field, @Nullable Object value) {
+    Class<?> type = field.getType();
+    Object owner = field.getDeclaringClass().cast(instance);
+    if (type.isPrimitive()) {
+      call(
+          () ->
+              PUTS.computeIfAbsent(type, JdkInternals::put).invoke(owner, offsetOf(field), value));
+    } else {
+      call(() -> PUT.invoke(owner, offsetOf(field), type.cast(value)));
+    }
+  }
+
+  private static MethodHandle put(Class<?> primitive) {
+    String name = primitive.getName();
+    return unsafe(
+        "put" + name.substring(0, 1).toUpperCase(Locale.ROOT) + name.substring(1),
+        methodType(void.class, Object.class, long.class, primitive));
+  }
+
+  /** Ordinary shutdown hooks run all at once. This one runs when they have ended. */
+  public static void runAfterShutdownHooks(Runnable hook) {
+    MethodHandle register =
+        method(
+            SECRETS,
+            "getJavaLangAccess",
+            LANG_ACCESS,
+            "registerShutdownHook",
+            methodType(void.class, int.class, boolean.class, Runnable.class));
+    call(() -> register.invoke(LAST_SHUTDOWN_SLOT, false, hook));
+  }
+
+  private static MethodHandle unsafe(String name, MethodType type) {
+    return method(UNSAFE, "getUnsafe", UNSAFE, name, type);
+  }
+
+  /** Returns a method of the singleton that a static getter gives. */
+  private static MethodHandle method(
+      String holder, String getter, String owner, String name, MethodType type) {
+    return call(
+        () ->
+            INSIDER
+                .findVirtual(Class.forName(owner), name, type)
+                .bindTo(singleton(holder, getter, owner)));
+  }
+
+  private static Object singleton(String holder, String getter, String type) throws Throwable {
+    return INSIDER
+        .findStatic(Class.forName(holder), getter, methodType(Class.forName(type)))
+        .invoke();
+  }
+
+  private static <T extends @Nullable Object> T call(Call<T> call) {
+    try {
+      return call.run();
+    } catch (RuntimeException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new IllegalStateException("A call into Java " + Runtime.version() + " failed", e);
+    }
+  }
+}

@@ -1,0 +1,129 @@
+package io.oneheap.runtime.jvm;
+
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+
+import java.io.IOException;
+import java.io.InputStream;
+import java.io.UncheckedIOException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Deque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Locale;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/**
+ * The unwoven code of a class, perhaps with its superclasses, for questions that reflection cannot
+ * answer. Not for programs.
+ */
+public record OwnCode(List<ClassNode> classes) {
+  /** Reads a class and its superclasses, but for the JDK's and any that has no class file. */
+  public static OwnCode of(Class<?> type) {
+    List<ClassNode> classes = new ArrayList<>();
+    for (Class<?> each = type; each.getClassLoader() != null; each = each.getSuperclass()) {
+      try (InputStream in = each.getResourceAsStream("/" + Type.getInternalName(each) + ".class")) {
+        if (in != null) {
+          classes.add(parse(in.readAllBytes()));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot read the class file of " + each.getName(), e);
+      }
+    }
+    return new OwnCode(classes);
+  }
+
+  public static ClassNode parse(byte[] classFile) {
+    ClassNode node = new ClassNode();
+    new ClassReader(classFile).accept(node, ClassReader.SKIP_DEBUG | ClassReader.SKIP_FRAMES);
+    return node;
+  }
+
+  /** Tells whether a class has {@link Object}'s {@code hashCode}. */
+  public static boolean hashesByIdentity(Class<?> type) {
+    try {
+      return type.getMethod("hashCode").getDeclaringClass() == Object.class;
+    } catch (NoSuchMethodException e) {
+      throw new LinkageError(type + " has no hashCode method", e);
+    }
+  }
+
+  public static boolean isHashCode(MethodNode method) {
+    return method.name.equals("hashCode") && method.desc.equals("()I");
+  }
+
+  /** Tells whether an instruction seems to hash the object on top of the stack. */
+  public static boolean isHashCall(AbstractInsnNode step) {
+    if (!(step instanceof MethodInsnNode call)) {
+      return false;
+    } else if (call.desc.equals("()I")) {
+      return call.name.equals("hashCode") && call.getOpcode() != INVOKESTATIC;
+    }
+    return (call.desc.equals("(Ljava/lang/Object;)I") || call.desc.equals("([Ljava/lang/Object;)I"))
+        && call.name.toLowerCase(Locale.ROOT).contains("hash");
+  }
+
+  public static Stream<AbstractInsnNode> stepsOf(MethodNode method) {
+    return Arrays.stream(method.instructions.toArray());
+  }
+
+  /** Returns some methods, and all of these classes' methods that they lead to. */
+  public Set<MethodNode> reachedFrom(Predicate<MethodNode> isStart) {
+    Set<MethodNode> reached = new LinkedHashSet<>();
+    Deque<MethodNode> next = new ArrayDeque<>(methods().filter(isStart).toList());
+    while (!next.isEmpty()) {
+      MethodNode method = next.remove();
+      if (reached.add(method)) {
+        for (AbstractInsnNode step : method.instructions) {
+          if (step instanceof MethodInsnNode call && has(call.owner)) {
+            methods()
+                .filter(each -> each.name.equals(call.name) && each.desc.equals(call.desc))
+                .forEach(next::add);
+          }
+        }
+      }
+    }
+    return reached;
+  }
+
+  public Stream<AbstractInsnNode> stepsFrom(Predicate<MethodNode> isStart) {
+    return reachedFrom(isStart).stream().flatMap(OwnCode::stepsOf);
+  }
+
+  /** Returns the names of the classes' fields that some instructions get, or put. */
+  public Set<String> fieldsIn(Stream<AbstractInsnNode> steps, int opcode) {
+    return steps
+        .filter(step -> step.getOpcode() == opcode && has(((FieldInsnNode) step).owner))
+        .map(step -> ((FieldInsnNode) step).name)
+        .collect(Collectors.toSet());
+  }
+
+  /** Returns the methods that may hash a key, unlike those that hash or compare the whole. */
+  public List<MethodNode> placingMethods() {
+    Set<MethodNode> whole = reachedFrom(OwnCode::isHashCode);
+    return methods()
+        .filter(method -> !whole.contains(method))
+        .filter(method -> !method.name.equals("equals") && !method.name.equals("toString"))
+        .filter(method -> stepsOf(method).anyMatch(OwnCode::isHashCall))
+        .toList();
+  }
+
+  public Stream<MethodNode> methods() {
+    return classes.stream().flatMap(each -> each.methods.stream());
+  }
+
+  private boolean has(String className) {
+    return classes.stream().anyMatch(each -> each.name.equals(className));
+  }
+}

@@ -1,0 +1,109 @@
+package io.oneheap.runtime.jvm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.oneheap.HeapSetupException;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.net.URL;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Properties;
+import java.util.TreeMap;
+
+/**
+ * The names that the heap knows renamed packages, classes, fields and enum constants by. The heap
+ * keeps the first name for good, so a version from before the renaming needs to know nothing.
+ */
+public final class Renames {
+  public static final String FILE = "META-INF/oneheap-renames.properties";
+
+  /** By the name in today's code. A longer name sorts after its prefix, and so comes first. */
+  private final Map<String, String> heapNames = new TreeMap<>(Collections.reverseOrder());
+
+  /** Reads every copy of the file that these loaders see. */
+  Renames(List<ClassLoader> loaders) {
+    try {
+      for (ClassLoader loader : loaders) {
+        for (URL file : Collections.list(loader.getResources(FILE))) {
+          read(file);
+        }
+      }
+    } catch (IOException e) {
+      throw flaw("it cannot be read: " + e);
+    }
+  }
+
+  private void read(URL file) throws IOException {
+    Properties lines = new Properties();
+    try (Reader in = new InputStreamReader(file.openStream(), UTF_8)) {
+      lines.load(in);
+    }
+    for (String name : lines.stringPropertyNames()) {
+      String heapName = lines.getProperty(name).strip();
+      String other = heapNames.put(name, heapName);
+      if (heapName.isEmpty() || (other != null && !other.equals(heapName))) {
+        throw flaw(name + " needs exactly one old name");
+      }
+    }
+  }
+
+  /**
+   * Translates the name of a class or an array, as {@code getName} or {@code getTypeName} has it.
+   */
+  public String ofType(String name) {
+    for (Map.Entry<String, String> rename : heapNames.entrySet()) {
+      String replaced = replace(name, rename.getKey(), rename.getValue());
+      if (!replaced.equals(name)) {
+        return replaced;
+      }
+    }
+    return name;
+  }
+
+  /** Returns the names that a class of the heap's may have in today's code, the likeliest first. */
+  List<String> typesCalled(String heapName) {
+    List<String> names = new ArrayList<>();
+    heapNames.forEach((name, old) -> names.add(replace(heapName, old, name)));
+    names.add(heapName);
+    return names.stream().distinct().filter(name -> ofType(name).equals(heapName)).toList();
+  }
+
+  /** Translates the names of all of a class's shared fields, or of all of an enum's constants. */
+  public Map<String, String> ofMembers(Class<?> type, Collection<String> names) {
+    String prefix = type.getName() + "#";
+    for (String key : heapNames.keySet()) {
+      if (key.startsWith(prefix) && !names.contains(key.substring(prefix.length()))) {
+        throw flaw(key + " is not a shared field or an enum constant");
+      }
+    }
+    Map<String, String> translated = new HashMap<>();
+    for (String name : names) {
+      String heapName = heapNames.getOrDefault(prefix + name, name);
+      if (translated.containsValue(heapName)) {
+        throw flaw("two members of " + type.getName() + " would have the name " + heapName);
+      }
+      translated.put(name, heapName);
+    }
+    return translated;
+  }
+
+  /** Replaces a class's name, or that of a package or class that it is in. */
+  private static String replace(String name, String from, String to) {
+    int start = name.startsWith("[") ? name.lastIndexOf('[') + 2 : 0;
+    int end = start + from.length();
+    return name.startsWith(from, start)
+            && (end == name.length() || ".$;[".indexOf(name.charAt(end)) >= 0)
+        ? name.substring(0, start) + to + name.substring(end)
+        : name;
+  }
+
+  private static HeapSetupException flaw(String flaw) {
+    return new HeapSetupException("Correct " + FILE + ": " + flaw + ".");
+  }
+}

@@ -1,0 +1,92 @@
+package io.oneheap.runtime.monitors;
+
+import io.oneheap.HeapException;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.sharing.Shared;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's holds on shared explicit locks, oldest first. The JVM leaves a monitor whatever is
+ * thrown, and this lets the runtime do the same for an {@code unlock} that its own exception
+ * skipped. Not for programs.
+ */
+public final class ExplicitHolds {
+  private record Taken(HeapLock lock, Mode mode, long serial) {}
+
+  private static final ThreadLocal<ExplicitHolds> CURRENT =
+      ThreadLocal.withInitial(ExplicitHolds::new);
+
+  /** Spares programs with no such locks the look-up. A thread that takes one has set it itself. */
+  private static boolean everTaken;
+
+  private final List<Taken> holds = new ArrayList<>();
+
+  /** Holds that were released for the program, which may yet unlock them itself. */
+  private final List<Taken> abandoned = new ArrayList<>();
+
+  private long lastSerial;
+
+  private ExplicitHolds() {}
+
+  public static void add(HeapLock lock, Mode mode) {
+    if (!everTaken) {
+      everTaken = true;
+    }
+    ExplicitHolds current = CURRENT.get();
+    if (current.holds.isEmpty()) {
+      current.abandoned.clear();
+    }
+    current.holds.add(new Taken(lock, mode, ++current.lastSerial));
+  }
+
+  /** Notes the program's unlock, and returns false if that hold is already released. */
+  public static boolean unlock(HeapLock lock, Mode mode) {
+    ExplicitHolds current = CURRENT.get();
+    return removeLast(current.holds, lock, mode) || !removeLast(current.abandoned, lock, mode);
+  }
+
+  private static boolean removeLast(List<Taken> holds, HeapLock lock, Mode mode) {
+    for (int i = holds.size() - 1; i >= 0; i--) {
+      if (holds.get(i).mode == mode && holds.get(i).lock.handle().equals(lock.handle())) {
+        holds.remove(i);
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns a mark that stands for the latest hold, or null if there is none. */
+  public static @Nullable Object latest() {
+    List<Taken> holds = everTaken ? CURRENT.get().holds : List.of();
+    return holds.isEmpty() ? null : holds.get(holds.size() - 1);
+  }
+
+  /** Releases the holds taken since a mark, and fails their section. */
+  public static void abandonAfter(@Nullable Object mark, HeapException cause) {
+    abandon(mark instanceof Taken taken ? taken.serial + 1 : 0, cause);
+  }
+
+  /** Releases the marked hold too. */
+  public static void abandonFrom(@Nullable Object mark, HeapException cause) {
+    abandon(mark instanceof Taken taken ? taken.serial : 0, cause);
+  }
+
+  @SuppressWarnings("EmptyCatch")
+  private static void abandon(long firstSerial, HeapException cause) {
+    while (latest() instanceof Taken taken && taken.serial >= firstSerial) {
+      ExplicitHolds current = CURRENT.get();
+      current.holds.remove(current.holds.size() - 1);
+      if (taken.lock.holds(taken.mode) > 0) {
+        Shared.node().fail(Shared.node().strand(), cause);
+        current.abandoned.add(taken);
+        try {
+          taken.lock.release(taken.mode);
+        } catch (HeapException again) {
+          // The exception that is on its way says the same.
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,236 @@
+package io.oneheap.runtime.monitors;
+
+import io.oneheap.HeapException;
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.StackRoom;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.sharing.Shared;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A shared lock as the current thread uses it: a monitor, or what is behind an explicit lock. Not
+ * for programs.
+ *
+ * <p>A read-write lock's writers first take a <i>gate</i>, which tells their write holds from the
+ * read holds that they take on top.
+ */
+public final class HeapLock {
+  /** One way to ask the node for a lock. */
+  public interface Attempt<E extends Exception> {
+    boolean take(Node node, Strand strand, Handle handle, Mode mode) throws E;
+  }
+
+  /** Waits in the way that can be interrupted, since only that lets a virtual thread unmount. */
+  public static final Attempt<RuntimeException> PATIENTLY =
+      (node, strand, handle, mode) -> {
+        boolean interrupted = false;
+        try {
+          while (true) {
+            try {
+              return node.acquire(strand, handle, mode, Waiters.FOREVER);
+            } catch (InterruptedException e) {
+              interrupted = true;
+            }
+          }
+        } finally {
+          if (interrupted) {
+            Thread.currentThread().interrupt();
+          }
+        }
+      };
+
+  private final Node node = Shared.node();
+  private final Handle handle;
+  private final @Nullable Handle gate;
+
+  public HeapLock(Handle handle, boolean hasReaders) {
+    this.handle = handle;
+    this.gate = hasReaders ? node.guardOf(handle) : null;
+  }
+
+  public static HeapLock monitorOf(Handle object) {
+    return new HeapLock(object, false);
+  }
+
+  public Handle handle() {
+    return handle;
+  }
+
+  /** Returns the lock that a writer takes first. */
+  public Handle outermost() {
+    return gate == null ? handle : gate;
+  }
+
+  public int holds(Mode mode) {
+    int writes = node.strand().depth(outermost());
+    return mode == Mode.WRITE ? writes : node.strand().depth(handle) - writes;
+  }
+
+  /** Returns whether this thread would wait for itself to write. */
+  public boolean isOnlyReading() {
+    return holds(Mode.READ) > 0 && holds(Mode.WRITE) == 0;
+  }
+
+  public static UnshareableException cannotUpgrade() {
+    return new UnshareableException(
+        "The thread holds this read lock, and would wait for itself to get the write lock. Unlock"
+            + " the read lock first.");
+  }
+
+  public <E extends Exception> boolean acquire(Mode mode, Attempt<E> attempt) throws E {
+    Strand strand = node.strand();
+    if (gate == null || mode == Mode.READ) {
+      return attempt.take(node, strand, handle, mode);
+    } else if (isOnlyReading()) {
+      throw cannotUpgrade();
+    } else if (!attempt.take(node, strand, gate, mode)) {
+      return false;
+    }
+    boolean taken = false;
+    try {
+      taken = attempt.take(node, strand, handle, mode);
+      return taken;
+    } finally {
+      if (!taken) {
+        node.release(strand, gate);
+      }
+    }
+  }
+
+  /** Lets go of one hold, whatever it throws. */
+  public void release(Mode mode) {
+    Strand strand = node.strand();
+    if (strand.isInSnapshot()) {
+      return;
+    }
+    int holds = holds(mode);
+    if (holds == 0) {
+      LostHolds.release(handle);
+    } else if (gate == null || mode == Mode.READ) {
+      node.release(strand, handle);
+    } else if (holds(Mode.READ) == 0 && !strand.isAtomic()) {
+      node.releaseUnchanged(
+          strand, gate); // First, so that the next writer need not await the save.
+      node.release(strand, handle);
+    } else {
+      try {
+        if (holds > 1 || strand.isAtomic()) {
+          node.release(strand, handle);
+        } else {
+          downgrade(strand);
+        }
+      } finally {
+        node.releaseSpent(strand, gate);
+      }
+    }
+  }
+
+  /** A program whose unlock throws does not go on to unlock its read lock, so that goes too. */
+  private void downgrade(Strand strand) {
+    int reads = holds(Mode.READ);
+    try {
+      node.downgrade(strand, handle);
+    } catch (HeapException e) {
+      LostHolds.add(handle, reads, e);
+      for (int i = 0; i < reads; i++) {
+        node.releaseSpent(strand, handle);
+      }
+      throw e;
+    }
+  }
+
+  /** Leaves a monitor that the thread failed to take back after waiting. */
+  public static void releaseLost(Handle object) {
+    LostHolds.release(object);
+  }
+
+  /** Runs {@code lettingGo} and then takes these holds, or notes that they are lost. */
+  public void retakeAfter(Runnable lettingGo, int writes, int reads) {
+    try {
+      lettingGo.run();
+      for (int i = 0; i < writes + reads; i++) {
+        acquire(i < writes ? Mode.WRITE : Mode.READ, PATIENTLY); // Only the first can fail.
+      }
+    } catch (RuntimeException e) {
+      LostHolds.add(handle, writes + reads, e);
+      throw e;
+    }
+  }
+
+  /** Returns whether a thread on any node is writing, or about to. */
+  public boolean isWriteLocked() {
+    Strand probe = node.newStrand();
+    boolean free = node.acquireUnlessUsed(probe, handle, Mode.READ);
+    if (free) {
+      node.release(probe, handle);
+    }
+    return !free;
+  }
+
+  public void signal() {
+    signal(Waiters.MONITOR);
+  }
+
+  public void signal(long key) {
+    requireWriting();
+    new Waiters(handle, key).signal();
+  }
+
+  public void await(long limitNanos) throws InterruptedException {
+    await(Waiters.MONITOR, limitNanos);
+  }
+
+  /** Publishes, sleeps without the lock, and returns whether a signal came. */
+  public boolean await(long key, long limitNanos) throws InterruptedException {
+    Waiters.requireAbleToWait();
+    requireWriting();
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    StackRoom.forOperation();
+    boolean signalled;
+    try {
+      signalled = sleepAmong(new Waiters(handle, key), limitNanos);
+    } catch (Error e) {
+      throw node.breakDown(e); // The thread may be without the lock, or with some of its holds.
+    }
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
+    }
+    return signalled;
+  }
+
+  private boolean sleepAmong(Waiters waiters, long limitNanos) {
+    Handle generation = waiters.join();
+    int writes = holds(Mode.WRITE);
+    int reads = holds(Mode.READ);
+    List<Handle> held = new ArrayList<>(Collections.nCopies(writes + reads, handle));
+    held.addAll(gate == null ? List.of() : Collections.nCopies(writes, gate));
+    retakeAfter(
+        () -> {
+          node.releaseAll(node.strand(), held);
+          try {
+            waiters.sleep(generation, limitNanos);
+          } catch (InterruptedException e) {
+            Thread.currentThread().interrupt(); // It is thrown once the lock is back.
+          }
+        },
+        writes,
+        reads);
+    return waiters.leave(generation);
+  }
+
+  private void requireWriting() {
+    if (node.strand().isInSnapshot()) {
+      Shared.writer("a wait set");
+    } else if (holds(Mode.WRITE) == 0) {
+      throw LostHolds.whyNotHeld(handle);
+    }
+  }
+}

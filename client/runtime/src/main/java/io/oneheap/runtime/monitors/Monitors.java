@@ -1,0 +1,138 @@
+package io.oneheap.runtime.monitors;
+
+import io.oneheap.node.Carriers;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.StackRoom;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.sharing.HeldMonitors;
+import io.oneheap.runtime.sharing.Shared;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls around {@code synchronized}. Not for programs.
+ *
+ * <p>A shared object's real monitor stays free: the thread takes the shared lock and then locks a
+ * private stand-in. So the node sees every waiter, and the next thread can go in while the last one
+ * waits for its acknowledgement.
+ */
+public final class Monitors {
+  private static final int NANOS_PER_MILLI = 1_000_000;
+
+  private record StandIn(Node node, Strand strand, Handle handle) {
+    void release() {
+      if (strand.holds(handle) || strand.isInSnapshot()) {
+        node.release(strand, handle);
+      } else {
+        HeapLock.releaseLost(handle);
+      }
+    }
+  }
+
+  private Monitors() {}
+
+  /** Returns the object to lock. If this throws, nothing is held. */
+  public static @Nullable Object monitorFor(@Nullable Object object) {
+    Handle handle = Shared.handleOf(object);
+    if (object == null || handle == null || HeldMonitors.current().contains(object)) {
+      StackRoom.forStep(); // So that entered() and exited() both fit.
+      return object;
+    }
+    Node node = Shared.node();
+    StandIn standIn = new StandIn(node, node.strand(), handle);
+    if (node.hotLocks().isSought(handle) && standIn.strand().body() == null) {
+      HotLockAdvice.give(node, object);
+    }
+    node.warm(standIn.strand(), handle);
+    node.acquire(standIn.strand(), handle, Mode.WRITE);
+    return standIn;
+  }
+
+  /** Follows {@code monitorenter}. {@link #exited} is called even if this throws. */
+  public static void entered(Object monitor) {
+    if (!(monitor instanceof StandIn)) {
+      HeldMonitors.current().entered(monitor);
+    }
+  }
+
+  /** Follows {@code monitorexit}. Whatever it throws, it has let go of the lock. */
+  public static void exited(Object monitor) {
+    if (monitor instanceof StandIn standIn) {
+      standIn.release();
+    } else {
+      HeldMonitors.current().exited(monitor);
+    }
+  }
+
+  public static boolean holdsLock(Object object) {
+    Handle handle = Shared.handleOf(object);
+    return Thread.holdsLock(object) || (handle != null && Shared.node().strand().holds(handle));
+  }
+
+  public static void await(Object object) throws InterruptedException {
+    await(object, 0, 0);
+  }
+
+  public static void await(Object object, long millis) throws InterruptedException {
+    await(object, millis, 0);
+  }
+
+  public static void await(Object object, long millis, int nanos) throws InterruptedException {
+    StackRoom.forOperation();
+    Handle handle = Shared.handleOf(object);
+    if (handle == null) {
+      EarlyWaits.awaitUnshared(object, millis, nanos);
+      return;
+    } else if (millis < 0 || nanos < 0 || nanos >= NANOS_PER_MILLI) {
+      throw new IllegalArgumentException("Not a time-out: " + millis + " ms, " + nanos + " ns");
+    }
+    long wholeNanos = Math.min(TimeUnit.MILLISECONDS.toNanos(millis), Waiters.FOREVER - nanos);
+    long limitNanos = wholeNanos + nanos == 0 ? Waiters.FOREVER : wholeNanos + nanos;
+    Carriers.inMonitorWait(true);
+    try {
+      if (HeldMonitors.current().contains(object)) {
+        EarlyWaits.awaitShared(object, handle, limitNanos);
+      } else {
+        HeapLock.monitorOf(handle).await(limitNanos);
+      }
+    } finally {
+      Carriers.inMonitorWait(false);
+    }
+  }
+
+  public static void timedWait(TimeUnit unit, Object object, long time)
+      throws InterruptedException {
+    if (time > 0) {
+      await(object, unit.toMillis(time), (int) (unit.toNanos(time) % NANOS_PER_MILLI));
+    }
+  }
+
+  public static void signal(Object object) {
+    if (!signalIfShared(object)) {
+      object.notify();
+    }
+  }
+
+  public static void signalAll(Object object) {
+    if (!signalIfShared(object)) {
+      object.notifyAll();
+    }
+  }
+
+  private static boolean signalIfShared(Object object) {
+    Handle handle = Shared.handleOf(object);
+    if (handle == null) {
+      return false;
+    }
+    StackRoom.forOperation();
+    if (HeldMonitors.current().contains(object)) {
+      HeldMonitors.current().requireInherited(object);
+      Waiters.onMonitor(handle).signal();
+    } else {
+      HeapLock.monitorOf(handle).signal();
+    }
+    return true;
+  }
+}

@@ -1,0 +1,106 @@
+package io.oneheap.runtime.monitors;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Strand;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.types.JoinedHeap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls as an exception passes through it. Not for programs.
+ *
+ * <p>On one JVM, reading or writing a field never throws. Here it can, in the middle of a block or
+ * on the way to an {@code unlock}. So when OneHeap's own exception unwinds code, the writes that it
+ * cut short are not published, and the explicit locks that it leaves behind are released.
+ */
+public final class Unwinding {
+  private static final int MAX_CAUSES = 16;
+
+  private Unwinding() {}
+
+  /** Starts a {@code finally} clause, or the like, that runs for this exception. */
+  public static void beginCleanup(Throwable thrown) {
+    HeapException refusal = refusalIn(thrown);
+    if (refusal != null) {
+      Strand strand = Shared.node().strand();
+      if (strand.hasDrafts()) {
+        strand.writes().refusal(refusal);
+      }
+    }
+  }
+
+  /** Ends that clause. Outer code may yet catch the exception, and go on with its writes. */
+  public static void endCleanup(Throwable thrown) {
+    HeapException refusal = refusalIn(thrown);
+    if (refusal != null) {
+      Shared.node().strand().writes().endRefusal(refusal);
+    }
+  }
+
+  /** Runs the program's code under a lock that the thread has just taken, and then releases it. */
+  public static <T extends @Nullable Object> T releasing(
+      Strand strand, Handle lock, Supplier<T> work) {
+    RuntimeException thrown = null;
+    try {
+      return work.get();
+    } catch (RuntimeException e) {
+      thrown = e;
+      beginCleanup(e);
+      throw e;
+    } finally {
+      Shared.node().release(strand, lock);
+      if (thrown != null) {
+        endCleanup(thrown);
+      }
+    }
+  }
+
+  /** Stands in for {@link Monitors#exited} when an exception leaves a synchronized block. */
+  public static void exitedBy(Throwable thrown, Object monitor) {
+    try {
+      if (thrown instanceof Exception) {
+        beginCleanup(thrown);
+      }
+    } finally {
+      Monitors.exited(monitor);
+    }
+    if (thrown instanceof Exception) {
+      endCleanup(thrown);
+    }
+  }
+
+  /** Starts a stretch of code that may take explicit locks, and returns its mark. */
+  public static @Nullable Object mark() {
+    return ExplicitHolds.latest();
+  }
+
+  /** The exception has left the stretch that began at {@code mark}. */
+  public static void left(Throwable thrown, @Nullable Object mark) {
+    HeapException refusal = refusalIn(thrown);
+    if (refusal != null) {
+      ExplicitHolds.abandonAfter(mark, refusal);
+    }
+  }
+
+  /** The exception has left a method whose job was to unlock its caller's latest lock. */
+  public static void leftUnlocker(Throwable thrown, @Nullable Object mark) {
+    HeapException refusal = refusalIn(thrown);
+    if (refusal != null) {
+      ExplicitHolds.abandonFrom(mark, refusal);
+    }
+  }
+
+  /** Returns OneHeap's exception, if that is what was thrown or what it wraps. */
+  private static @Nullable HeapException refusalIn(Throwable thrown) {
+    Throwable cause = thrown;
+    for (int depth = 0; cause instanceof Exception && depth < MAX_CAUSES; depth++) {
+      if (cause instanceof HeapException refusal) {
+        return JoinedHeap.exists() ? refusal : null;
+      }
+      cause = cause.getCause();
+    }
+    return null;
+  }
+}

@@ -1,0 +1,40 @@
+package io.oneheap.runtime.sharing;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Mode;
+
+/**
+ * The current thread's hold on a lock that the runtime takes for one call. Only a hold that wrote
+ * counts as a release, so an attempt that fails splits no batch. Not for programs.
+ */
+public class Hold implements AutoCloseable {
+  protected final Node node = Shared.node();
+  protected final Strand strand = node.strand();
+  private final Handle lock;
+
+  /** If so, no later release would publish what a program's code, such as an equals, wrote here. */
+  private final boolean onlyWriteLock;
+
+  private boolean written;
+
+  public Hold(Handle lock, Mode mode) {
+    this.lock = lock;
+    onlyWriteLock = mode == Mode.WRITE && !strand.holdsWriteLock();
+    node.acquire(strand, lock, mode);
+  }
+
+  public final void written(boolean isWritten) {
+    written = isWritten;
+  }
+
+  @Override
+  public final void close() {
+    if (written || onlyWriteLock) {
+      node.release(strand, lock);
+    } else {
+      node.releaseUnchanged(strand, lock);
+    }
+  }
+}

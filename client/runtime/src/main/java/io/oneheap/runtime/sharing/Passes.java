@@ -1,0 +1,52 @@
+package io.oneheap.runtime.sharing;
+
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
+import io.oneheap.protocol.Mode;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+
+/**
+ * A <i>pass</i> lets a thread write while another strand holds a shared lock on its behalf. That
+ * happens when a lock is shared while the thread holds it.
+ */
+public final class Passes {
+  /** Holds the shared lock behind an explicit lock, for whichever thread has that. */
+  public interface Issuer {
+    /** Gives the current thread a pass, or returns false if it does not have the lock. */
+    boolean issue();
+  }
+
+  private static final Set<Issuer> ISSUERS = ConcurrentHashMap.newKeySet();
+
+  private Passes() {}
+
+  public static void add(Issuer issuer) {
+    ISSUERS.add(issuer);
+  }
+
+  public static void remove(Issuer issuer) {
+    ISSUERS.remove(issuer);
+  }
+
+  /** Returns whether some issuer has given the current thread a pass. */
+  static boolean askIssuers() {
+    for (Issuer each : ISSUERS) {
+      if (each.issue()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Takes a new lock that nobody else knows. It lets the thread write, and its release saves. */
+  public static Handle take() {
+    Node node = Shared.node();
+    Handle pass = node.create(node.newId(0), 0);
+    node.define(pass, Slots.of());
+    node.acquire(node.strand(), pass, Mode.WRITE);
+    node.strand().writes().add(); // Its release also saves what was written before it.
+    return pass;
+  }
+}

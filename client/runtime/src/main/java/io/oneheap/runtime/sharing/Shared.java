@@ -1,0 +1,209 @@
+package io.oneheap.runtime.sharing;
+
+import io.oneheap.UnlockedWriteException;
+import io.oneheap.UnshareableException;
+import io.oneheap.node.Handle;
+import io.oneheap.node.Node;
+import io.oneheap.node.Slots;
+import io.oneheap.node.Strand;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.spi.ValueKind;
+import io.oneheap.runtime.types.EnumKind;
+import io.oneheap.runtime.types.JoinedHeap;
+import io.oneheap.runtime.types.Kinds;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Converts between Java values and slot values, for the current thread. A slot value is null, a
+ * box, a string, a {@link Composite} or a {@link Ref}. Not for programs.
+ */
+public final class Shared {
+  private Shared() {}
+
+  public static Node node() {
+    return JoinedHeap.get().node();
+  }
+
+  /** Returns null unless the object is shared. */
+  public static @Nullable Handle handleOf(@Nullable Object object) {
+    if (object instanceof Shareable shareable) {
+      return shareable.oneheapHandle();
+    }
+    Identities.Entry entry = Identities.find(object);
+    return entry == null ? null : entry.handle();
+  }
+
+  /**
+   * Does {@link #handleOf} faster for an atomic or a set. It takes no lock, and uses no atomic
+   * scalar.
+   */
+  public static @Nullable Handle handleByIdentity(Object object) {
+    Identities.Entry entry = Identities.lookUp(object);
+    return entry == null ? null : entry.handle();
+  }
+
+  /** Returns one version of an object. It may wait for a copy. */
+  public static Slots read(Handle handle) {
+    return node().read(node().strand(), handle);
+  }
+
+  /** Returns the Java value in a slot, fit for any caller. */
+  public static @Nullable Object get(Slots version, int slot) {
+    return ArrayMirror.handingOut(load(version, slot));
+  }
+
+  /** Returns the Java value in a slot, for woven code: an array is not shown. */
+  public static @Nullable Object load(Slots version, int slot) {
+    return load(version.get(slot));
+  }
+
+  public static @Nullable Object load(@Nullable Object value) {
+    if (value instanceof Handle handle) {
+      return instanceOf(handle);
+    }
+    return value instanceof Composite composite ? instanceOf(composite) : value;
+  }
+
+  /** Asks in one go for the objects that {@link #get} would fetch one by one from these slots. */
+  public static void prefetch(Slots version, int from, int to) {
+    List<Handle> absent = new ArrayList<>();
+    for (int slot = from; slot < to; slot++) {
+      if (version.get(slot) instanceof Ref) {
+        Handle handle = node().resolve(version, slot);
+        if (handle.instance() == null) {
+          absent.add(handle);
+        }
+      }
+    }
+    if (absent.size() > 1) {
+      node().prefetch(absent);
+    }
+  }
+
+  public static @Nullable Object decode(@Nullable Object slotValue) {
+    if (slotValue instanceof Ref ref) {
+      return ArrayMirror.handingOut(
+          instanceOf(ref instanceof Handle handle ? handle : node().handle(ref.id())));
+    }
+    return slotValue instanceof Composite composite ? instanceOf(composite) : slotValue;
+  }
+
+  /**
+   * Returns the slot value for a Java value, sharing all that it reaches or nothing.
+   *
+   * @param partition where new objects go
+   * @param where the start of the path in an error
+   * @throws UnshareableException if any part cannot be shared
+   */
+  public static @Nullable Object encode(@Nullable Object value, int partition, String where) {
+    if (isSlotValue(value)) {
+      return value;
+    }
+    Handle handle = handleOf(value);
+    return handle != null
+        ? PendingMapEntries.saveFor(handle)
+        : encodeAll(new @Nullable Object[] {value}, partition, where)[0];
+  }
+
+  /** Does {@link #encode} for all the values, or for none. */
+  public static @Nullable Object[] encodeAll(
+      @Nullable Object[] values, int partition, String where) {
+    return Sharing.share(values, partition, where);
+  }
+
+  /** Returns once all that an object held when it was shared is saved, or is in its image. */
+  public static void finishSharing(Handle handle) {
+    PendingMapEntries.saveFor(handle);
+  }
+
+  /** Returns the parts of an immutable value, as Java values, or null for anything else. */
+  public static @Nullable Object @Nullable [] partsOfValue(Object value) {
+    return Kinds.of(value.getClass()) instanceof ValueKind kind ? kind.parts(value) : null;
+  }
+
+  /** Returns the name that every version of the application gives a constant in the heap. */
+  public static String heapNameOf(Enum<?> constant) {
+    return Kinds.of(constant.getDeclaringClass()) instanceof EnumKind kind
+        ? kind.heapNameOf(constant)
+        : constant.name();
+  }
+
+  /**
+   * Returns the strand that may write.
+   *
+   * @param what the field or operation, for the error
+   * @throws UnlockedWriteException unless this thread holds a shared write lock
+   */
+  public static Strand writer(String what) {
+    Strand strand = node().strand();
+    if (strand.isInSnapshot()) {
+      throw new UnlockedWriteException(
+          "Cannot write to " + what + " inside a snapshot, which only reads. Write after it ends.");
+    }
+    if (strand.holdsWriteLock() || HeldMonitors.current().startWriting()) {
+      return strand;
+    }
+    throw new UnlockedWriteException(
+        "Cannot write to "
+            + what
+            + ": the object is shared, and this thread holds no shared lock."
+            + HeldMonitors.current().describe()
+            + (node().tasks().helpsWriter()
+                ? " A task does not inherit the locks of the thread that handed it over. Have the"
+                    + " task return a result for that thread to write."
+                : " Put the write in a synchronized block on a shared object."));
+  }
+
+  /** Tells whether a Java value goes into a slot as it is. */
+  public static boolean isSlotValue(@Nullable Object value) {
+    return value == null || value instanceof String || isBox(value);
+  }
+
+  /** Tells whether two reads of one field or element gave the same. */
+  public static boolean isSame(@Nullable Object a, @Nullable Object b) {
+    return a == b || (a != null && isBox(a) && a.equals(b));
+  }
+
+  private static boolean isBox(Object value) {
+    return value instanceof Long
+        || value instanceof Integer
+        || value instanceof Boolean
+        || value instanceof Double
+        || value instanceof Float
+        || value instanceof Short
+        || value instanceof Byte
+        || value instanceof Character;
+  }
+
+  private static Object instanceOf(Handle handle) {
+    Object instance = handle.instance();
+    if (instance instanceof Identities.Anchor anchor) {
+      instance = anchor.instance();
+    }
+    return instance != null ? instance : newShell(handle);
+  }
+
+  private static Object newShell(Handle handle) {
+    Slots version = read(handle);
+    Object shell = Kinds.kindOf(handle.type()).newShell(version);
+    if (!(shell instanceof Shareable shareable)) {
+      return Identities.attach(handle, shell, version);
+    }
+    shareable.oneheapHandle(handle);
+    return handle.attach(shell);
+  }
+
+  private static Object instanceOf(Composite composite) {
+    Object instance = composite.instance();
+    if (instance == null) {
+      @Nullable Object[] parts = composite.parts().stream().map(Shared::decode).toArray();
+      instance = Kinds.valueKindOf(composite.type()).make(parts);
+      composite.instance(instance);
+    }
+    return instance;
+  }
+}

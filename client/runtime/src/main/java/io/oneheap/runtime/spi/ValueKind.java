@@ -1,0 +1,14 @@
+package io.oneheap.runtime.spi;
+
+import org.jspecify.annotations.Nullable;
+
+/** How an immutable value with no identity is copied into a slot, and made again from one. */
+public interface ValueKind {
+  /** Returns the name in the heap's type table. */
+  String name();
+
+  /** Returns the value's parts, as Java values. Equal values give equal parts. */
+  @Nullable Object[] parts(Object value);
+
+  Object make(@Nullable Object[] parts);
+}

@@ -1,0 +1,26 @@
+package io.oneheap.runtime.spi;
+
+import java.lang.annotation.ElementType;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
+import java.lang.annotation.Target;
+
+/** The weaver's mark on a class whose instances can be shared. Not for programs. */
+@Retention(RetentionPolicy.RUNTIME)
+@Target(ElementType.TYPE)
+public @interface Woven {
+  String GETTER_PREFIX = "oneheap$get$";
+  String SETTER_PREFIX = "oneheap$set$";
+
+  /** Holds the handle of a shared instance, and until then its {@code Maker} or null. */
+  String STATE_FIELD = "oneheap$state";
+
+  /** A static flag, set before the first instance of the class or of a subclass is shared. */
+  String IN_USE_FIELD = "oneheap$inUse";
+
+  /** Returns the number by which the accessors of the first field name it. */
+  int firstNumber();
+
+  /** Returns the shared fields that the class declares, in the order of their numbers. */
+  String[] fields();
+}

@@ -1,0 +1,182 @@
+package io.oneheap.runtime.types;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.runtime.spi.Catalog;
+import io.oneheap.runtime.spi.ValueKind;
+import java.math.BigDecimal;
+import java.math.BigInteger;
+import java.net.URI;
+import java.net.URISyntaxException;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.LocalDate;
+import java.time.LocalDateTime;
+import java.time.LocalTime;
+import java.time.MonthDay;
+import java.time.OffsetDateTime;
+import java.time.OffsetTime;
+import java.time.Period;
+import java.time.Year;
+import java.time.YearMonth;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.util.Calendar;
+import java.util.Currency;
+import java.util.Date;
+import java.util.HashMap;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalDouble;
+import java.util.OptionalInt;
+import java.util.OptionalLong;
+import java.util.UUID;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** The JDK's immutable values. Most travel as their standard text, which no JDK release changes. */
+public final class JdkValues implements Catalog {
+  private final Map<String, ValueKind> kinds = new HashMap<>();
+
+  public JdkValues() {
+    addText(BigDecimal.class, JdkValues::parseDecimal);
+    addText(BigInteger.class, BigInteger::new);
+    addText(Currency.class, Currency::getInstance);
+    addText(Duration.class, Duration::parse);
+    addText(Instant.class, Instant::parse);
+    addText(LocalDate.class, LocalDate::parse);
+    addText(LocalDateTime.class, LocalDateTime::parse);
+    addText(LocalTime.class, LocalTime::parse);
+    addText(MonthDay.class, MonthDay::parse);
+    addText(OffsetDateTime.class, OffsetDateTime::parse);
+    addText(OffsetTime.class, OffsetTime::parse);
+    addText(Period.class, Period::parse);
+    addText(UUID.class, UUID::fromString);
+    addText(Year.class, text -> Year.of(Integer.parseInt(text)));
+    addText(ZonedDateTime.class, JdkValues::parseZoned);
+    addText(ZoneOffset.class, ZoneOffset::of);
+    addText(ZoneId.ofOffset("UTC", ZoneOffset.UTC).getClass(), ZoneId::of);
+    add(URI.class, JdkValues::textOf, text -> URI.create((String) requireNonNull(text)));
+    add(Locale.class, JdkValues::tagOf, tag -> Locale.forLanguageTag((String) requireNonNull(tag)));
+    add(Optional.class, optional -> ((Optional<?>) optional).orElse(null), Optional::ofNullable);
+    add(
+        OptionalInt.class,
+        optional -> optional.stream().boxed().findAny().orElse(null),
+        part -> part == null ? OptionalInt.empty() : OptionalInt.of((Integer) part));
+    add(
+        OptionalLong.class,
+        optional -> optional.stream().boxed().findAny().orElse(null),
+        part -> part == null ? OptionalLong.empty() : OptionalLong.of((Long) part));
+    add(
+        OptionalDouble.class,
+        optional -> optional.stream().boxed().findAny().orElse(null),
+        part -> part == null ? OptionalDouble.empty() : OptionalDouble.of((Double) part));
+    add(
+        YearMonth.class,
+        month -> month.atDay(1).toEpochDay(),
+        day -> YearMonth.from(LocalDate.ofEpochDay((Long) requireNonNull(day))));
+  }
+
+  @Override
+  public @Nullable ValueKind valueKindOf(Class<?> type) {
+    return kinds.get(type.getName());
+  }
+
+  @Override
+  public @Nullable ValueKind valueKindNamed(String name) {
+    return kinds.get(name);
+  }
+
+  @Override
+  public @Nullable String remedyFor(Class<?> type) {
+    if (Date.class.isAssignableFrom(type) || Calendar.class.isAssignableFrom(type)) {
+      return "It can change in ways that OneHeap cannot track. Store a java.time.Instant instead.";
+    } else if (type == StringBuilder.class || type == StringBuffer.class) {
+      return "It can change in ways that OneHeap cannot track. Store a String instead.";
+    } else if (type.getPackageName().equals("java.util.concurrent.locks")) {
+      return "Lock a shared object with synchronized instead.";
+    }
+    return null;
+  }
+
+  private static String tagOf(Locale locale) {
+    String tag = locale.toLanguageTag();
+    if (!Locale.forLanguageTag(tag).equals(locale)) {
+      throw new UnshareableException(
+          "No language tag stands for \"" + locale + "\". Make it with Locale.forLanguageTag.");
+    }
+    return tag;
+  }
+
+  /** {@link URI#relativize} and {@link URI#resolve} can make a URI that no text stands for. */
+  private static String textOf(URI uri) {
+    String text = uri.toString();
+    String flaw;
+    try {
+      if (new URI(text).equals(uri)) {
+        return text;
+      }
+      flaw = "reads back as another URI";
+    } catch (URISyntaxException e) {
+      flaw = "does not parse";
+    }
+    throw new UnshareableException(
+        ("Its text, \"%s\", %s. Store its parts as strings, or put \"./\" before a relative path"
+                + " whose first segment has a colon.")
+            .formatted(text, flaw));
+  }
+
+  /** The JDK's parser refuses some exponents that its {@code toString} writes. */
+  private static BigDecimal parseDecimal(String text) {
+    int mark = text.indexOf('E');
+    if (mark < 0) {
+      return new BigDecimal(text);
+    }
+    BigDecimal digits = new BigDecimal(text.substring(0, mark));
+    long exponent = Long.parseLong(text.substring(mark + 1));
+    return new BigDecimal(digits.unscaledValue(), Math.toIntExact(digits.scale() - exponent));
+  }
+
+  /** The JDK's parser misreads some zones, such as GMT0. */
+  private static ZonedDateTime parseZoned(String text) {
+    int bracket = text.indexOf('[');
+    if (bracket < 0) {
+      return OffsetDateTime.parse(text).toZonedDateTime();
+    }
+    OffsetDateTime time = OffsetDateTime.parse(text.substring(0, bracket));
+    return time.atZoneSameInstant(ZoneId.of(text.substring(bracket + 1, text.length() - 1)));
+  }
+
+  private void addText(Class<?> type, Function<String, Object> parse) {
+    add(type, Object::toString, text -> parse.apply((String) requireNonNull(text)));
+  }
+
+  private <T> void add(
+      Class<T> type,
+      Function<T, @Nullable Object> toPart,
+      Function<@Nullable Object, Object> make) {
+    kinds.put(type.getName(), new OnePart<>(type, toPart, make));
+  }
+
+  private record OnePart<T>(
+      Class<T> type, Function<T, @Nullable Object> toPart, Function<@Nullable Object, Object> maker)
+      implements ValueKind {
+    @Override
+    public String name() {
+      return type.getName();
+    }
+
+    @Override
+    public @Nullable Object[] parts(Object value) {
+      return new @Nullable Object[] {toPart.apply(type.cast(value))};
+    }
+
+    @Override
+    public Object make(@Nullable Object[] parts) {
+      return maker.apply(parts[0]);
+    }
+  }
+}
