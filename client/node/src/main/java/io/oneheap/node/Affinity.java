@@ -2,8 +2,8 @@ package io.oneheap.node;
 
 /**
  * Learns whether a lock belongs on this node or only passes through. Each use of an idle grant
- * scores a point, and each recall costs one. The range is narrow, so a lock that moves house is
- * treated rightly after a hand-off or two.
+ * scores a point, and each recall costs one. The range is narrow, so it follows a lock's new main
+ * user after a hand-off or two.
  */
 final class Affinity {
   private static final int AT_HOME = 2;
@@ -11,25 +11,25 @@ final class Affinity {
 
   private Affinity() {}
 
-  static void reused(Handle lock) {
+  static void reused(LockFields lock) {
     if (lock.affinity < AT_HOME) {
       lock.affinity++;
     }
   }
 
-  static void recalled(Handle lock) {
+  static void recalled(LockFields lock) {
     if (lock.affinity > PASSING) {
       lock.affinity--;
     }
   }
 
   /** Whether this node is likely to be the lock's next user, after the one that wants it now. */
-  static boolean isAtHome(Handle lock) {
+  static boolean isAtHome(LockFields lock) {
     return lock.affinity == AT_HOME;
   }
 
   /** Whether keeping the grant has lately gained nothing. */
-  static boolean isPassing(Handle lock) {
+  static boolean isPassing(LockFields lock) {
     return lock.affinity == PASSING;
   }
 }

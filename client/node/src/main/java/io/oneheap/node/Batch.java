@@ -14,7 +14,7 @@ final class Batch {
   final long number;
 
   /** Stands for its strand, which sees it whatever it has read. */
-  @Nullable Reads author;
+  @Nullable Object author;
 
   /** The ids of the locks that its thread held, for errors. */
   long[] locks = {};
@@ -22,10 +22,10 @@ final class Batch {
   /** What it depends on, until it is settled. */
   Dependencies dependencies = Dependencies.NONE;
 
-  /** When its result came, as {@link RecentChanges} counts. */
+  /** When its result came, by the node's count of changes. */
   long settledAt;
 
-  private @Nullable List<Strand> waiters;
+  private @Nullable List<Waiter> waiters;
   private @Nullable Lock lock;
   private boolean settled;
   private @Nullable Supplier<HeapException> failure;
@@ -44,12 +44,12 @@ final class Batch {
     return failure;
   }
 
-  void wakeWhenSettled(Strand strand) {
+  void wakeWhenSettled(Waiter waiter) {
     if (waiters == null) {
       waiters = new ArrayList<>(1);
     }
-    if (!waiters.contains(strand)) {
-      waiters.add(strand);
+    if (!waiters.contains(waiter)) {
+      waiters.add(waiter);
     }
   }
 
@@ -73,7 +73,7 @@ final class Batch {
     }
     lock = null;
     if (waiters != null) {
-      waiters.forEach(Strand::wake);
+      waiters.forEach(Waiter::wake);
       waiters = null;
     }
   }

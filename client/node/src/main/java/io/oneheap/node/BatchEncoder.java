@@ -31,15 +31,15 @@ final class BatchEncoder {
 
   /** Returns the changes, or null as soon as they pass the limit for a batch. */
   @Nullable Output encode() {
-    strand.drafts.keySet().forEach(this::discover);
-    for (var draft : strand.drafts.entrySet()) {
+    strand.drafts.handles().forEach(this::discover);
+    for (var draft : strand.drafts.entries()) {
       write(draft.getKey(), draft.getValue());
       if (out.size() > Limits.BATCH_BYTES) {
         return null;
       }
     }
     for (int i = 0; i < creations.size(); i++) { // The list grows as images are written.
-      if (!strand.drafts.containsKey(creations.get(i))) {
+      if (strand.drafts.get(creations.get(i)) == null) {
         write(creations.get(i), null);
       }
       if (out.size() > Limits.BATCH_BYTES) {
@@ -74,7 +74,7 @@ final class BatchEncoder {
     if (value instanceof Composite composite) {
       composite.parts().forEach(this::discover);
     } else if (value instanceof Handle handle
-        && handle.creation != Handle.Creation.SAVED
+        && handle.creation != Creation.SAVED
         && (handle.carrier == null || !strand.dependencies.contains(handle.carrier))
         && found.add(handle)) {
       creations.add(handle);

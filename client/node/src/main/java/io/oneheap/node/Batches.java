@@ -39,8 +39,7 @@ final class Batches {
   private final StripeLink link;
   private final Cache cache;
   private final Copies copies;
-  private final Locks locks;
-  private final TaskMoments tasks;
+  private final Dependents dependents;
   private final RecentChanges recent;
   private final Conflicts conflicts;
   private final Output scratch = new Output();
@@ -59,16 +58,15 @@ final class Batches {
       StripeLink link,
       Cache cache,
       Copies copies,
-      Locks locks,
-      TaskMoments tasks,
+      Dependents dependents,
+      RecentChanges recent,
       Conflicts conflicts) {
-    this.recent = locks.recent;
+    this.recent = recent;
     this.conflicts = conflicts;
     this.link = link;
     this.cache = cache;
     this.copies = copies;
-    this.locks = locks;
-    this.tasks = tasks;
+    this.dependents = dependents;
   }
 
   long published() {
@@ -78,8 +76,8 @@ final class Batches {
   /** Returns the strand's draft of an object, laid over {@code base}. */
   Edit draft(Strand strand, Handle handle, Slots base) {
     Edit draft = open(strand, handle, base);
-    draft.basedOn(base, Horizon.ofLocks(strand));
-    strand.drafted(handle, draft);
+    draft.basedOn(base, strand.holds.horizon());
+    strand.drafts.noteLast(handle, draft);
     return draft;
   }
 
@@ -98,30 +96,18 @@ final class Batches {
 
   void dropDrafts(Strand strand) {
     if (!strand.drafts.isEmpty()) {
-      strand.drafts.keySet().forEach(this::undraft);
+      strand.drafts.handles().forEach(this::undraft);
       strand.drafts.clear();
-      strand.drafted(null, null);
     }
   }
 
-  /** Remembers the strand's drafts as they are. */
-  void mark(Strand strand) {
-    Map<Handle, Edit> mark = new HashMap<>();
-    strand.drafts.forEach((handle, edit) -> mark.put(handle, edit.copy()));
-    strand.marks.add(mark);
-  }
-
-  /** Forgets the last mark and, unless {@code keep}, every write since. */
+  /** Drops the last mark in the strand's drafts and, unless {@code keep}, every write since. */
   void unmark(Strand strand, boolean keep) {
-    Map<Handle, Edit> mark = strand.marks.remove(strand.marks.size() - 1);
+    // A doomed strand publishes nothing, and its drafts hide what it must not read.
     if (keep || strand.dependencies.failure() != null) {
-      return; // A doomed strand publishes nothing, and its drafts hide what it must not read.
-    }
-    strand.drafted(null, null);
-    for (Handle handle : List.copyOf(strand.drafts.keySet())) {
-      if (strand.drafts.compute(handle, (same, edit) -> mark.get(handle)) == null) {
-        undraft(handle);
-      }
+      strand.drafts.dropMark();
+    } else {
+      strand.drafts.resetToMark(this::undraft);
     }
   }
 
@@ -177,7 +163,7 @@ final class Batches {
     batch.dependencies = strand.dependencies;
     for (Handle handle : encoder.creations()) {
       cache.use(handle);
-      handle.creation = Handle.Creation.SENT;
+      handle.creation = Creation.SENT;
       handle.carrier = batch;
       handle.pins++;
     }
@@ -196,7 +182,7 @@ final class Batches {
             premises,
             changes,
             changes.size() + scratch.size(),
-            new ArrayList<>(strand.drafts.keySet()),
+            new ArrayList<>(strand.drafts.handles()),
             encoder.creations());
     dropDrafts(strand);
     strand.dependencies = strand.dependencies.plus(Dependencies.on(batch));
@@ -275,25 +261,16 @@ final class Batches {
       if (!followed) {
         recent.outdating(handle);
       }
-      copies.created(handle, followed, stamp, tasks.with(dependentsOf(pending), pending.batch()));
+      copies.created(handle, followed, stamp, dependents.of(pending.batch()));
     }
-  }
-
-  /** Returns the strands that may be reading behind a batch. */
-  private List<Strand> dependentsOf(Pending pending) {
-    return locks.heirs().isEmpty()
-        ? List.of()
-        : locks.heirs().stream()
-            .filter(heir -> heir.dependencies.contains(pending.batch()))
-            .toList();
   }
 
   private void settle(Pending pending, long stamp, @Nullable Supplier<HeapException> failure) {
     if (failure != null) {
       stopDependents(pending);
     }
-    List<Strand> dependents = tasks.with(dependentsOf(pending), pending.batch());
-    RecentChanges.Change change = recent.settled(pending.batch());
+    List<Strand> readers = dependents.of(pending.batch());
+    Change change = recent.settled(pending.batch());
     for (Handle handle : pending.edited()) {
       Overlays overlays = Objects.requireNonNull(handle.overlays);
       Edit edit = overlays.removeOldest();
@@ -302,7 +279,7 @@ final class Batches {
       }
       if (failure == null) {
         recent.saved(handle, edit, change);
-        copies.saved(handle, edit, stamp, dependents);
+        copies.saved(handle, edit, stamp, readers);
       }
       unpin(handle);
     }
@@ -326,7 +303,7 @@ final class Batches {
    * empty draft keeps each object off the lock-free path until the thread's section ends.
    */
   private void stopDependents(Pending failed) {
-    for (Strand strand : dependentsOf(failed)) {
+    for (Strand strand : dependents.heirsOf(failed.batch())) {
       failed.edited().forEach(handle -> open(strand, handle, Slots.of()));
     }
     // A doomed batch's dependents were doomed along with it.

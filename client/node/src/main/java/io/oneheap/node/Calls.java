@@ -5,6 +5,8 @@ import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -17,7 +19,7 @@ final class Calls {
   private static final long CONFIRM_NANOS = 250_000_000;
 
   /** A call that has left. It keeps its objects from being collected until it is answered. */
-  static final class Call {
+  private static final class Call {
     private final Batch fate = new Batch(0, 0);
     private final Handle lock;
     private final @Nullable Object[] arguments;
@@ -30,18 +32,34 @@ final class Calls {
     }
   }
 
-  private final Incarnation node;
+  private final Membership membership;
+  private final SectionChecks checks;
+  private final Stalls stalls;
+  private final Cache cache;
+  private final Desks desks;
   private final Sections sections;
   private final LongSupplier clock;
   private final Long2ObjectLinkedOpenHashMap<Call> open = new Long2ObjectLinkedOpenHashMap<>();
+  private final Map<Strand, Call> byStrand = new HashMap<>();
   private final Output scratch = new Output();
   private long lastNumber;
   private boolean unconfirmed;
   private boolean forgotten;
   private long confirmAtNanos;
 
-  Calls(Incarnation node, Sections sections, LongSupplier clock) {
-    this.node = node;
+  Calls(
+      Membership membership,
+      SectionChecks checks,
+      Stalls stalls,
+      Cache cache,
+      Sections sections,
+      Desks desks,
+      LongSupplier clock) {
+    this.membership = membership;
+    this.checks = checks;
+    this.stalls = stalls;
+    this.cache = cache;
+    this.desks = desks;
     this.sections = sections;
     this.clock = clock;
     this.confirmAtNanos = clock.getAsLong();
@@ -51,13 +69,13 @@ final class Calls {
     return lastNumber;
   }
 
-  /** See {@link NodeCore#call}. */
+  /** Returns the answer, an empty one if the call is declined, or null if the strand must wait. */
   @Nullable Object @Nullable [] call(Strand strand, Handle lock, @Nullable Object[] arguments) {
-    Call call = strand.call;
+    Call call = byStrand.get(strand);
     if (call == null) {
-      if (!strand.awaitingResult
-          && (strand.isAtomic() || strand.body != null || node.desks.runsHere(lock))) {
-        node.stalls.done(strand);
+      if (!strand.section.awaitingResult
+          && (strand.isAtomic() || strand.body() != null || desks.runsHere(lock))) {
+        stalls.done(strand);
         return Parcels.DECLINED;
       } else if (!sections.saveAll(strand)) {
         return null;
@@ -66,10 +84,10 @@ final class Calls {
       if (call == null) {
         return Parcels.DECLINED;
       }
-      strand.call = call;
+      byStrand.put(strand, call);
     }
-    if (!call.fate.isSettled() && !node.isStopped() && node.stalls.mayWait(strand)) {
-      call.fate.wakeWhenSettled(strand);
+    if (!call.fate.isSettled() && !membership.isStopped() && stalls.mayWait(strand)) {
+      call.fate.wakeWhenSettled(strand.waiter);
       return null;
     }
     return end(strand, call);
@@ -78,28 +96,28 @@ final class Calls {
   private @Nullable Call send(Handle lock, @Nullable Object[] arguments) {
     scratch.clear();
     if (open.size() == Answers.OPEN_CALLS
-        || lock.creation != Handle.Creation.SAVED
+        || lock.creation != Creation.SAVED
         || !Parcels.unsavedIn(arguments).isEmpty()
         || !Parcels.write(scratch, arguments)) {
       return null;
     }
     Call call = new Call(lock, arguments);
     open.put(++lastNumber, call);
-    node.link.send(stripe -> stripe.call(lock.id(), lastNumber, scratch.toInput()));
+    membership.link.send(stripe -> stripe.call(lock.id(), lastNumber, scratch.toInput()));
     return call;
   }
 
   private @Nullable Object @Nullable [] end(Strand strand, Call call) {
-    strand.call = null;
-    Moments.restart(strand);
-    node.stalls.done(strand);
+    byStrand.remove(strand);
+    strand.restartMoment();
+    stalls.done(strand);
     if (!call.fate.isSettled()) {
-      strand.owed = call.fate;
-      throw sections.fail(strand, Failures.outcomeUnknown(sections.why()));
+      strand.section.owed = call.fate;
+      throw checks.fail(strand, Failures.outcomeUnknown(checks.why()));
     }
     Supplier<HeapException> failure = call.fate.failure();
     if (failure != null) {
-      throw sections.fail(strand, failure);
+      throw checks.fail(strand, failure);
     }
     // Without a new try, a failover would put every caller in the lock's queue.
     boolean again = call.outlivedConnection && call.answer.length == 0;
@@ -110,9 +128,9 @@ final class Calls {
   void onAnswered(long number, Input parcel, boolean welcomed) {
     Call call = open.get(number);
     if (call != null) {
-      call.answer = Parcels.read(parcel, node.cache);
+      call.answer = Parcels.read(parcel, cache);
       if (call.answer.length == 0) {
-        node.desks.expect(call.lock);
+        desks.expect(call.lock);
       }
       if (welcomed) {
         open.remove(number);
@@ -131,7 +149,7 @@ final class Calls {
     open.forEach(
         (number, call) -> {
           call.outlivedConnection = true;
-          node.link.send(stripe -> stripe.decline(node.id(), number));
+          membership.link.send(stripe -> stripe.decline(membership.id(), number));
         });
   }
 
@@ -149,7 +167,7 @@ final class Calls {
     if (unconfirmed && now - confirmAtNanos >= 0) {
       unconfirmed = false;
       confirmAtNanos = now + CONFIRM_NANOS;
-      node.link.send(stripe -> stripe.confirmCalls(lastNumber, open.keySet().toLongArray()));
+      membership.link.send(stripe -> stripe.confirmCalls(lastNumber, open.keySet().toLongArray()));
     }
   }
 }

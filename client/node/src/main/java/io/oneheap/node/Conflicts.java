@@ -1,7 +1,6 @@
 package io.oneheap.node;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.RecentChanges.Change;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Base;
@@ -25,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 final class Conflicts {
   private static final int MAX_NAMED = 4;
 
-  /** A slot that a draft must not write, and the batch in its way if that is this node's. */
-  record Conflict(int slot, @Nullable Batch batch) {}
-
   private final Cache cache;
   private final RecentChanges recent;
   Names names = Names.NUMBERS;
@@ -39,7 +35,7 @@ final class Conflicts {
 
   /** Returns why the strand's drafts must not be published, or null. */
   @Nullable Supplier<HeapException> check(Strand strand) {
-    for (Map.Entry<Handle, Edit> draft : strand.drafts.entrySet()) {
+    for (Map.Entry<Handle, Edit> draft : strand.drafts.entries()) {
       Handle handle = draft.getKey();
       Conflict conflict = find(strand, handle, draft.getValue());
       if (conflict != null) {
@@ -112,10 +108,10 @@ final class Conflicts {
   }
 
   static List<Base> basesOf(Strand strand) {
-    List<Base> bases = new ArrayList<>(strand.drafts.size());
+    List<Base> bases = new ArrayList<>(strand.drafts.handles().size());
     strand.drafts.forEach(
         (handle, draft) -> {
-          if (handle.creation != Handle.Creation.PRIVATE
+          if (handle.creation != Creation.PRIVATE
               && !Ids.isBucket(handle.id())
               && !draft.isEmpty()) {
             long stamp = handle.goodCopy() == null ? Premises.OUTDATED : handle.stamp;
@@ -126,8 +122,8 @@ final class Conflicts {
   }
 
   static long[] locksOf(Strand strand) {
-    long[] ids = new long[strand.holdCount()];
-    Arrays.setAll(ids, i -> strand.allHolds().get(i).lock.handle.id());
+    long[] ids = new long[strand.holds.count()];
+    Arrays.setAll(ids, i -> strand.holds.all().get(i).lock.handle.id());
     return ids;
   }
 

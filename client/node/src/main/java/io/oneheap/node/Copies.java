@@ -148,7 +148,7 @@ final class Copies {
         stamp == 0 && Ids.isMortal(id) ? Slots.COLLECTED : Slots.read(body, cache.handles::refer);
     Handle handle = cache.handle(id);
     handle.type = slots == Slots.COLLECTED ? handle.type : type; // Its instance still needs that.
-    handle.creation = Handle.Creation.SAVED;
+    handle.creation = Creation.SAVED;
     if (handle.copy == null) {
       cache.use(handle); // Somebody is about to read it, and need not take the slow path to say so.
     }
@@ -225,11 +225,11 @@ final class Copies {
 
   /** Notes that the stripe has the object. With {@code followed}, it is the image as created. */
   void created(Handle handle, boolean followed, long stamp, List<Strand> dependents) {
-    if (handle.creation != Handle.Creation.SAVED) {
+    if (handle.creation != Creation.SAVED) {
       for (Strand strand : dependents) {
         strand.inherited.created(handle, followed, timeline.through());
       }
-      handle.creation = Handle.Creation.SAVED;
+      handle.creation = Creation.SAVED;
       handle.followed = followed;
       replace(handle, followed ? handle.copy : null, stamp);
     }
@@ -266,7 +266,7 @@ final class Copies {
       handle.followed = false;
       dropped.add(handle.id());
     }
-    if (handle.creation == Handle.Creation.SAVED) {
+    if (handle.creation == Creation.SAVED) {
       handle.copy = null;
     }
   }

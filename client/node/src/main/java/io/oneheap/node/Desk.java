@@ -5,7 +5,6 @@ import io.oneheap.protocol.Mode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +23,8 @@ final class Desk {
 
   private record Unsettled(Batch batch, Run run) {}
 
-  private final Incarnation node;
+  private final SectionChecks checks;
+  private final RunBatches runs;
   private final Sections sections;
   private final Desks desks;
   private final Strand strand;
@@ -46,11 +46,17 @@ final class Desk {
   boolean isDue;
   boolean isReady;
 
-  Desk(Incarnation node, Sections sections, Desks desks) {
-    this.node = node;
+  Desk(
+      Membership membership,
+      SectionChecks checks,
+      Sections sections,
+      RunBatches runs,
+      Desks desks) {
+    this.checks = checks;
+    this.runs = runs;
     this.sections = sections;
     this.desks = desks;
-    this.strand = new Strand(this::wake, node);
+    this.strand = new Strand(this::wake, membership);
   }
 
   boolean isIdle() {
@@ -77,7 +83,7 @@ final class Desk {
     while (!queue.isEmpty() && nowNanos - queue.element().arrivedNanos() > STALE_NANOS) {
       decline(queue.remove());
     }
-    if (lock == null || queue.isEmpty() || strand.holdCount() == 0 || hasFailed()) {
+    if (lock == null || queue.isEmpty() || strand.holds.count() == 0 || hasFailed()) {
       advance();
       return null;
     }
@@ -85,10 +91,10 @@ final class Desk {
     while (!queue.isEmpty() && calls.size() < RUN_CALLS) {
       calls.add(queue.remove());
     }
-    Moments.restart(strand);
+    runs.begin(strand);
     worker = thread;
     servedSinceEntry = true;
-    strand.reads.begin(node.locks.recent); // A run relies on nothing that an earlier one read.
+
     return new Run(this, strand, lock, calls, desks.clock);
   }
 
@@ -115,35 +121,36 @@ final class Desk {
     while (!unsettled.isEmpty() && unsettled.element().batch().isSettled()) {
       unsettled.remove();
     }
-    if (strand.holdCount() > 0 && (queue.isEmpty() || mustYield(target)) && !leave(target)) {
+    if (strand.holds.count() > 0 && (queue.isEmpty() || mustYield(target)) && !leave(target)) {
       return;
     }
     if (queue.isEmpty()) {
       stopWaiting(target);
-    } else if (strand.holdCount() > 0 || enter(target)) {
+    } else if (strand.holds.count() > 0 || enter(target)) {
       desks.ready(this);
     }
   }
 
   private boolean mustYield(Handle target) {
-    Lock held = strand.requireHoldOn(target).lock;
+    Lock held = strand.holds.require(target).lock;
     return hasFailed() || (servedSinceEntry && (held.isRecalled() || held.next() != null));
   }
 
   private boolean hasFailed() {
-    return strand.failure != null || strand.dependencies.failure() != null;
+    return strand.section.failure != null || strand.dependencies.failure() != null;
   }
 
   private boolean enter(Handle target) {
     servedSinceEntry = false;
     Lock awaited = target.lock;
-    if (awaited != null && awaited.next() != null && awaited.next() != strand) {
-      awaited.enqueue(strand, Mode.WRITE); // Unlike a thread, it must not pass those who sleep.
+    if (awaited != null && awaited.next() != null && awaited.next() != strand.waiter) {
+      awaited.enqueue(
+          strand.waiter, Mode.WRITE); // Unlike a thread, it must not pass those who sleep.
       return false;
     }
     try {
-      return sections.finish(
-          strand, sections.mayGoOn(strand) && sections.enter(strand, target, Mode.WRITE));
+      return checks.finish(
+          strand, checks.mayGoOn(strand) && sections.enter(strand, target, Mode.WRITE));
     } catch (HeapException e) {
       queue.forEach(this::decline);
       queue.clear();
@@ -153,17 +160,14 @@ final class Desk {
   }
 
   private void stopWaiting(Handle target) {
-    if (strand.queuedFor != Mode.NONE) {
-      node.locks.stopWaiting(strand, target);
-    }
-    node.stalls.done(strand);
+    sections.stopWaiting(strand, target);
     lock = null;
   }
 
   private boolean leave(Handle target) {
     Batch newest = strand.dependencies.newestUnsettled();
     if (newest != null) {
-      newest.wakeWhenSettled(strand);
+      newest.wakeWhenSettled(strand.waiter);
       return false;
     }
     try {
@@ -178,7 +182,7 @@ final class Desk {
     boolean failed = false;
     try {
       if (!run.undone && !run.results.isEmpty()) {
-        if (!sections.finish(strand, sections.mayGoOn(strand) && node.batches.isReady(strand))) {
+        if (!runs.isReady(strand)) {
           return false;
         }
         failed = !publishNow(run);
@@ -187,8 +191,7 @@ final class Desk {
       failed = true; // So has the section, and the desk lets go of the lock next.
     }
     ended = null;
-    TaskOrder.dropped(strand);
-    node.batches.dropDrafts(strand);
+    runs.end(strand);
     (failed ? run.calls : run.declined).forEach(this::decline);
     List<Run.Call> leftOver = failed ? List.of() : run.leftOver();
     for (int i = leftOver.size() - 1; i >= 0; i--) {
@@ -197,23 +200,16 @@ final class Desk {
     return true;
   }
 
-  private boolean publishNow(Run run) {
-    for (@Nullable Object[] result : run.results) {
-      // An empty draft makes the batch carry the creation.
-      Parcels.unsavedIn(result).forEach(made -> node.batches.draft(strand, made, Slots.of()));
-    }
-    if (node.batches.publish(strand, run.answers) != null) {
-      return false;
-    }
-    sections.taskOrder.published(strand);
-    node.locks.heirs().add(strand); // It goes on reading behind its own unsaved batch.
-    unsettled.add(
-        new Unsettled(Objects.requireNonNull(strand.dependencies.newestUnsettled()), run));
-    desks.served(run.results.size());
-    return true;
-  }
-
   private void decline(Run.Call call) {
     desks.decline(call.caller(), call.number());
+  }
+
+  private boolean publishNow(Run run) {
+    Batch batch = runs.publish(run);
+    if (batch != null) {
+      unsettled.add(new Unsettled(batch, run));
+      desks.served(run.results.size());
+    }
+    return batch != null;
   }
 }

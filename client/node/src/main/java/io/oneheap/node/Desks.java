@@ -5,6 +5,7 @@ import io.oneheap.protocol.Mode;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,7 +19,7 @@ final class Desks {
   /** A node that has made this many calls in a row, over this long, is the only caller. */
   private static final int SOLE_CALLS = 8;
 
-  private static final long SOLE_NANOS = 4 * NodeCore.TICK_NANOS;
+  private static final long SOLE_NANOS = 4 * Ticks.NANOS;
 
   /** A lock's recent calls, whether they were served here or ran in place. */
   private static final class Flow {
@@ -33,8 +34,10 @@ final class Desks {
     }
   }
 
-  private final Incarnation node;
-  private final Sections sections;
+  private final Membership membership;
+  private final Cache cache;
+  private final Locks locks;
+  private final Supplier<Desk> newDesk;
   final LongSupplier clock;
 
   /** By lock, least recently called first. */
@@ -49,9 +52,18 @@ final class Desks {
   /** As of the last tick, which is exact enough and spares each call the clock. */
   private long nowNanos;
 
-  Desks(Incarnation node, Sections sections, LongSupplier clock) {
-    this.node = node;
-    this.sections = sections;
+  Desks(
+      Membership membership,
+      SectionChecks checks,
+      Cache cache,
+      Locks locks,
+      Sections sections,
+      RunBatches runs,
+      LongSupplier clock) {
+    this.membership = membership;
+    this.cache = cache;
+    this.locks = locks;
+    this.newDesk = () -> new Desk(membership, checks, sections, runs, this);
     this.clock = clock;
     this.nowNanos = clock.getAsLong();
   }
@@ -74,31 +86,31 @@ final class Desks {
     if (flow.isBeingServed()) {
       return false;
     }
-    note(flow, node.id());
+    note(flow, membership.id());
     return true;
   }
 
   /** The lock is on its way to a thread whose call was declined, and will not arrive cold. */
   void expect(Handle lock) {
-    note(flowOf(lock.id()), node.id());
+    note(flowOf(lock.id()), membership.id());
   }
 
   void onServe(long id, long caller, long number, Input parcel) {
-    Handle lock = node.cache.handle(id);
+    Handle lock = cache.handle(id);
     boolean cold = !isWarm(id) && (lock.lock == null || !lock.lock.isInUse());
     Flow flow = flowOf(id);
     note(flow, caller);
     if (cold || (flow.streakCalls > SOLE_CALLS && nowNanos - flow.streakSinceNanos > SOLE_NANOS)) {
-      if (caller != node.id()) {
-        node.locks.letGo(lock); // That saves a recall.
+      if (caller != membership.id()) {
+        locks.letGo(lock); // That saves a recall.
       }
       decline(caller, number);
       return;
     }
     if (flow.desk == null) {
-      flow.desk = new Desk(node, sections, this);
+      flow.desk = newDesk.get();
     }
-    flow.desk.add(lock, new Run.Call(caller, number, Parcels.read(parcel, node.cache), nowNanos));
+    flow.desk.add(lock, new Run.Call(caller, number, Parcels.read(parcel, cache), nowNanos));
   }
 
   /** Returns whether calls flow on a lock, which should then stay here. */
@@ -107,10 +119,10 @@ final class Desks {
   }
 
   void decline(long caller, long number) {
-    node.link.send(stripe -> stripe.decline(caller, number));
+    membership.link.send(stripe -> stripe.decline(caller, number));
   }
 
-  /** See {@link NodeCore#nextRun}. */
+  /** Takes back the run that a worker has ended, if any, and gives it the next. */
   @Nullable Run nextRun(Strand worker, @Nullable Run ended) {
     idleWorkers.remove(worker);
     if (ended != null && !ended.takenBack) {

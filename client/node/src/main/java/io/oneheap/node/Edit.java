@@ -30,7 +30,7 @@ final class Edit {
 
   /** Looks for a change to a slot that a step's thread never saw. */
   interface Finder {
-    Conflicts.@Nullable Conflict find(int slot, Basis basis);
+    @Nullable Conflict find(int slot, Basis basis);
   }
 
   private final List<Step> steps = new ArrayList<>(4);
@@ -83,8 +83,8 @@ final class Edit {
   }
 
   /** Puts all that the steps rely on to the finder, until it finds something. */
-  Conflicts.@Nullable Conflict findConflict(Finder finder) {
-    Conflicts.Conflict found = resizeBasis == null ? null : finder.find(ANY_SLOT, resizeBasis);
+  @Nullable Conflict findConflict(Finder finder) {
+    Conflict found = resizeBasis == null ? null : finder.find(ANY_SLOT, resizeBasis);
     for (int i = 0; found == null && i < steps.size() && steps.get(i) instanceof Write write; i++) {
       found = finder.find(write.slot, write.basis);
       if (found == null && scope == Scope.ENTRIES && write.slot > 0) {

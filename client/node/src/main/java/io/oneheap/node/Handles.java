@@ -48,14 +48,14 @@ final class Handles {
   /** Returns the id's handle, or a new one that the caller must pass to {@link #hold}. */
   Handle find(long id) {
     Handle handle = existing(id);
-    return handle != null ? handle : new Handle(id, Handle.Creation.SAVED);
+    return handle != null ? handle : new Handle(id, Creation.SAVED);
   }
 
   /** Returns the handle for a reference in a copy. It does not enter the cache until it is used. */
   Handle refer(long id) {
     Handle handle = existing(id);
     if (handle == null) {
-      handle = new Handle(id, Handle.Creation.SAVED);
+      handle = new Handle(id, Creation.SAVED);
       hold(handle);
       referred.add(handle);
     }

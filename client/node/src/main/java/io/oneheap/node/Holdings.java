@@ -85,7 +85,8 @@ final class Holdings {
   }
 
   /**
-   * Garbage goes in stages. Its last part is too small to ask for, but follows while it shrinks.
+   * Freeing garbage can take several runs of the JVM's collector. While the amount keeps shrinking,
+   * the stripe's first estimate of the gain still counts, so that the runs go on to the end.
    */
   private void suggestRun() {
     if (gainBytes > 0 || unreachableCount == 0 || unreachableCount > lastUnreachableCount) {

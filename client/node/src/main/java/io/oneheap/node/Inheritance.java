@@ -9,25 +9,25 @@ import org.jspecify.annotations.Nullable;
  * The changes of batches that a strand depends on, from when they are saved. The strand saw them as
  * overlays before, so they go on lying over its moment, though their stamps are later.
  */
-final class Inheritance {
+final class Inheritance implements Timeline.Inherited {
   /** Either an edit or a creation. A copy was good {@code before} until it took this in. */
-  private record Change(long stamp, long before, @Nullable Edit edit, @Nullable Slots image) {}
+  private record Saved(long stamp, long before, @Nullable Edit edit, @Nullable Slots image) {}
 
-  private @Nullable Long2ObjectOpenHashMap<List<Change>> changes;
+  private @Nullable Long2ObjectOpenHashMap<List<Saved>> changes;
 
   /** Call these two before the change is folded into the copy. */
   void edited(Handle handle, Edit edit, long stamp) {
-    add(handle, new Change(stamp, handle.followed ? handle.since : stamp, edit, null));
+    add(handle, new Saved(stamp, handle.followed ? handle.since : stamp, edit, null));
   }
 
   void created(Handle handle, boolean followed, long stamp) {
-    add(handle, new Change(stamp, followed ? 0 : stamp, null, handle.copy));
+    add(handle, new Saved(stamp, followed ? 0 : stamp, null, handle.copy));
   }
 
   void copy(Inheritance other) {
     clear();
     if (other.changes != null) {
-      Long2ObjectOpenHashMap<List<Change>> copied = other.changes.clone();
+      Long2ObjectOpenHashMap<List<Saved>> copied = other.changes.clone();
       copied.replaceAll((id, list) -> new ArrayList<>(list));
       changes = copied;
     }
@@ -37,14 +37,15 @@ final class Inheritance {
     changes = null;
   }
 
-  boolean has(long id, long stamp) {
+  @Override
+  public boolean has(long id, long stamp) {
     return of(id).stream().anyMatch(change -> change.stamp == stamp);
   }
 
   /** Returns the stamp since which a copy has taken in nothing but inherited changes. */
   long since(Handle handle) {
     long since = handle.since;
-    List<Change> known = of(handle.id());
+    List<Saved> known = of(handle.id());
     for (int i = known.size() - 1; i >= 0 && known.get(i).stamp == since; i--) {
       since = known.get(i).before;
     }
@@ -53,14 +54,14 @@ final class Inheritance {
 
   /** Returns the first image of an object that an inherited batch created after a moment. */
   @Nullable Slots imageOf(Handle handle, long moment) {
-    List<Change> known = of(handle.id());
+    List<Saved> known = of(handle.id());
     return known.isEmpty() || known.get(0).stamp <= moment ? null : known.get(0).image;
   }
 
   /** Lays the edits that came after a moment over an object as it was then. */
   Slots over(Slots past, Handle handle, long moment) {
     Slots version = past;
-    for (Change change : of(handle.id())) {
+    for (Saved change : of(handle.id())) {
       if (change.stamp > moment && change.edit != null) {
         version = change.edit.over(version);
       }
@@ -68,14 +69,14 @@ final class Inheritance {
     return version;
   }
 
-  private void add(Handle handle, Change change) {
+  private void add(Handle handle, Saved change) {
     if (changes == null) {
       changes = new Long2ObjectOpenHashMap<>(4);
     }
     changes.computeIfAbsent(handle.id(), unused -> new ArrayList<>(2)).add(change);
   }
 
-  private List<Change> of(long id) {
+  private List<Saved> of(long id) {
     return changes == null ? List.of() : changes.getOrDefault(id, List.of());
   }
 }

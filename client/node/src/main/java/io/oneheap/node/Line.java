@@ -5,7 +5,10 @@ import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.Network;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /** Keeps a connection to one server: dials it, pings it, and replaces it when it goes silent. */
@@ -20,7 +23,9 @@ final class Line implements Connection.Listener {
 
   final Address address;
   private final StripeLink link;
-  private final Environment environment;
+  private final Network network;
+  private final LongSupplier clock;
+  private final RandomGenerator random;
   private @Nullable Connection connection;
   private @Nullable ToStripeCodec out;
   private long dialAtNanos;
@@ -32,10 +37,17 @@ final class Line implements Connection.Listener {
   /** What an operator would want to know if this server is not serving the node. */
   String state = "does not answer";
 
-  Line(Address address, StripeLink link, Environment environment) {
+  Line(
+      Address address,
+      StripeLink link,
+      Network network,
+      LongSupplier clock,
+      RandomGenerator random) {
     this.address = address;
     this.link = link;
-    this.environment = environment;
+    this.network = network;
+    this.clock = clock;
+    this.random = random;
     this.dialAtNanos = now();
   }
 
@@ -44,7 +56,7 @@ final class Line implements Connection.Listener {
     if (connection == null) {
       if (now - dialAtNanos >= 0) {
         heardAtNanos = now;
-        connection = environment.network().dial(address, this);
+        connection = network.dial(address, this);
       }
       return;
     }
@@ -93,7 +105,7 @@ final class Line implements Connection.Listener {
       connection = null;
       out = null;
       lastQueuedBytes = 0;
-      dialAtNanos = now() + environment.random().nextLong(retryNanos);
+      dialAtNanos = now() + random.nextLong(retryNanos);
       retryNanos = Math.min(LAST_RETRY_NANOS, retryNanos * 2);
       link.onHungUp(this);
     }
@@ -145,6 +157,6 @@ final class Line implements Connection.Listener {
   }
 
   private long now() {
-    return environment.clock().getAsLong();
+    return clock.getAsLong();
   }
 }

@@ -27,7 +27,7 @@ final class Lock {
   /** What the next holder will depend on. */
   Dependencies dependencies = Dependencies.NONE;
 
-  /** By this count of {@link RecentChanges}, all else that was published under it was saved. */
+  /** By this count of the node's changes, all else that was published under it was saved. */
   long handedOnAt;
 
   /** Whether another node is likely to want a write grant next, so it should not lie idle. */
@@ -47,7 +47,7 @@ final class Lock {
   private int holders;
 
   private int bypasses;
-  private @Nullable ArrayDeque<Strand> queue;
+  private @Nullable ArrayDeque<Waiter> queue;
 
   /** Whether the queue may hold a strand that waits only for messages. */
   private boolean probed;
@@ -64,23 +64,23 @@ final class Lock {
     return isHeld() || queue != null || requested != Mode.NONE;
   }
 
-  @Nullable Strand next() {
+  @Nullable Waiter next() {
     return queue == null ? null : queue.peek();
   }
 
-  Iterable<Strand> waiters() {
+  Iterable<Waiter> waiters() {
     return queue == null ? List.of() : queue;
   }
 
   /**
    * Returns whether a local thread that holds the lock, or is ahead in the queue, is in the way.
    */
-  boolean isUsedAgainst(Strand strand, Mode mode) {
-    if (mayEnter(strand, mode)) {
+  boolean isUsedAgainst(Waiter waiter, Mode mode) {
+    if (mayEnter(waiter, mode)) {
       return false;
     }
-    for (Strand ahead : waiters()) {
-      if (ahead == strand) {
+    for (Waiter ahead : waiters()) {
+      if (ahead == waiter) {
         break;
       } else if (mode == Mode.WRITE || ahead.queuedFor == Mode.WRITE) {
         return true;
@@ -90,27 +90,27 @@ final class Lock {
   }
 
   boolean isAwaitedForWriting() {
-    return queue != null && queue.stream().anyMatch(waiter -> waiter.queuedFor == Mode.WRITE);
+    return queue != null && queue.stream().anyMatch(queued -> queued.queuedFor == Mode.WRITE);
   }
 
-  void enqueue(Strand strand, Mode mode) {
-    if (strand.queuedFor == Mode.NONE) {
+  void enqueue(Waiter waiter, Mode mode) {
+    if (waiter.queuedFor == Mode.NONE) {
       if (queue == null) {
         queue = new ArrayDeque<>(4);
       }
-      strand.queuedFor = mode;
-      queue.add(strand);
-      probed |= strand.probes;
+      waiter.queuedFor = mode;
+      queue.add(waiter);
+      probed |= waiter.probes;
     }
   }
 
-  void dequeue(Strand strand) {
-    if (queue != null && strand.queuedFor != Mode.NONE) {
-      turnEntries -= isAmongFirst(turnEntries, strand) ? 1 : 0;
-      strand.roused = false;
-      strand.standsBy = false;
-      strand.queuedFor = Mode.NONE;
-      queue.remove(strand);
+  void dequeue(Waiter waiter) {
+    if (queue != null && waiter.queuedFor != Mode.NONE) {
+      turnEntries -= isAmongFirst(turnEntries, waiter) ? 1 : 0;
+      waiter.roused = false;
+      waiter.standsBy = false;
+      waiter.queuedFor = Mode.NONE;
+      queue.remove(waiter);
       if (queue.isEmpty()) {
         queue = null;
         probed = false;
@@ -121,25 +121,25 @@ final class Lock {
   /** Wakes those that wait only for messages, if a local thread has since got in their way. */
   void wakeBlockedProbers() {
     if (probed) {
-      for (Strand waiter : waiters()) {
-        if (waiter.probes && isUsedAgainst(waiter, waiter.queuedFor)) {
-          waiter.wake();
+      for (Waiter queued : waiters()) {
+        if (queued.probes && isUsedAgainst(queued, queued.queuedFor)) {
+          queued.wake();
         }
       }
     }
   }
 
-  boolean mayEnter(Strand strand, Mode mode) {
+  boolean mayEnter(Waiter waiter, Mode mode) {
     if (!granted.covers(mode) || (mode == Mode.WRITE ? holders != 0 : holders < 0)) {
       return false;
     }
-    return (queue == null || strand == next() || bypasses < MAX_BYPASSES)
-        && (!isRecalled() || isAmongFirst(turnEntries, strand));
+    return (queue == null || waiter == next() || bypasses < MAX_BYPASSES)
+        && (!isRecalled() || isAmongFirst(turnEntries, waiter));
   }
 
   /** Returns whether a queued strand may well have the lock sooner than it could sleep and wake. */
-  boolean isAboutToServe(Strand strand) {
-    return granted.covers(strand.queuedFor) && isAmongFirst(Math.min(AWAKE, turnEntries), strand);
+  boolean isAboutToServe(Waiter waiter) {
+    return granted.covers(waiter.queuedFor) && isAmongFirst(Math.min(AWAKE, turnEntries), waiter);
   }
 
   /** Returns whether more threads will use the lock before it leaves. */
@@ -157,30 +157,30 @@ final class Lock {
     }
     boolean free = !isHeld();
     int left = Math.min(AWAKE, turnEntries);
-    for (Strand waiter : queue) {
+    for (Waiter queued : queue) {
       if (left-- == 0) {
         break;
-      } else if (!waiter.roused || (free && waiter.standsBy)) {
-        free &= !waiter.standsBy;
-        waiter.roused = true;
-        waiter.wake();
+      } else if (!queued.roused || (free && queued.standsBy)) {
+        free &= !queued.standsBy;
+        queued.roused = true;
+        queued.wake();
       }
     }
   }
 
-  private boolean isAmongFirst(int count, Strand strand) {
+  private boolean isAmongFirst(int count, Waiter waiter) {
     int left = count;
-    for (Strand waiter : waiters()) {
-      if (left-- == 0 || waiter == strand) {
+    for (Waiter queued : waiters()) {
+      if (left-- == 0 || queued == waiter) {
         return left >= 0;
       }
     }
     return false;
   }
 
-  void enter(Strand strand, Mode mode) {
-    bypasses = queue == null || strand == next() ? 0 : bypasses + 1;
-    dequeue(strand);
+  void enter(Waiter waiter, Mode mode) {
+    bypasses = queue == null || waiter == next() ? 0 : bypasses + 1;
+    dequeue(waiter);
     holders = mode == Mode.WRITE ? -1 : holders + 1;
     usedSinceGrant = true;
   }
@@ -219,7 +219,7 @@ final class Lock {
 
   /** Ends the turn if it is over. Returns what to keep if the grant must go back now. */
   @Nullable Mode dueBack(long nowNanos) {
-    Strand next = next();
+    Waiter next = next();
     boolean inTime = !usedSinceGrant || nowNanos - turnEndNanos < 0;
     if (next == null || !granted.covers(next.queuedFor) || !inTime) {
       turnEntries = 0;

@@ -14,10 +14,10 @@ import org.jspecify.annotations.Nullable;
  * the lock on among themselves without waiting for one another's batches to be saved.
  */
 final class Locks {
-  final Occupants occupants;
-  final RecentChanges recent;
   private final Set<Lock> all = new LinkedHashSet<>();
-  private final Set<Strand> heirs = new LinkedHashSet<>();
+  private final Occupants occupants;
+  private final Dependents dependents;
+  private final ChangeClock changes;
   private final StripeLink link;
   private final Cache cache;
   private final LongSupplier clock;
@@ -27,12 +27,20 @@ final class Locks {
   private int lastProbe;
 
   /** {@code servesCalls} says whether delegated calls on a lock flow here, so it should stay. */
-  Locks(StripeLink link, Cache cache, LongSupplier clock, LongPredicate servesCalls) {
+  Locks(
+      StripeLink link,
+      Cache cache,
+      Occupants occupants,
+      Dependents dependents,
+      ChangeClock changes,
+      LongSupplier clock,
+      LongPredicate servesCalls) {
     this.link = link;
     this.cache = cache;
     this.clock = clock;
-    this.occupants = new Occupants(clock);
-    this.recent = new RecentChanges(cache, occupants.strands());
+    this.occupants = occupants;
+    this.dependents = dependents;
+    this.changes = changes;
     this.servesCalls = servesCalls;
   }
 
@@ -44,49 +52,45 @@ final class Locks {
     return writeGrants;
   }
 
-  /** Returns the strands that hold a lock, and in this section took one behind an unsaved batch. */
-  Set<Strand> heirs() {
-    return heirs;
-  }
-
   /** Takes the lock, or queues the strand. The caller has checked the lease. */
   boolean enter(Strand strand, Handle handle, Mode mode) {
     Lock lock = lockOf(handle);
     occupants.add(strand);
-    boolean entered = lock.mayEnter(strand, mode);
+    boolean entered = lock.mayEnter(strand.waiter, mode);
     if (entered) {
-      if (mode == Mode.WRITE && strand.queuedFor == Mode.NONE) {
+      if (mode == Mode.WRITE && strand.waiter.queuedFor == Mode.NONE) {
         Affinity.reused(handle);
       }
-      lock.enter(strand, mode);
-      strand.endProbe();
-      strand.add(hold(strand, lock, mode));
+      lock.enter(strand.waiter, mode);
+      strand.waiter.endProbe();
+      strand.holds.add(hold(strand, lock, mode));
       if (lock.dependencies.newestUnsettled() != null) {
         strand.dependencies = strand.dependencies.plus(lock.dependencies);
-        heirs.add(strand);
+        dependents.addHeir(strand);
       }
       writeAcquisitions += mode == Mode.WRITE ? 1 : 0;
     } else {
       occupants.waits(strand, handle);
-      lock.enqueue(strand, mode);
-      strand.roused = lock.isAboutToServe(strand);
-      strand.standsBy = strand.roused;
+      lock.enqueue(strand.waiter, mode);
+      strand.waiter.roused = lock.isAboutToServe(strand.waiter);
+      strand.waiter.standsBy = strand.waiter.roused;
     }
     advance(lock);
-    if (strand.probes && strand.probeNumber == 0 && lock.requested != Mode.NONE) {
+    if (strand.waiter.probes && strand.waiter.probeNumber == 0 && lock.requested != Mode.NONE) {
       lastProbe = lastProbe % Integer.MAX_VALUE + 1;
-      strand.probeNumber = lastProbe;
+      strand.waiter.probeNumber = lastProbe;
       link.send(stripe -> stripe.probe(handle.id(), lastProbe));
     }
     return entered;
   }
 
-  private Strand.Hold hold(Strand strand, Lock lock, Mode mode) {
-    if (strand.holdCount() == 0) {
-      strand.reads.begin(recent);
+  private Hold hold(Strand strand, Lock lock, Mode mode) {
+    if (strand.holds.count() == 0) {
+      strand.reads.begin(changes);
     }
-    strand.drafted(null, null); // Its next write must start from what this lock shows it.
-    Strand.Hold hold = new Strand.Hold(lock, mode, occupants.tickedAtNanos);
+    strand.drafts.forgetLast(); // Its next write must start from what this lock shows it.
+    Hold hold = new Hold(lock, mode, occupants.tickedAtNanos);
+    hold.writesBefore = strand.writes().count();
     if (mode == Mode.WRITE) {
       long handedOnAt = Math.max(lock.handedOnAt, lock.dependencies.settledAt());
       hold.horizon = new Horizon(handedOnAt, lock.dependencies, null);
@@ -95,20 +99,19 @@ final class Locks {
   }
 
   boolean isFreeFor(Strand strand, Handle handle, Mode mode) {
-    return handle.lock != null && handle.lock.mayEnter(strand, mode);
+    return handle.lock != null && handle.lock.mayEnter(strand.waiter, mode);
   }
 
   boolean isUsedAgainst(Strand strand, Handle handle, Mode mode) {
-    return strand.heardBusy || (handle.lock != null && handle.lock.isUsedAgainst(strand, mode));
+    return strand.waiter.heardBusy
+        || (handle.lock != null && handle.lock.isUsedAgainst(strand.waiter, mode));
   }
 
-  void exit(Strand strand, Strand.Hold hold) {
-    strand.remove(hold);
-    if (strand.holdCount() == 0) {
+  void exit(Strand strand, Hold hold) {
+    strand.holds.remove(hold);
+    if (strand.holds.count() == 0) {
       strand.reads.end();
-    }
-    if (strand.holdCount() == 0 && !heirs.isEmpty()) {
-      heirs.remove(strand);
+      dependents.removeHeir(strand);
     }
     hold.lock.exit();
     PartlySaved.left(link, hold);
@@ -124,24 +127,24 @@ final class Locks {
   }
 
   /** Lets readers in, on every node, while the strand keeps writers out. */
-  void downgrade(Strand strand, Strand.Hold hold) {
-    strand.downgrade(hold);
+  void downgrade(Strand strand, Hold hold) {
+    strand.holds.downgrade(hold);
     hold.lock.downgrade();
     handOn(strand, hold);
     advance(hold.lock);
   }
 
-  private void handOn(Strand strand, Strand.Hold hold) {
+  private void handOn(Strand strand, Hold hold) {
     // These include all that the lock had, and batches published under inner locks too.
     hold.lock.dependencies = strand.dependencies;
-    hold.lock.handedOnAt = recent.now();
+    hold.lock.handedOnAt = changes.now();
   }
 
   void stopWaiting(Strand strand, Handle handle) {
-    strand.endProbe();
+    strand.waiter.endProbe();
     Lock lock = handle.lock;
     if (lock != null) {
-      lock.dequeue(strand);
+      lock.dequeue(strand.waiter);
       if (lock.requested == Mode.WRITE && !lock.isAwaitedForWriting()) {
         // Left in the stripe's queue, the request would hold up readers on every node.
         lock.requested = Mode.NONE;
@@ -159,7 +162,7 @@ final class Locks {
   void onGrant(long id, Mode mode, long token) {
     Lock lock = lockOf(cache.handle(id));
     lock.grant(mode, token, clock.getAsLong());
-    lock.handedOnAt = recent.now();
+    lock.handedOnAt = changes.now();
     writeGrants += mode == Mode.WRITE ? 1 : 0;
     lock.wakeAhead();
     advance(lock);
@@ -190,7 +193,7 @@ final class Locks {
 
   void onBusy(long id, int number) {
     Lock lock = find(id);
-    for (Strand waiter : lock == null ? List.<Strand>of() : lock.waiters()) {
+    for (Waiter waiter : lock == null ? List.<Waiter>of() : lock.waiters()) {
       if (waiter.probeNumber != 0 && waiter.probeNumber <= number) {
         waiter.heardBusy = true;
         waiter.wake();
@@ -233,7 +236,7 @@ final class Locks {
    */
   void onExpired() {
     for (Lock lock : List.copyOf(all)) {
-      if (lock.handle.creation != Handle.Creation.PRIVATE) {
+      if (lock.handle.creation != Creation.PRIVATE) {
         lock.reduce(Mode.NONE);
         lock.requested = Mode.NONE;
         advance(lock);
@@ -252,10 +255,10 @@ final class Locks {
       lock = new Lock(handle);
       handle.lock = lock;
       all.add(lock);
-      if (handle.creation == Handle.Creation.PRIVATE) {
+      if (handle.creation == Creation.PRIVATE) {
         // Nobody else can want it yet, and the claim goes ahead of any batch that reveals the id.
         lock.grant(Mode.WRITE, 0, clock.getAsLong());
-        lock.handedOnAt = recent.now();
+        lock.handedOnAt = changes.now();
         link.send(stripe -> stripe.claim(handle.id(), Mode.WRITE, 0));
       }
     }
@@ -272,7 +275,7 @@ final class Locks {
       giveBack(lock, Mode.NONE);
     }
     lock.wakeBlockedProbers();
-    Strand next = lock.next();
+    Waiter next = lock.next();
     if (next != null && lock.mayEnter(next, next.queuedFor)) {
       next.wake();
     } else if (next != null) {
@@ -286,7 +289,7 @@ final class Locks {
   private void request(Lock lock, Mode mode) {
     if (!lock.granted.covers(mode) && !lock.requested.covers(mode)) {
       lock.requested = mode;
-      for (Strand waiter : lock.waiters()) {
+      for (Waiter waiter : lock.waiters()) {
         if (waiter.probes) { // A probe belongs to a request, so each of these must send a new one.
           waiter.probeNumber = 0;
           waiter.wake();
@@ -311,7 +314,7 @@ final class Locks {
     giveBack(lock, keep);
   }
 
-  /** The return rides behind the lock's unacknowledged batches, which saves a round trip. */
+  /** The return is sent behind the lock's unacknowledged batches, which saves a round trip. */
   private void giveBack(Lock lock, Mode keep) {
     Batch newest = lock.dependencies.newestUnsettled();
     long afterBatch = newest == null ? 0 : newest.number;

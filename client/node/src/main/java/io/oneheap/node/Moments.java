@@ -10,8 +10,6 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,15 +18,12 @@ import org.jspecify.annotations.Nullable;
  * the node keeps no old ones in case they are wanted.
  */
 final class Moments {
-  /** A call moves on after this, so a thread that spins on a plain field sees it change. */
-  private static final long MAX_AGE_NANOS = 2_000_000_000L;
-
   private final StripeLink link;
   private final Cache cache;
   private final Copies copies;
   private final Timeline timeline;
   private final Lease lease;
-  private final BiFunction<Strand, Supplier<HeapException>, HeapException> fail;
+  private final SectionChecks checks;
 
   /** The moments that wait for an answer, by number. */
   private final Map<Long, Moment> asking = new LinkedHashMap<>();
@@ -42,26 +37,14 @@ final class Moments {
       Copies copies,
       Timeline timeline,
       Lease lease,
-      BiFunction<Strand, Supplier<HeapException>, HeapException> fail) {
+      SectionChecks checks) {
     this.link = link;
     this.cache = cache;
     this.copies = copies;
     this.timeline = timeline;
     this.lease = lease;
-    this.fail = fail;
+    this.checks = checks;
     tick();
-  }
-
-  static boolean isOld(long ageNanos) {
-    return ageNanos >= MAX_AGE_NANOS;
-  }
-
-  /** Has the next read open a moment that holds all the strand has been ordered after. */
-  static void restart(Strand strand) {
-    if (!strand.isInSnapshot()) {
-      strand.viewpoint().close();
-      strand.inherited.clear();
-    }
   }
 
   void tick() {
@@ -72,7 +55,7 @@ final class Moments {
   boolean openSnapshot(Strand strand) {
     Viewpoint view = strand.viewpoint();
     if (!view.inSnapshot) {
-      restart(strand);
+      strand.restartMoment();
       view.inSnapshot = true;
       Moment moment = pin(strand);
       asking.put(moment.number, moment);
@@ -88,7 +71,7 @@ final class Moments {
     if (moment != null) {
       asking.remove(moment.number);
       view.inSnapshot = false;
-      restart(strand);
+      strand.restartMoment();
     }
     return moment != null && !moment.spoiled;
   }
@@ -131,11 +114,13 @@ final class Moments {
   /** Opens the strand's moment, or a new one if a call's has grown old. */
   void prepare(Strand strand) {
     Viewpoint view = strand.viewpoint();
-    long untilNanos = strand.stalled ? strand.stalledSinceNanos : tickedAtNanos;
+    long untilNanos = strand.stall.isWaiting() ? strand.stall.sinceNanos() : tickedAtNanos;
     if (view.stamp == NOT_OPEN) {
       view.open(lease.nowNanos());
-    } else if (!view.keepsItsMoment() && isOld(untilNanos - view.openedNanos) && !moveOn(strand)) {
-      restart(strand);
+    } else if (!view.keepsItsMoment()
+        && Viewpoint.isOld(untilNanos - view.openedNanos)
+        && !moveOn(strand)) {
+      strand.restartMoment();
       view.open(lease.nowNanos());
     }
   }
@@ -143,9 +128,9 @@ final class Moments {
   /** Time spent waiting for the stripe does not age a moment, so a failover does not end it. */
   void excuseStall(Strand strand) {
     Viewpoint view = strand.viewpoint();
-    if (strand.stalled) {
+    if (strand.stall.isWaiting()) {
       view.openedNanos =
-          lease.nowNanos() - Math.max(0, strand.stalledSinceNanos - view.openedNanos);
+          lease.nowNanos() - Math.max(0, strand.stall.sinceNanos() - view.openedNanos);
     }
   }
 
@@ -180,9 +165,9 @@ final class Moments {
       moment.origin.spoiled = true;
       throw new MomentLostException();
     }
-    restart(strand);
+    strand.restartMoment();
     if (moment.lost) {
-      throw fail.apply(strand, Moments::lost);
+      throw checks.fail(strand, Moments::lost);
     }
   }
 

@@ -199,7 +199,7 @@ public final class Node implements AutoCloseable {
 
   /** Takes a lock, or re-enters it. */
   public void acquire(Strand strand, Handle handle, Mode mode) {
-    runner.blockUntil(() -> core.acquire(strand, handle, mode), strand::standBy);
+    runner.blockUntil(() -> core.acquire(strand, handle, mode), strand.waiter::standBy);
   }
 
   /**
@@ -351,9 +351,9 @@ public final class Node implements AutoCloseable {
         continue;
       }
       try {
-        int holds = strand.holdCount();
+        int holds = strand.holds.count();
         release(strand, lock);
-        saved = strand.holdCount() < holds && !strand.hasDrafts();
+        saved = strand.holds.count() < holds && !strand.hasDrafts();
       } catch (RuntimeException e) {
         failure = failure == null ? e : failure;
       }

@@ -2,13 +2,10 @@ package io.oneheap.node;
 
 import io.oneheap.HeapException;
 import io.oneheap.NodeStatistics;
-import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
-import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Mode;
-import io.oneheap.protocol.Refusal;
 import java.util.List;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -23,18 +20,23 @@ import org.jspecify.annotations.Nullable;
  * be spurious, and must not call back into the core.
  */
 public final class NodeCore {
-  public static final long TICK_NANOS = 25_000_000;
+  public static final long TICK_NANOS = Ticks.NANOS;
 
-  private final Incarnation node;
+  private final NodeAssembly node;
+  private final Membership membership;
+  private final SectionChecks checks;
   private final Sections sections;
 
   public NodeCore(NodeSettings settings, Environment environment) {
-    node = new Incarnation(settings, environment);
+    node = new NodeAssembly(settings, environment);
+    membership = node.membership;
+    checks = node.checks;
     sections = node.sections;
+    membership.link.deliverTo(new Incarnation(node, membership));
   }
 
   public Strand newStrand(Runnable wake) {
-    return new Strand(wake, node);
+    return new Strand(wake, membership);
   }
 
   public Handle handle(long id) {
@@ -62,31 +64,20 @@ public final class NodeCore {
 
   /** Does {@link #read(Strand, Handle)} for a caller that uses only one slot. */
   @Nullable Slots read(Strand strand, Handle handle, int slot) {
-    Slots base = readBeneathDraft(strand, handle, slot);
-    Edit draft = strand.drafts.get(handle);
-    return base == null || draft == null ? base : draft.over(base);
+    return node.objects.read(strand, handle, slot);
   }
 
   public boolean set(Strand strand, Handle handle, int slot, @Nullable Object value) {
-    Edit draft = draft(strand, handle, slot, slot + 1L);
-    if (draft != null) {
-      draft.set(slot, value);
-    }
-    return draft != null;
+    return node.objects.set(strand, handle, slot, value);
   }
 
   public boolean splice(Strand strand, Handle handle, int index, int removed, int inserted) {
-    Edit draft =
-        draft(strand, handle, Parents.ANY_SLOT, Math.max(removed, (long) index + inserted));
-    if (draft != null) {
-      draft.splice(index, removed, inserted);
-    }
-    return draft != null;
+    return node.objects.splice(strand, handle, index, removed, inserted);
   }
 
   public boolean acquire(Strand strand, Handle handle, Mode mode) {
-    sections.requireMayTake(strand, handle);
-    Strand.Hold hold = strand.holdOn(handle);
+    checks.requireMayTake(strand, handle);
+    Hold hold = strand.holds.on(handle);
     if (strand.isInSnapshot()) {
       return true;
     } else if (hold != null) {
@@ -99,8 +90,7 @@ public final class NodeCore {
       return true;
     }
     try {
-      return sections.finish(
-          strand, sections.mayGoOn(strand) && sections.enter(strand, handle, mode));
+      return checks.finish(strand, checks.mayGoOn(strand) && sections.enter(strand, handle, mode));
     } catch (HeapException e) {
       cancel(strand, handle);
       throw e;
@@ -114,7 +104,7 @@ public final class NodeCore {
   public @Nullable Slots tryReadLocked(Strand strand, Handle lock, Handle object) {
     boolean quiet =
         strand.isUntroubled()
-            && sections.mayGoOn(strand)
+            && checks.mayGoOn(strand)
             && node.locks.isFreeFor(strand, lock, Mode.READ)
             && lock.lock != null
             && !lock.lock.isInUse()
@@ -145,10 +135,10 @@ public final class NodeCore {
 
   /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */
   public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
-    if (strand.holds(handle) || strand.isInSnapshot() || strand.body != null) {
+    if (strand.holds(handle) || strand.isInSnapshot() || strand.body() != null) {
       return acquire(strand, handle, mode);
     }
-    return sections.mayGoOn(strand)
+    return checks.mayGoOn(strand)
         && node.locks.isFreeFor(strand, handle, mode)
         && sections.enter(strand, handle, mode);
   }
@@ -163,7 +153,7 @@ public final class NodeCore {
         cancel(strand, handle);
         return false;
       }
-      strand.probes = true;
+      strand.waiter.probes = true;
     }
     return acquire(strand, handle, mode) ? Boolean.TRUE : null;
   }
@@ -219,14 +209,12 @@ public final class NodeCore {
    */
   public boolean awaitChange(Strand strand, Handle handle, Slots seen) {
     strand.viewpoint().renew();
-    return node.isLeaving() || node.copies.hasChanged(strand, handle, seen);
+    return membership.isLeaving() || node.copies.hasChanged(strand, handle, seen);
   }
 
   /** Withdraws a waiting call to take a lock or await a change, instead of repeating it. */
   public void cancel(Strand strand, Handle handle) {
-    node.locks.stopWaiting(strand, handle);
-    node.copies.stopWaiting(strand, handle);
-    node.stalls.done(strand);
+    node.objects.cancel(strand, handle);
   }
 
   /**
@@ -234,7 +222,7 @@ public final class NodeCore {
    * held. Stretches nest.
    */
   public void beginAtomic(Strand strand) {
-    node.batches.mark(strand);
+    strand.drafts.mark();
     strand.writes().mark();
   }
 
@@ -248,14 +236,14 @@ public final class NodeCore {
       TaskOrder.dropped(strand);
     }
     strand.writes().unmark(keep);
-    for (Strand.Hold hold : strand.allHolds()) { // It may have been taken after undone writes.
+    for (Hold hold : strand.holds.all()) { // It may have been taken after undone writes.
       hold.writesBefore = Math.min(hold.writesBefore, strand.writes().count());
     }
     if (strand.isAtomic()) {
       return List.of();
     }
-    List<Handle> kept = List.copyOf(strand.keptLocks);
-    strand.keptLocks.clear();
+    List<Handle> kept = List.copyOf(strand.holds.kept);
+    strand.holds.kept.clear();
     return kept;
   }
 
@@ -266,7 +254,7 @@ public final class NodeCore {
    */
   public boolean openMoment(Strand strand) {
     try {
-      return sections.finish(strand, sections.mayGoOn(strand) && node.moments.openSnapshot(strand));
+      return checks.finish(strand, checks.mayGoOn(strand) && node.moments.openSnapshot(strand));
     } catch (HeapException e) {
       node.moments.closeSnapshot(strand);
       throw e;
@@ -281,9 +269,8 @@ public final class NodeCore {
   /** Returns up to {@code limit} of a concurrent map's buckets, as saved. */
   public @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit) {
     try {
-      Page page =
-          sections.mayGoOn(strand) ? node.scans.scan(strand, map, afterBucket, limit) : null;
-      sections.finish(strand, page != null);
+      Page page = checks.mayGoOn(strand) ? node.scans.scan(strand, map, afterBucket, limit) : null;
+      checks.finish(strand, page != null);
       return page;
     } catch (HeapException | MomentLostException e) {
       node.scans.stopWaiting(strand);
@@ -310,7 +297,7 @@ public final class NodeCore {
   /** Returns the buckets of which the strand reads a draft. */
   public List<Handle> draftedBuckets(Strand strand) {
     return Stream.concat(Stream.of(strand), strand.parents.strands().stream())
-        .flatMap(writer -> writer.drafts.keySet().stream())
+        .flatMap(writer -> writer.drafts.handles().stream())
         .filter(handle -> Ids.isBucket(handle.id()))
         .distinct()
         .toList();
@@ -318,24 +305,24 @@ public final class NodeCore {
 
   /** Fails the rest of the strand's section, if it is in one, so that it publishes nothing more. */
   public HeapException fail(Strand strand, HeapException cause) {
-    return sections.fail(strand, Failures.like(cause));
+    return checks.fail(strand, Failures.like(cause));
   }
 
   public long fencingToken(Strand strand, Handle handle) {
-    long token = strand.requireHoldOn(handle).lock.token;
-    sections.throwIfFailed(
+    long token = strand.holds.require(handle).lock.token;
+    checks.throwIfFailed(
         strand); // The lock may have been lost and granted again, with a newer token.
     return token;
   }
 
   /** Returns whether the node has joined and its lease is good now. */
   public boolean hasLease() {
-    return node.lease.isValid();
+    return membership.lease.isValid();
   }
 
   /** Says what is known of each server, for an error message. */
   public String describeServers() {
-    return node.link.describe();
+    return membership.link.describe();
   }
 
   public NodeStatistics statistics() {
@@ -346,9 +333,9 @@ public final class NodeCore {
         node.copies.faults(),
         node.cache.evictions(),
         node.cache.bytes(),
-        node.link.bytesSent,
-        node.link.bytesReceived,
-        node.link.upkeepBytesSent,
+        membership.link.bytesSent,
+        membership.link.bytesReceived,
+        membership.link.upkeepBytesSent,
         node.calls.sent(),
         node.desks.served(),
         node.hotLocks.samples());
@@ -359,26 +346,24 @@ public final class NodeCore {
   }
 
   Occupants occupants() {
-    return node.locks.occupants;
+    return node.occupants;
   }
 
   void inspected(long ticket, Input report) {
-    node.link.sendUpkeep(stripe -> stripe.inspected(ticket, report));
+    membership.link.sendUpkeep(stripe -> stripe.inspected(ticket, report));
   }
 
   public void tick() {
     node.tick();
-    sections.taskOrder.tick();
-    node.taskMoments.tick();
   }
 
   public boolean isUnflushed() {
-    return node.link.isUnflushed() || node.desks.hasDue();
+    return membership.link.isUnflushed() || node.desks.hasDue();
   }
 
   /** Returns whether the flush had better wait, a millisecond at most, for more that is coming. */
   public boolean isGathering() {
-    return node.link.expectsMore();
+    return membership.link.expectsMore();
   }
 
   /** Brings the cache within its bound, and sends what has gathered. */
@@ -386,7 +371,7 @@ public final class NodeCore {
     node.desks.advanceDue();
     node.cache.trim(node::letGo);
     node.copies.sendDrops();
-    node.link.flush();
+    membership.link.flush();
   }
 
   /** Fails all further calls, and asks the stripe to free this node's locks at once. */
@@ -396,49 +381,11 @@ public final class NodeCore {
 
   /** Returns whether the node has left or been stopped, and has closed its connections. */
   public boolean isStopped() {
-    return node.isStopped();
+    return membership.isStopped();
   }
 
   /** Stops waiting for the stripe. Calls that still wait for a result fail. */
   public void stop() {
     node.stop();
-  }
-
-  private @Nullable Slots readBeneathDraft(Strand strand, Handle handle, int slot) {
-    strand.parents.prepareToRead(handle);
-    try {
-      Slots version = sections.mayGoOn(strand) ? node.moments.read(strand, handle) : null;
-      if (version == Slots.COLLECTED) {
-        throw sections.fail(strand, Failures.COLLECTED);
-      }
-      if (!sections.finish(strand, version != null)) {
-        strand.fetched = null; // After a lapse it could be any age.
-      } else {
-        strand.reads.add(handle, strand.dependencies);
-      }
-      return version == null ? null : strand.parents.over(handle, version, slot);
-    } catch (HeapException | MomentLostException e) {
-      cancel(strand, handle);
-      throw e;
-    }
-  }
-
-  private @Nullable Edit draft(Strand strand, Handle handle, int slot, long slotsNeeded) {
-    if (!strand.holdsWriteLock() || strand.isInSnapshot()) {
-      throw new UnlockedWriteException(
-          strand.isInSnapshot()
-              ? "A shared object was written inside a snapshot, which only reads. Write after it ends."
-              : "A shared object was written with no shared write lock held. Put the write inside"
-                  + " `synchronized` on a shared object.");
-    }
-    if (slotsNeeded > Limits.OBJECT_SLOTS) {
-      throw sections.fail(strand, Failures.refused(Refusal.OBJECT_TOO_LARGE));
-    }
-    Slots base = readBeneathDraft(strand, handle, slot);
-    if (base == null) {
-      return null;
-    }
-    strand.writes().add();
-    return node.batches.draft(strand, handle, base);
   }
 }

@@ -41,17 +41,17 @@ final class Occupants {
   }
 
   void add(Strand strand) {
-    if (!strand.isOccupant) {
-      strand.isOccupant = true;
+    if (!strand.holds.isListed) {
+      strand.holds.isListed = true;
       strands.add(strand);
     }
   }
 
   /** Call this before the strand is queued. */
   void waits(Strand strand, Handle lock) {
-    if (strand.queuedFor == Mode.NONE) {
-      strand.awaited = lock;
-      strand.awaitedSinceNanos = clock.getAsLong();
+    if (strand.waiter.queuedFor == Mode.NONE) {
+      strand.waiter.awaited = lock;
+      strand.waiter.awaitedSinceNanos = clock.getAsLong();
     }
   }
 
@@ -61,11 +61,11 @@ final class Occupants {
   }
 
   private static boolean leaves(Strand strand) {
-    if (strand.queuedFor == Mode.NONE) {
-      strand.awaited = null; // It would keep the object from being collected.
-      strand.isOccupant = strand.holdCount() > 0;
+    if (strand.waiter.queuedFor == Mode.NONE) {
+      strand.waiter.awaited = null; // It would keep the object from being collected.
+      strand.holds.isListed = strand.holds.count() > 0;
     }
-    return !strand.isOccupant;
+    return !strand.holds.isListed;
   }
 
   void onQuestion(Question question) {
@@ -81,8 +81,8 @@ final class Occupants {
     return questions.poll();
   }
 
-  void forEachHold(Consumer<Strand.Hold> action) {
-    strands.forEach(strand -> strand.allHolds().forEach(action));
+  void forEachHold(Consumer<Hold> action) {
+    strands.forEach(strand -> strand.holds.all().forEach(action));
   }
 
   List<Sighting> sightings() {
@@ -90,11 +90,16 @@ final class Occupants {
     List<Sighting> sightings = new ArrayList<>();
     for (Strand strand : strands) {
       List<Use> uses = new ArrayList<>();
-      for (Strand.Hold hold : strand.allHolds()) {
+      for (Hold hold : strand.holds.all()) {
         uses.add(use(hold.lock.handle, hold.mode, true, nowNanos - hold.sinceNanos));
       }
-      if (strand.awaited != null && strand.queuedFor != Mode.NONE) {
-        uses.add(use(strand.awaited, strand.queuedFor, false, nowNanos - strand.awaitedSinceNanos));
+      if (strand.waiter.awaited != null && strand.waiter.queuedFor != Mode.NONE) {
+        uses.add(
+            use(
+                strand.waiter.awaited,
+                strand.waiter.queuedFor,
+                false,
+                nowNanos - strand.waiter.awaitedSinceNanos));
       }
       if (!uses.isEmpty()) {
         sightings.add(new Sighting(strand.thread, uses));

@@ -1,6 +1,5 @@
 package io.oneheap.node;
 
-import io.oneheap.node.RecentChanges.Change;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -38,7 +38,7 @@ final class Parcels {
     for (Object value : values) {
       if (value instanceof Composite composite) {
         unsaved.addAll(unsavedIn(composite.parts().toArray()));
-      } else if (value instanceof Handle handle && handle.creation != Handle.Creation.SAVED) {
+      } else if (value instanceof Handle handle && handle.creation != Creation.SAVED) {
         unsaved.add(handle);
       }
     }

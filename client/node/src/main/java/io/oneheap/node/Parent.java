@@ -8,7 +8,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Parent {
   /** The section's writes from one publication to the next, and what became of them. */
-  static final class Drafts {
+  static final class WriteSet {
     private @Nullable Batch batch;
     private boolean dropped;
 
@@ -30,7 +30,7 @@ final class Parent {
 
   private final Runnable onEnd;
   private volatile @Nullable Strand strand;
-  private Drafts drafts = new Drafts();
+  private WriteSet drafts = new WriteSet();
   private int publications;
 
   Parent(Strand strand, Runnable onEnd) {
@@ -43,7 +43,7 @@ final class Parent {
     return strand;
   }
 
-  Drafts drafts() {
+  WriteSet drafts() {
     return drafts;
   }
 
@@ -53,13 +53,13 @@ final class Parent {
 
   void published(@Nullable Batch batch) {
     drafts.batch = batch;
-    drafts = new Drafts();
+    drafts = new WriteSet();
     publications++;
   }
 
   void dropped() {
     drafts.dropped = true;
-    drafts = new Drafts();
+    drafts = new WriteSet();
   }
 
   void end() {

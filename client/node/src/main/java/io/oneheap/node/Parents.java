@@ -20,7 +20,7 @@ final class Parents {
     private final Parent parent;
 
     /** The latest drafts that the task has read, unless it has read some that were lost. */
-    private Parent.@Nullable Drafts read;
+    private Parent.@Nullable WriteSet read;
 
     Link(Parent parent) {
       this.parent = parent;
@@ -91,7 +91,7 @@ final class Parents {
   }
 
   boolean keep(Handle lock) {
-    return any(parent -> parent.keptLocks.contains(lock));
+    return any(parent -> parent.holds.kept.contains(lock));
   }
 
   /** Makes the task depend on its parents' unsaved batches, if those may matter to this read. */
@@ -145,10 +145,10 @@ final class Parents {
    * Makes the task depend on the drafts that it has read. Returns any that it cannot depend on,
    * because they are not published or are lost. Lost ones are returned only once.
    */
-  Parent.@Nullable Drafts followWhatWasRead() {
+  Parent.@Nullable WriteSet followWhatWasRead() {
     for (int i = 0; i < links.size(); i++) {
       Link link = links.get(i);
-      Parent.Drafts read = link.read;
+      Parent.WriteSet read = link.read;
       if (read == null || (read.isOpen() && link.parent.strand() == task)) {
         continue;
       }

@@ -24,7 +24,7 @@ final class PartlySaved {
    * under an outer lock. It walks the stack, so call it on the strand's thread and with no mutex.
    */
   static void locate(Strand strand, Handle inner) {
-    Strand.Hold outer = outerHold(strand, inner);
+    Hold outer = outerHold(strand, inner);
     if (outer != null && outer.splitAt == null && strand.wouldPublish(inner)) {
       String site = STACK.walk(PartlySaved::firstOfProgram);
       outer.splitAt = site.substring(Math.max(0, site.length() - Limits.CALL_SITE_CHARS));
@@ -33,7 +33,7 @@ final class PartlySaved {
 
   /** Goes ahead of the batch that leaving {@code inner} publishes. */
   static void publishing(StripeLink link, Strand strand, Handle inner) {
-    Strand.Hold outer = outerHold(strand, inner);
+    Hold outer = outerHold(strand, inner);
     if (outer != null && outer.splitAt != null && !outer.isPartlySaved) {
       outer.isPartlySaved = true;
       link.send(stripe -> tell(stripe, outer));
@@ -41,22 +41,22 @@ final class PartlySaved {
   }
 
   /** Follows the outer lock's release. */
-  static void left(StripeLink link, Strand.Hold hold) {
+  static void left(StripeLink link, Hold hold) {
     if (hold.isPartlySaved) {
       link.sendWithNext(stripe -> stripe.partlySaved(hold.lock.handle.id(), ""));
     }
   }
 
   /** Tells of a hold, if it is partly saved. Each check-in must do that again. */
-  static void tell(ToStripe stripe, Strand.Hold hold) {
+  static void tell(ToStripe stripe, Hold hold) {
     if (hold.isPartlySaved && hold.splitAt != null) {
       stripe.partlySaved(hold.lock.handle.id(), hold.splitAt);
     }
   }
 
   /** Returns the first write lock that the strand took before {@code inner}. */
-  private static Strand.@Nullable Hold outerHold(Strand strand, Handle inner) {
-    List<Strand.Hold> holds = strand.allHolds();
+  private static @Nullable Hold outerHold(Strand strand, Handle inner) {
+    List<Hold> holds = strand.holds.all();
     for (int i = 0; i < holds.size() && holds.get(i).lock != inner.lock; i++) {
       if (holds.get(i).mode == Mode.WRITE) {
         return holds.get(i);

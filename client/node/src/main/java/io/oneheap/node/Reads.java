@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The objects that a strand's section has read, and how much it saw of each the first time. Only
- * the strand's own thread adds to it, with no lock. Times are counts of {@link RecentChanges}.
+ * the strand's own thread adds to it, with no lock. Times are those of the {@link ChangeClock}.
  */
 final class Reads {
   /** Any further object counts as read when the last of these was. */
@@ -19,7 +19,7 @@ final class Reads {
   private static final long[] NO_READS = {};
 
   /** Null between sections. */
-  private @Nullable RecentChanges changes;
+  private @Nullable ChangeClock changes;
 
   private long start;
 
@@ -36,14 +36,14 @@ final class Reads {
   private @Nullable Dependencies @Nullable [] unsaved;
 
   /** The drafts of other threads that a task has read. */
-  private final List<Parent.Drafts> drafts = new ArrayList<>(0);
+  private final List<Parent.WriteSet> drafts = new ArrayList<>(0);
 
   /** Where an id may be, by its hash. It keeps most repeated reads out of the list. */
   private final short[] places = new short[FILTER_SIZE];
 
-  void begin(RecentChanges recent) {
-    changes = recent;
-    start = recent.now();
+  void begin(ChangeClock clock) {
+    changes = clock;
+    start = clock.now();
     time = start;
     count = 0;
     unsaved = null;
@@ -62,9 +62,9 @@ final class Reads {
 
   /** Notes that the reads which follow show the latest copies. Call it before loading one. */
   void catchUp() {
-    RecentChanges recent = changes;
-    if (recent != null) {
-      time = recent.now();
+    ChangeClock clock = changes;
+    if (clock != null) {
+      time = clock.now();
     }
   }
 
@@ -100,7 +100,7 @@ final class Reads {
   }
 
   /** Notes a read through the drafts of the thread that handed a task over. */
-  void add(Parent.Drafts read) {
+  void add(Parent.WriteSet read) {
     if (changes != null && !drafts.contains(read)) {
       drafts.add(read);
     }

@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Remembers when each slot last changed, for as long as a section is open that began before that.
- * Time is a count of what this node has heard. Another node's change is dated by its invalidation,
+ * Times are those of the {@link ChangeClock}. Another node's change is dated by its invalidation,
  * which always comes before the grant of a lock that it was made under.
  */
 final class RecentChanges {
@@ -27,9 +27,6 @@ final class RecentChanges {
   private static final int MAX_UNLISTED = 1 << 17;
 
   private static final int TICKS_BETWEEN_ENCODINGS = 40;
-
-  /** A change, with its batch if this node made it. */
-  record Change(long time, @Nullable Batch batch) {}
 
   /** One object's recent changes. */
   private static final class Entry {
@@ -68,31 +65,21 @@ final class RecentChanges {
 
   private final Cache cache;
   private final List<Strand> strands;
-  private volatile long now;
+  private final ChangeClock time;
   private long ticks;
 
   /** {@code strands} is a view that includes every strand with an open section. */
-  RecentChanges(Cache cache, List<Strand> strands) {
+  RecentChanges(Cache cache, ChangeClock time, List<Strand> strands) {
+    this.time = time;
     this.cache = cache;
     this.strands = strands;
   }
 
-  /** Any thread may call this. Every copy that it loads afterwards has the changes up to then. */
-  long now() {
-    return now;
-  }
-
   /** Dates the result of one of this node's batches. */
   Change settled(Batch batch) {
-    advance();
-    batch.settledAt = now;
-    return new Change(now, batch);
-  }
-
-  /** Moves the time past a change, once no copy lacks it. */
-  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the core writes it.
-  void advance() {
-    now++;
+    time.advance();
+    batch.settledAt = time.now();
+    return new Change(batch.settledAt, batch);
   }
 
   void saved(Handle handle, Edit edit, Change change) {
@@ -113,13 +100,13 @@ final class RecentChanges {
     }
   }
 
-  /** Call this while a copy is still good but is about to be given up, then {@link #advance}. */
+  /** Call this while a copy is still good but is about to be given up, then advance the clock. */
   void outdating(@Nullable Handle handle) {
     if (!strands.isEmpty()
         && handle != null
         && handle.goodCopy() != null
         && !Ids.isBucket(handle.id())) {
-      Change change = new Change(now + 1, null);
+      Change change = new Change(time.now() + 1, null);
       Entry entry = touch(handle, change);
       entry.outdating = change;
       entry.expected = handle.copy;
@@ -190,7 +177,7 @@ final class RecentChanges {
 
   /** Forgets what no open section can have missed. */
   void tick() {
-    long oldestStart = now;
+    long oldestStart = time.now();
     for (Strand strand : strands) {
       oldestStart = Math.min(oldestStart, strand.reads.start());
     }

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Delegated calls on one lock, whose bodies one thread runs in a row and which are saved as one
- * batch. From one {@link NodeCore#nextRun} to the next, that thread owns the run, and works as its
+ * batch. From one {@link Desks#nextRun} to the next, that thread owns the run, and works as its
  * strand, which holds the lock.
  */
 public final class Run {

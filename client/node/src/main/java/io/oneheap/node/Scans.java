@@ -2,6 +2,7 @@ package io.oneheap.node;
 
 import io.oneheap.protocol.Limits;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -9,7 +10,7 @@ import org.jspecify.annotations.Nullable;
 /** The pages of concurrent maps that threads have asked for. */
 final class Scans {
   /** One request, and then its answer. */
-  static final class Scan {
+  private static final class Scan {
     private final long request;
     private final Strand strand;
     private final long map;
@@ -33,6 +34,7 @@ final class Scans {
   private final Cache cache;
   private final Moments moments;
   private final Map<Long, Scan> unanswered = new LinkedHashMap<>();
+  private final Map<Strand, Scan> byStrand = new HashMap<>();
   private long requests;
 
   Scans(StripeLink link, Cache cache, Moments moments) {
@@ -43,7 +45,7 @@ final class Scans {
 
   /** Returns the page, or null after asking for it. */
   @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit) {
-    Scan scan = strand.scan;
+    Scan scan = byStrand.get(strand);
     if (scan != null && scan.page == null && scan.moment != null && scan.moment.lost) {
       stopWaiting(strand);
       moments.giveUp(scan.moment);
@@ -51,7 +53,7 @@ final class Scans {
     }
     if (scan == null) {
       scan = new Scan(++requests, strand, map.id(), afterBucket, limit);
-      strand.scan = scan;
+      byStrand.put(strand, scan);
       unanswered.put(scan.request, scan);
       if (strand.viewpoint().isInMoment()) {
         moments.prepare(strand);
@@ -59,16 +61,16 @@ final class Scans {
       }
       send(scan);
     } else if (scan.page != null) {
-      strand.scan = null;
+      byStrand.remove(strand);
       moments.excuseStall(strand);
     }
     return scan.page;
   }
 
   void stopWaiting(Strand strand) {
-    if (strand.scan != null) {
-      unanswered.remove(strand.scan.request);
-      strand.scan = null;
+    Scan scan = byStrand.remove(strand);
+    if (scan != null) {
+      unanswered.remove(scan.request);
     }
   }
 

@@ -22,9 +22,9 @@ final class Stalls {
 
   /** Notes that a call must wait, and returns whether it may go on waiting. */
   boolean mayWait(Strand strand) {
-    if (!strand.stalled) {
-      strand.stalled = true;
-      strand.stalledSinceNanos = clock.getAsLong();
+    if (!strand.stall.waiting) {
+      strand.stall.waiting = true;
+      strand.stall.sinceNanos = clock.getAsLong();
       stalled.add(strand);
       return true;
     }
@@ -32,8 +32,8 @@ final class Stalls {
   }
 
   void done(Strand strand) {
-    if (strand.stalled) {
-      strand.stalled = false;
+    if (strand.stall.waiting) {
+      strand.stall.waiting = false;
       stalled.remove(strand);
     }
   }
@@ -50,6 +50,6 @@ final class Stalls {
 
   private boolean isOverdue(Strand strand) {
     long now = clock.getAsLong();
-    return Math.min(now - lease.endNanos(), now - strand.stalledSinceNanos) >= limitNanos;
+    return Math.min(now - lease.endNanos(), now - strand.stall.sinceNanos) >= limitNanos;
   }
 }

@@ -5,17 +5,21 @@ import static java.util.stream.Collectors.joining;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.ToNode;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.Network;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,9 +27,11 @@ import org.jspecify.annotations.Nullable;
  * new view. What is sent while there is no active is dropped: a check-in says it all again.
  */
 final class StripeLink {
-  private final Environment environment;
-  private final List<Line> lines = new ArrayList<>();
-  private @Nullable Incarnation receiver;
+  private final Network network;
+  private final LongSupplier clock;
+  private final RandomGenerator random;
+  private final List<Line> servers = new ArrayList<>();
+  private @Nullable ToNode receiver;
   private @Nullable Line active;
   private @Nullable Line speaking;
   private long heap;
@@ -37,13 +43,15 @@ final class StripeLink {
   long upkeepBytesSent;
   long bytesReceived;
 
-  StripeLink(List<Address> seeds, Environment environment) {
-    this.environment = environment;
-    seeds.forEach(this::addLine);
+  StripeLink(List<Address> seeds, Network network, LongSupplier clock, RandomGenerator random) {
+    this.network = network;
+    this.clock = clock;
+    this.random = random;
+    seeds.forEach(this::addServer);
   }
 
-  void deliverTo(Incarnation incarnation) {
-    receiver = incarnation;
+  void deliverTo(ToNode messages) {
+    receiver = messages;
   }
 
   boolean hasActive() {
@@ -101,23 +109,25 @@ final class StripeLink {
   }
 
   void tick() {
-    lines.forEach(Line::tick);
+    servers.forEach(Line::tick);
   }
 
   void hangUpAll() {
-    lines.forEach(Line::hangUp);
+    servers.forEach(Line::hangUp);
   }
 
   /** Says what is known of each server, for an error message. */
   String describe() {
-    return lines.stream().map(line -> line.address + " " + line.state).collect(joining("; "));
+    return servers.stream()
+        .map(server -> server.address + " " + server.state)
+        .collect(joining("; "));
   }
 
-  void onFrame(Line line, byte[] frame) {
+  void onFrame(Line server, byte[] frame) {
     bytesReceived += Connection.FRAME_HEADER_BYTES + frame.length;
-    speaking = line;
+    speaking = server;
     try {
-      for (Input in = new Input(frame); in.hasRemaining() && line.isOpen(); ) {
+      for (Input in = new Input(frame); in.hasRemaining() && server.isOpen(); ) {
         ToNodeCodec.read(in, Objects.requireNonNull(receiver));
       }
     } catch (MalformedException e) {
@@ -134,28 +144,28 @@ final class StripeLink {
 
   /** Returns whether the speaker is now the active, with which the node must check in. */
   boolean onRole(Role role) {
-    Line line = Objects.requireNonNull(speaking);
+    Line server = Objects.requireNonNull(speaking);
     if (heap != 0 && role.heap() != 0 && role.heap() != heap) {
-      line.state = "holds another heap than this node joined, so the node must be restarted";
+      server.state = "holds another heap than this node joined, so the node must be restarted";
       return false;
     }
     // Seeds that name the whole stripe are kept as they are: they may be the only route to it.
-    for (int i = 0; i < role.servers().size() && lines.size() < role.servers().size(); i++) {
+    for (int i = 0; i < role.servers().size() && servers.size() < role.servers().size(); i++) {
       if (i != role.self()) {
-        addLine(role.servers().get(i));
+        addServer(role.servers().get(i));
       }
     }
-    line.state = role.active() ? "is active but has no mirror or cannot save" : "is not active";
+    server.state = role.active() ? "is active but has no mirror or cannot save" : "is not active";
     if (!role.active() || role.view() < view || (active != null && role.view() == view)) {
       return false;
     }
     if (active != null) {
       active.hangUp();
     }
-    if (!line.isOpen()) { // A connection checks in once at most.
+    if (!server.isOpen()) { // A connection checks in once at most.
       return false;
     }
-    active = line;
+    active = server;
     heap = role.heap();
     view = role.view();
     return true;
@@ -167,20 +177,20 @@ final class StripeLink {
 
   /** Closes the connection that is being read. */
   void hangUp(String state) {
-    Line line = Objects.requireNonNull(speaking);
-    line.state = state;
-    line.hangUp();
+    Line server = Objects.requireNonNull(speaking);
+    server.state = state;
+    server.hangUp();
   }
 
-  void onHungUp(Line line) {
-    if (line == active) {
+  void onHungUp(Line server) {
+    if (server == active) {
       active = null;
     }
   }
 
-  private void addLine(Address address) {
-    if (lines.stream().noneMatch(line -> line.address.equals(address))) {
-      lines.add(new Line(address, this, environment));
+  private void addServer(Address address) {
+    if (servers.stream().noneMatch(server -> server.address.equals(address))) {
+      servers.add(new Line(address, this, network, clock, random));
     }
   }
 }

@@ -12,25 +12,24 @@ import java.util.Map;
  */
 final class TaskOrder {
   private static final int PATIENCE_SECONDS = 2;
-  private static final long PATIENCE_TICKS =
-      PATIENCE_SECONDS * 1_000_000_000L / NodeCore.TICK_NANOS;
+  private static final long PATIENCE_TICKS = PATIENCE_SECONDS * 1_000_000_000L / Ticks.NANOS;
 
-  private final Map<Strand, Parent.Drafts> waiting = new LinkedHashMap<>();
-  private final Sections sections;
+  private final Map<Strand, Parent.WriteSet> waiting = new LinkedHashMap<>();
+  private final SectionChecks checks;
 
-  TaskOrder(Sections sections) {
-    this.sections = sections;
+  TaskOrder(SectionChecks checks) {
+    this.checks = checks;
   }
 
   /** Returns whether the strand may publish now; if not, it is woken to ask again. */
   boolean mayPublish(Strand strand) {
-    Parent.Drafts read = strand.parents.followWhatWasRead();
+    Parent.WriteSet read = strand.parents.followWhatWasRead();
     if (read == null) {
       return true;
     } else if (read.isLost()) {
-      throw sections.fail(strand, TaskOrder::lost);
+      throw checks.fail(strand, TaskOrder::lost);
     } else if (read.ticksAwaited >= PATIENCE_TICKS) {
-      throw sections.fail(strand, TaskOrder::ahead);
+      throw checks.fail(strand, TaskOrder::ahead);
     }
     waiting.put(strand, read);
     return false;

@@ -39,8 +39,8 @@ public final class Tasks {
   }
 
   private void handOver(Strand strand, Object task) {
-    if (strand.holdCount() > 0 || strand.isTask()) {
-      List<Link> own = strand.holdCount() == 0 ? List.of() : List.of(new Link(asParent(strand)));
+    if (strand.holds.count() > 0 || strand.isTask()) {
+      List<Link> own = strand.holds.count() == 0 ? List.of() : List.of(new Link(asParent(strand)));
       handedOver.merge(task, Parents.union(strand.parents.links(), own), Parents::union);
     }
   }
@@ -108,7 +108,7 @@ public final class Tasks {
 
   private static void resume(Strand strand, List<Link> links) {
     strand.parents.links(links);
-    if (strand.holdCount() == 0 && !strand.isTask()) {
+    if (strand.holds.count() == 0 && !strand.isTask()) {
       strand.dependencies = Dependencies.NONE;
     }
   }

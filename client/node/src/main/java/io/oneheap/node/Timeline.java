@@ -1,10 +1,16 @@
 package io.oneheap.node;
 
+
 /**
  * How far the stripe's stream has come, and which followed objects changed on the way. A moment
  * that has shown none of those is as good as a new one, so it can move on to the latest stamp.
  */
 final class Timeline {
+  /** The saved changes that a reader has already seen, as unsaved batches. */
+  interface Inherited {
+    boolean has(long id, long stamp);
+  }
+
   private static final int KEPT_CHANGES = 1 << 12;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
@@ -50,7 +56,7 @@ final class Timeline {
   }
 
   /** Returns whether the objects of these bits are as they were, but for inherited changes. */
-  boolean isUnchangedSince(long stamp, long bits, Inheritance inherited) {
+  boolean isUnchangedSince(long stamp, long bits, Inherited inherited) {
     if (bits == 0 || stamp == through) {
       return true;
     } else if (forgottenPlace > 2 * stamp) {

@@ -1,6 +1,5 @@
 package io.oneheap.node;
 
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -8,14 +7,18 @@ import org.jspecify.annotations.Nullable;
  * rendering or a snapshot they all show one <i>moment</i>, which is just a stamp. Any other read
  * shows the latest copy.
  *
- * <p>The public methods are for the strand's own thread. They take no lock, send nothing and
- * allocate nothing. {@link Moments} uses the rest, while that thread is in a call on the core.
+ * <p>The methods that begin a call or read a copy are for the strand's own thread. They take no
+ * lock, send nothing and allocate nothing. The core uses the rest, while that thread is in a call
+ * on it.
  */
 public final class Viewpoint {
   /** Below every stamp, so no copy suits it. */
   static final long NOT_OPEN = -1;
 
   private static final long LATEST = Long.MAX_VALUE;
+
+  /** A call moves on after this, so a thread that spins on a plain field sees it change. */
+  private static final long MAX_AGE_NANOS = 2_000_000_000L;
 
   // Woven code ends a call by clearing one of these, since a store cannot overflow the stack.
   private final boolean[] inCall = {false};
@@ -24,7 +27,7 @@ public final class Viewpoint {
   private final Timeline timeline;
   private final Lease lease;
   private final Reads reads;
-  private final BooleanSupplier holdsLock;
+  private final Holds holds;
 
   boolean inSnapshot;
   long stamp = NOT_OPEN;
@@ -39,11 +42,11 @@ public final class Viewpoint {
   /** What the stripe has been asked about this moment, if anything. */
   @Nullable Moment moment;
 
-  Viewpoint(Timeline timeline, Lease lease, Reads reads, BooleanSupplier holdsLock) {
+  Viewpoint(Timeline timeline, Lease lease, Reads reads, Holds holds) {
     this.reads = reads;
     this.timeline = timeline;
     this.lease = lease;
-    this.holdsLock = holdsLock;
+    this.holds = holds;
   }
 
   /**
@@ -64,7 +67,7 @@ public final class Viewpoint {
     if (inRendering[0] || inSnapshot) {
       return null;
     }
-    if (!inCall[0] || Moments.isOld(lease.nowNanos() - openedNanos)) {
+    if (!inCall[0] || isOld(lease.nowNanos() - openedNanos)) {
       close();
     }
     inRendering[0] = true;
@@ -83,7 +86,7 @@ public final class Viewpoint {
     return inSnapshot || (inRendering[0] && stamp != NOT_OPEN);
   }
 
-  /** Returns the version that this thread would read, or null: then ask {@link Node#read}. */
+  /** Returns the version that this thread would read, or null: then ask the node. */
   public @Nullable Slots clean(Handle handle) {
     long limit = limit();
     Slots version = handle.clean();
@@ -100,7 +103,7 @@ public final class Viewpoint {
   /** Starts a new moment, and does {@link #clean} in it. It always checks the lease. */
   @Nullable Slots latest(Handle handle) {
     close();
-    return isInMoment() || !holdsLock.getAsBoolean() || lease.isValid() ? clean(handle) : null;
+    return isInMoment() || holds.count() == 0 || lease.isValid() ? clean(handle) : null;
   }
 
   boolean isInMoment() {
@@ -156,7 +159,7 @@ public final class Viewpoint {
     if (!isInMoment()) {
       reads.catchUp();
       // The release of a lock checks the lease, and so vouches for what was read under it.
-      return holdsLock.getAsBoolean() || lease.isValid() ? LATEST : NOT_OPEN;
+      return holds.count() > 0 || lease.isValid() ? LATEST : NOT_OPEN;
     }
     return stamp != NOT_OPEN ? stamp : tryToOpen();
   }
@@ -177,5 +180,9 @@ public final class Viewpoint {
       reads.add(handle.id());
     }
     return suits;
+  }
+
+  static boolean isOld(long ageNanos) {
+    return ageNanos >= MAX_AGE_NANOS;
   }
 }

@@ -19,7 +19,7 @@ final class Wants {
     List<Handle> likely = around(locked);
     likely.removeIf(
         handle ->
-            handle.creation != Handle.Creation.SAVED
+            handle.creation != Creation.SAVED
                 || (handle.followed && !handle.changes && !handle.equals(locked)));
     return likely;
   }

@@ -1,0 +1,17 @@
+package io.oneheap.node;
+
+/** Counts the changes that this node has heard of, which dates them for the check on conflicts. */
+final class ChangeClock {
+  private volatile long now;
+
+  /** Any thread may call this. Every copy that it loads afterwards has the changes up to then. */
+  long now() {
+    return now;
+  }
+
+  /** Moves the time past a change, once no copy lacks it. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the core writes it.
+  void advance() {
+    now++;
+  }
+}
