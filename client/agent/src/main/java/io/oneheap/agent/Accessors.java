@@ -12,7 +12,7 @@ import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.F_NEW;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
-import io.oneheap.node.Handle;
+import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.fields.FieldAccess;
 import io.oneheap.runtime.sharing.Maker;
 import io.oneheap.runtime.spi.Shareable;

@@ -2,11 +2,11 @@ package io.oneheap.simulator;
 
 import io.oneheap.HeapException;
 import io.oneheap.OutcomeUnknownException;
-import io.oneheap.node.Handle;
-import io.oneheap.node.MomentLostException;
-import io.oneheap.node.Page;
-import io.oneheap.node.Slots;
-import io.oneheap.node.Strand;
+import io.oneheap.node.moments.MomentLostException;
+import io.oneheap.node.moments.Page;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
 import java.util.ArrayList;

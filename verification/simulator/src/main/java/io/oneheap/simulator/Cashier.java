@@ -1,8 +1,8 @@
 package io.oneheap.simulator;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.Run;
-import io.oneheap.node.Slots;
+import io.oneheap.node.delegation.Run;
+import io.oneheap.node.state.Slots;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 

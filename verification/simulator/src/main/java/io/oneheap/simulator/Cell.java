@@ -1,6 +1,6 @@
 package io.oneheap.simulator;
 
-import io.oneheap.node.Slots;
+import io.oneheap.node.state.Slots;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;

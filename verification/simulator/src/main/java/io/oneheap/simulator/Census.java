@@ -2,18 +2,21 @@ package io.oneheap.simulator;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Finds leaks without the cores' help: it walks the objects of a core's own package, and names each
+ * Finds leaks without the cores' help: it walks the objects of a core's own module, and names each
  * collection that still holds something.
  */
 final class Census {
@@ -22,32 +25,32 @@ final class Census {
       Set.of(
           "Cache.probation",
           "Cache.main",
-          "Ghosts.newer",
-          "Ghosts.older",
+          "EvictionHistory.newer",
+          "EvictionHistory.older",
           "Handles.places",
           "Slots.references",
           "WireLeaf.references",
           "Locks.all",
-          "StripeLink.lines",
+          "StripeLink.servers",
           "Batches.recalledRefusals",
           "ServerCore.callers",
           "Neighbours.references",
           "Shelf.byId",
           "Subscriptions.paces",
-          "Desks.flows",
-          "Desks.idleWorkers",
+          "CallExecutors.flows",
+          "CallExecutors.idleWorkers",
           "SavedAnswers.forgotten",
           "Contention.tallies",
           "Contention.hottest",
           "Roster.expired",
           "Incarnation.unconfirmed");
 
-  private final Package home;
+  private final String home;
   private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
   private final SortedSet<String> leaks = new TreeSet<>();
 
   private Census(Object core) {
-    home = core.getClass().getPackage();
+    home = moduleOf(core.getClass());
   }
 
   static SortedSet<String> leaksOf(Object core) {
@@ -58,27 +61,40 @@ final class Census {
 
   private void visit(@Nullable Object object) {
     if (object == null
-        || !home.equals(object.getClass().getPackage())
+        || !home.equals(moduleOf(object.getClass()))
         || object instanceof Record
         || object instanceof Enum
         || !visited.add(object)) {
       return;
     }
-    for (Field field : object.getClass().getDeclaredFields()) {
-      if (!field.getType().isPrimitive() && !Modifier.isStatic(field.getModifiers())) {
-        Object value = valueOf(field, object);
-        if ((value instanceof Map<?, ?> map ? map.values() : value)
-            instanceof Collection<?> items) {
-          String name = object.getClass().getSimpleName() + "." + field.getName();
-          if (!items.isEmpty() && !LASTING.contains(name)) {
-            leaks.add(name);
-          }
-          items.forEach(this::visit);
-        } else {
-          visit(value);
+    for (Field field : referenceFields(object.getClass())) {
+      Object value = valueOf(field, object);
+      if ((value instanceof Map<?, ?> map ? map.values() : value) instanceof Collection<?> items) {
+        String name = object.getClass().getSimpleName() + "." + field.getName();
+        if (!items.isEmpty() && !LASTING.contains(name)) {
+          leaks.add(name);
         }
+        items.forEach(this::visit);
+      } else {
+        visit(value);
       }
     }
+  }
+
+  /** Returns the first three parts of a class's package, such as {@code io.oneheap.node}. */
+  static String moduleOf(Class<?> type) {
+    String name = type.getPackageName();
+    int end = name.indexOf('.', "io.oneheap.".length());
+    return end < 0 ? name : name.substring(0, end);
+  }
+
+  /** Returns the fields in which an instance can refer to objects, inherited ones included. */
+  static List<Field> referenceFields(Class<?> type) {
+    return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+        .filter(owner -> moduleOf(owner).equals(moduleOf(type)))
+        .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()))
+        .filter(field -> !field.getType().isPrimitive() && !Modifier.isStatic(field.getModifiers()))
+        .toList();
   }
 
   static @Nullable Object valueOf(Field field, Object object) {

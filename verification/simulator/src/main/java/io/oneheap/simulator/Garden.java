@@ -1,7 +1,7 @@
 package io.oneheap.simulator;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.Slots;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Ref;
 import io.oneheap.simulator.world.World;

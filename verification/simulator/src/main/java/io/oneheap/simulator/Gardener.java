@@ -2,11 +2,11 @@ package io.oneheap.simulator;
 
 import io.oneheap.CollectedException;
 import io.oneheap.HeapException;
-import io.oneheap.node.Handle;
-import io.oneheap.node.MomentLostException;
-import io.oneheap.node.NodeCore;
-import io.oneheap.node.Slots;
-import io.oneheap.node.Strand;
+import io.oneheap.node.core.NodeCore;
+import io.oneheap.node.moments.MomentLostException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.Garden.Holding;
 import io.oneheap.simulator.world.World;

@@ -1,7 +1,7 @@
 package io.oneheap.simulator;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.Page;
+import io.oneheap.node.moments.Page;
+import io.oneheap.node.state.Handle;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;

@@ -19,7 +19,7 @@ final class OpenCall {
 
   private boolean hasRead;
 
-  OpenCall(Simulation simulation, SimulatedNode node, io.oneheap.node.Viewpoint view) {
+  OpenCall(Simulation simulation, SimulatedNode node, io.oneheap.node.strand.Viewpoint view) {
     this.simulation = simulation;
     this.node = node;
     this.flag = Objects.requireNonNull(view.enterCall());

@@ -2,7 +2,7 @@ package io.oneheap.simulator;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
-import io.oneheap.node.Handle;
+import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.world.World;

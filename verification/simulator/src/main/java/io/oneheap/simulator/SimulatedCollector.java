@@ -1,13 +1,12 @@
 package io.oneheap.simulator;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.LocalCollector;
-import io.oneheap.node.WeakHandle;
+import io.oneheap.node.cache.LocalCollector;
+import io.oneheap.node.cache.WeakHandle;
+import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
 import java.lang.ref.ReferenceQueue;
 import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -33,11 +32,9 @@ final class SimulatedCollector implements LocalCollector {
         @Override
         protected List<Field> computeValue(Class<?> type) {
           boolean ours =
-              type == Garden.Holding.class || type.getPackage() == Handle.class.getPackage();
-          return Arrays.stream(type.getDeclaredFields())
-              .filter(field -> ours && !field.getType().isPrimitive())
-              .filter(field -> !Modifier.isStatic(field.getModifiers()))
-              .toList();
+              type == Garden.Holding.class
+                  || Census.moduleOf(type).equals(Census.moduleOf(Handle.class));
+          return ours ? Census.referenceFields(type) : List.of();
         }
       };
 

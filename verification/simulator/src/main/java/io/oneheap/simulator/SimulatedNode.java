@@ -1,10 +1,10 @@
 package io.oneheap.simulator;
 
-import io.oneheap.node.Environment;
-import io.oneheap.node.Handle;
-import io.oneheap.node.NodeCore;
-import io.oneheap.node.NodeSettings;
-import io.oneheap.node.Slots;
+import io.oneheap.node.core.Environment;
+import io.oneheap.node.core.NodeCore;
+import io.oneheap.node.core.NodeSettings;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.net.Network;

@@ -1,9 +1,9 @@
 package io.oneheap.simulator;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.Handle;
-import io.oneheap.node.Slots;
-import io.oneheap.node.Strand;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import java.util.ArrayList;
 import java.util.Arrays;

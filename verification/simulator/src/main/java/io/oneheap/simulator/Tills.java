@@ -1,6 +1,6 @@
 package io.oneheap.simulator;
 
-import io.oneheap.node.Slots;
+import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Ids;
 import io.oneheap.simulator.world.World;
 import java.util.ArrayList;

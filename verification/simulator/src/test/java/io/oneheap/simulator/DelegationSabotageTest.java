@@ -17,7 +17,8 @@ class DelegationSabotageTest {
   @Test
   void withoutTheSaveBeforeACallItsBodyMissesWhatTheCallerWrote() throws Exception {
     assertBreaks(
-        Promise.NEVER_NEW_THEN_OLD, new Sabotage.Cut("node.Calls", "call", "saveAll", true));
+        Promise.NEVER_NEW_THEN_OLD,
+        new Sabotage.Cut("node.delegation.Calls", "call", "saveAll", true));
   }
 
   private static void assertBreaks(Promise promise, Sabotage.Cut cut) throws Exception {

@@ -4,9 +4,9 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.Handle;
-import io.oneheap.node.Run;
-import io.oneheap.node.Strand;
+import io.oneheap.node.delegation.Run;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import java.util.ArrayList;
 import java.util.List;

@@ -21,7 +21,7 @@ class GarbageSabotageTest {
 
   @Test
   void withoutTidyingACachePinsGarbage() throws Exception {
-    assertBreaks(Promise.FREES_GARBAGE, "node.Holdings", "tidy", "pinsGarbage", false);
+    assertBreaks(Promise.FREES_GARBAGE, "node.garbage.GcReporter", "tidy", "pinsGarbage", false);
   }
 
   private static void assertBreaks(

@@ -17,13 +17,14 @@ class LostUpdateSabotageTest {
   void withoutRememberingOutdatedCopiesARefreshHidesAChange() throws Exception {
     assertBreaks(
         Promise.NO_LOST_UPDATE,
-        new Sabotage.Cut("node.Batches", "onRefreshed", "refreshed", Sabotage.NOTHING));
+        new Sabotage.Cut("node.commit.Batches", "onRefreshed", "refreshed", Sabotage.NOTHING));
   }
 
   @Test
   void withoutCheckingUnsavedBatchesOneThreadOverwritesAnother() throws Exception {
     assertBreaks(
-        Promise.NO_LOST_UPDATE, new Sabotage.Cut("node.Overlays", "unseen", "changes", false));
+        Promise.NO_LOST_UPDATE,
+        new Sabotage.Cut("node.state.Overlays", "unseen", "changes", false));
   }
 
   @Test

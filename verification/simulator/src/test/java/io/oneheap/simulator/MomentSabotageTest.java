@@ -10,7 +10,8 @@ class MomentSabotageTest {
 
   @Test
   void withoutPinningACallShowsPartOfABatch() throws Exception {
-    assertBreaks(Promise.MOMENT_IS_ONE_STATE, "node.Moments", "moveOn", "isUnchangedSince", true);
+    assertBreaks(
+        Promise.MOMENT_IS_ONE_STATE, "node.moments.Moments", "moveOn", "isUnchangedSince", true);
   }
 
   @Test
@@ -22,9 +23,9 @@ class MomentSabotageTest {
   void withoutANewMomentAnAcquirerMissesAnEarlierRelease() throws Exception {
     assertBreaks(
         Promise.ACQUIRER_SEES_EARLIER_RELEASES,
-        "node.Sections",
+        "node.sections.Sections",
         "enter",
-        "restart",
+        "restartMoment",
         Sabotage.NOTHING);
   }
 

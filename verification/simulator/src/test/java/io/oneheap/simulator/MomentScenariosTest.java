@@ -5,7 +5,7 @@ import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapUnavailableException;
-import io.oneheap.node.Handle;
+import io.oneheap.node.state.Handle;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 

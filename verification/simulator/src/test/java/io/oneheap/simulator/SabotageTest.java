@@ -25,14 +25,15 @@ class SabotageTest {
   void withoutFencingAnExpiredSectionOverwritesTheNextHolder() throws Exception {
     assertBreaks(
         Promise.ONE_WRITER,
-        new Sabotage.Cut("node.Sections", "enter", "id", 0L),
-        new Sabotage.Cut("node.Sections", "throwIfFailed", "id", 0L));
+        new Sabotage.Cut("node.sections.Sections", "enter", "id", 0L),
+        new Sabotage.Cut("node.strand.SectionChecks", "throwIfFailed", "id", 0L));
   }
 
   @Test
   void withoutTheLeaseCheckACutOffNodeServesStaleData() throws Exception {
     assertBreaks(
-        Promise.NO_STALE_SERVICE, new Sabotage.Cut("node.Sections", "mayGoOn", "isValid", true));
+        Promise.NO_STALE_SERVICE,
+        new Sabotage.Cut("node.strand.SectionChecks", "mayGoOn", "isValid", true));
   }
 
   @Test
@@ -52,14 +53,16 @@ class SabotageTest {
   void withoutInvalidationAnAcquirerMissesAnEarlierRelease() throws Exception {
     assertBreaks(
         Promise.ACQUIRER_SEES_EARLIER_RELEASES,
-        new Sabotage.Cut("node.Incarnation", "invalidate", "onInvalidate", Sabotage.NOTHING));
+        new Sabotage.Cut(
+            "node.core.StripeReceiver", "invalidate", "onInvalidate", Sabotage.NOTHING));
   }
 
   @Test
   void withoutSkippingWhatACopyHasAPatchRepeatsASplice() throws Exception {
     Sabotage sabotage =
         new Sabotage(
-            new Sabotage.Cut("node.Copies", "onPatch", "skipThrough", new Sabotage.Argument(1)));
+            new Sabotage.Cut(
+                "node.cache.Copies", "onPatch", "skipThrough", new Sabotage.Argument(1)));
     assertThatThrownBy(
             () ->
                 sabotage.play(
@@ -70,7 +73,8 @@ class SabotageTest {
 
   @Test
   void withoutTheLeaseCheckALockFreeReadIsStale() throws Exception {
-    Sabotage sabotage = new Sabotage(new Sabotage.Cut("node.Viewpoint", "limit", "isValid", true));
+    Sabotage sabotage =
+        new Sabotage(new Sabotage.Cut("node.strand.Viewpoint", "limit", "isValid", true));
     assertThatThrownBy(
             () ->
                 sabotage.play(
@@ -95,7 +99,7 @@ class SabotageTest {
   void aNodeThatBreaksTheProtocolIsNotHiddenByItsReconnecting() throws Exception {
     assertBreaks(
         Promise.NO_FAILURE_WITHOUT_CAUSE,
-        new Sabotage.Cut("node.Batches", "resendAll", "forEach", Sabotage.NOTHING));
+        new Sabotage.Cut("node.commit.Batches", "resendAll", "forEach", Sabotage.NOTHING));
   }
 
   @Test

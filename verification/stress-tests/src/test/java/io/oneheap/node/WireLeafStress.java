@@ -3,6 +3,8 @@ package io.oneheap.node;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.WireLeaf;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 import org.openjdk.jcstress.annotations.Actor;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.arrays;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.Strand;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.ArrayFilter;
 import io.oneheap.runtime.sharing.ArrayMirror;

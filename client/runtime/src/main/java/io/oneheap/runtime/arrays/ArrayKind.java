@@ -1,7 +1,7 @@
 package io.oneheap.runtime.arrays;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.Slots;
+import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Limits;
 import io.oneheap.runtime.sharing.ArrayFilter;
 import io.oneheap.runtime.sharing.Elements;

@@ -2,11 +2,11 @@ package io.oneheap.runtime.atomics;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.Slots;
-import io.oneheap.node.StackRoom;
-import io.oneheap.node.Strand;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.node.threads.StackRoom;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.fields.Guard;

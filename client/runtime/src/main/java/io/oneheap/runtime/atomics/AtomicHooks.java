@@ -3,7 +3,7 @@ package io.oneheap.runtime.atomics;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.Handle;
+import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Shared;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.atomics;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.Slots;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.spi.Kind;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;

@@ -1,8 +1,8 @@
 package io.oneheap.runtime.atomics;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.Strand;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.Shared;

@@ -4,7 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
-import io.oneheap.node.Node;
+import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.collections.buckets.BucketTable;
 import io.oneheap.runtime.coordination.LockOperations;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.calls;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.spi.Shareable;
 import java.util.function.Supplier;

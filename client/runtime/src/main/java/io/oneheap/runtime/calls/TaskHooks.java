@@ -1,6 +1,6 @@
 package io.oneheap.runtime.calls;
 
-import io.oneheap.node.Tasks;
+import io.oneheap.node.threads.Tasks;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import org.jspecify.annotations.Nullable;

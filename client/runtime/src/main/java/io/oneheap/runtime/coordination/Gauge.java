@@ -3,8 +3,8 @@ package io.oneheap.runtime.coordination;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.Handle;
-import io.oneheap.node.Slots;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Hold;

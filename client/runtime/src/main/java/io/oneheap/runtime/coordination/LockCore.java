@@ -3,8 +3,8 @@ package io.oneheap.runtime.coordination;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.monitors.HeapLock;

@@ -2,9 +2,9 @@ package io.oneheap.runtime.coordination;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.Strand;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.HeapLock;
 import io.oneheap.runtime.sharing.Shared;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.coordination;
 
-import io.oneheap.node.Handle;
+import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.monitors.Waiters;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;

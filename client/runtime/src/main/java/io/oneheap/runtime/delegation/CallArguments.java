@@ -2,7 +2,7 @@ package io.oneheap.runtime.delegation;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.node.Handle;
+import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Limits;

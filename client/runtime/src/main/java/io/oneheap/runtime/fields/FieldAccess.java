@@ -1,8 +1,8 @@
 package io.oneheap.runtime.fields;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.Handle;
-import io.oneheap.node.Strand;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Shareable;

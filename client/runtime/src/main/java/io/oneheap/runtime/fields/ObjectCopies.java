@@ -1,6 +1,6 @@
 package io.oneheap.runtime.fields;
 
-import io.oneheap.node.Handle;
+import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.sharing.ArrayMirror;
 import io.oneheap.runtime.sharing.Elements;
 import io.oneheap.runtime.sharing.Shared;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.fields;
 
-import io.oneheap.node.Handle;
+import io.oneheap.node.state.Handle;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;

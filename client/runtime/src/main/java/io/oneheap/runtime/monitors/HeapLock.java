@@ -2,10 +2,10 @@ package io.oneheap.runtime.monitors;
 
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.StackRoom;
-import io.oneheap.node.Strand;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.node.threads.StackRoom;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;

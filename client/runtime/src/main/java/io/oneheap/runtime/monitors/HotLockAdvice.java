@@ -1,8 +1,8 @@
 package io.oneheap.runtime.monitors;
 
 import io.oneheap.Delegated;
-import io.oneheap.node.HotLocks;
-import io.oneheap.node.Node;
+import io.oneheap.node.locks.HotLocks;
+import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.Packages;
 
 /** Tells the user which plain lock keeps moving between nodes, and where it is taken. */

@@ -1,10 +1,11 @@
 package io.oneheap.runtime.monitors;
 
-import io.oneheap.node.Carriers;
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.StackRoom;
-import io.oneheap.node.Strand;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Carriers;
+import io.oneheap.node.threads.Node;
+import io.oneheap.node.threads.StackRoom;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;

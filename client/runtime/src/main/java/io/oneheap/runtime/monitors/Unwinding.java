@@ -1,8 +1,8 @@
 package io.oneheap.runtime.monitors;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.Handle;
-import io.oneheap.node.Strand;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.JoinedHeap;
 import java.util.function.Supplier;

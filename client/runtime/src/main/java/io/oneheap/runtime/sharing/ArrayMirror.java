@@ -1,7 +1,7 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.Slots;
+import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.spi.Woven;
 import java.lang.reflect.Array;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.Handle;
+import io.oneheap.node.state.Handle;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;

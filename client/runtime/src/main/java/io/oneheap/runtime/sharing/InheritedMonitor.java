@@ -1,8 +1,8 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.Carriers;
-import io.oneheap.node.Handle;
-import io.oneheap.node.Strand;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Carriers;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.Graph.Member;

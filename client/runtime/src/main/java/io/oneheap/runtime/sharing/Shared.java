@@ -2,10 +2,10 @@ package io.oneheap.runtime.sharing;
 
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.Slots;
-import io.oneheap.node.Strand;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.spi.Shareable;

@@ -1,10 +1,10 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.Slots;
-import io.oneheap.node.StackRoom;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.threads.Node;
+import io.oneheap.node.threads.StackRoom;
 import io.oneheap.runtime.sharing.Graph.Member;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.Kinds;

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.spi;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.Slots;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,9 +1,9 @@
 package io.oneheap.runtime.collections.buckets;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.Page;
-import io.oneheap.node.Slots;
+import io.oneheap.node.moments.Page;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.maps.SharedMap;

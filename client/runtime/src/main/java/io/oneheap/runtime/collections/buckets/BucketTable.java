@@ -1,10 +1,10 @@
 package io.oneheap.runtime.collections.buckets;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.Page;
-import io.oneheap.node.Slots;
-import io.oneheap.node.Strand;
+import io.oneheap.node.moments.Page;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;

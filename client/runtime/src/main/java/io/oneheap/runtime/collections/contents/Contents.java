@@ -1,11 +1,11 @@
 package io.oneheap.runtime.collections.contents;
 
 import io.oneheap.BatchRefusedException;
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.Slots;
-import io.oneheap.node.StackRoom;
-import io.oneheap.node.Strand;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.node.threads.StackRoom;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Ref;

@@ -1,6 +1,6 @@
 package io.oneheap.runtime.collections.maps;
 
-import io.oneheap.node.Slots;
+import io.oneheap.node.state.Slots;
 import java.lang.ref.SoftReference;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;

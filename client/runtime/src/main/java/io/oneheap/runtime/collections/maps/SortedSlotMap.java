@@ -1,7 +1,7 @@
 package io.oneheap.runtime.collections.maps;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.Slots;
+import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.maps.KeyRange.Bound;
 import java.io.Serializable;

@@ -1,6 +1,0 @@
-package io.oneheap.node;
-
-import org.jspecify.annotations.Nullable;
-
-/** A change to an object: when this node heard of it, and its batch if this node made it. */
-record Change(long time, @Nullable Batch batch) {}

@@ -1,6 +1,0 @@
-package io.oneheap.node;
-
-import org.jspecify.annotations.Nullable;
-
-/** A slot that a draft must not write, and the batch in its way if that is this node's. */
-record Conflict(int slot, @Nullable Batch batch) {}

@@ -1,0 +1,331 @@
+package io.oneheap.node.cache;
+
+import io.oneheap.node.link.Lease;
+import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.link.Timeline;
+import io.oneheap.node.state.Creation;
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Patches;
+import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.ToStripe;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps copies in step with the stripe, and builds the version that a thread reads.
+ *
+ * <p>No thread sees part of a batch. Another node's batch has invalidated every copy that it
+ * changed before any of it arrives. This node's own batch keeps its objects off the lock-free path
+ * until its result is in, and the slow path waits for the mutex under which all of it lands.
+ */
+public final class Copies {
+  private final StripeLink link;
+  private final Cache cache;
+  private final Subscriptions subscriptions;
+  private final Timeline timeline;
+  private final Lease lease;
+
+  /** Gives what a strand should read of a copy that has just come, if it suits the strand. */
+  private final BiFunction<Strand, Handle, @Nullable Slots> versionFor;
+
+  /** The copies that have been asked for, and the strands that wait for each. */
+  private final Map<Handle, List<Strand>> fetches = new LinkedHashMap<>();
+
+  private final LongArrayList dropped = new LongArrayList();
+
+  /** The strands that wait for each object to change. */
+  private final Map<Handle, List<Strand>> watchers = new LinkedHashMap<>();
+
+  private long faults;
+
+  public Copies(
+      StripeLink link,
+      Cache cache,
+      Subscriptions subscriptions,
+      Timeline timeline,
+      Lease lease,
+      BiFunction<Strand, Handle, @Nullable Slots> versionFor) {
+    this.link = link;
+    this.cache = cache;
+    this.subscriptions = subscriptions;
+    this.timeline = timeline;
+    this.lease = lease;
+    this.versionFor = versionFor;
+  }
+
+  public long faults() {
+    return faults;
+  }
+
+  /** Returns the object beneath the strand's draft, or null after starting to fetch it. */
+  public @Nullable Slots read(Strand strand, Handle handle) {
+    Slots fetched = strand.fetched;
+    strand.fetched = null;
+    cache.use(handle);
+    refresh(handle);
+    Slots copy = handle.goodCopy();
+    if (copy != null) {
+      return withOverlays(strand, handle, copy);
+    }
+    if (fetched == null) {
+      fetchFor(strand, handle);
+    }
+    return fetched;
+  }
+
+  /** Asks for an object that has no good copy. The strand is woken when it comes. */
+  public void fetchFor(Strand strand, Handle handle) {
+    if (!fetches.containsKey(handle)) {
+      faults++;
+      fetch(Wants.around(handle));
+      if (handle.copy != null) {
+        subscriptions.fetchedAgain(handle.id());
+      }
+    }
+    List<Strand> readers = fetches.get(handle);
+    if (readers != null && !readers.contains(strand)) {
+      readers.add(strand);
+    }
+  }
+
+  /** Returns whether {@code seen} may be outdated. If not, the strand is woken when it may be. */
+  public boolean hasChanged(Strand strand, Handle handle, Slots seen) {
+    stopWaiting(strand, handle);
+    boolean changed = handle.goodCopy() != seen;
+    if (!changed) {
+      cache.use(handle);
+      handle.pins++;
+      watchers.computeIfAbsent(handle, unused -> new ArrayList<>()).add(strand);
+      if (handle.followed && !handle.awaited) {
+        handle.awaited = true;
+        link.send(stripe -> stripe.await(handle.id()));
+      }
+    }
+    return changed;
+  }
+
+  public void wakeAllWatchers() {
+    watchers.values().forEach(strands -> strands.forEach(Strand::wake));
+  }
+
+  public void stopWaiting(Strand strand, Handle handle) {
+    List<Strand> watching = watchers.get(handle);
+    if (watching != null && watching.remove(strand)) {
+      handle.pins--;
+      if (watching.isEmpty()) {
+        watchers.remove(handle);
+      }
+    }
+    strand.fetched = null;
+    List<Strand> readers = fetches.get(handle);
+    if (readers != null) {
+      readers.remove(strand);
+    }
+  }
+
+  /** Asks for those of {@code handles} that have no good copy and are not yet asked for. */
+  public void fetch(List<Handle> handles) {
+    List<Want> wants = new ArrayList<>();
+    for (Handle handle : handles) {
+      if (handle.goodCopy() == null && fetches.putIfAbsent(handle, new ArrayList<>()) == null) {
+        cache.admit(handle);
+        handle.pins++;
+        wants.add(Wants.of(handle));
+      }
+    }
+    send(wants);
+  }
+
+  public void fetchAgain() {
+    send(fetches.keySet().stream().map(Wants::of).toList());
+  }
+
+  public void onCopy(long id, long stamp, int type, Input body) {
+    Slots slots =
+        stamp == 0 && Ids.isMortal(id) ? Slots.COLLECTED : Slots.read(body, cache.handles::refer);
+    Handle handle = cache.handle(id);
+    handle.type = slots == Slots.COLLECTED ? handle.type : type; // Its instance still needs that.
+    handle.creation = Creation.SAVED;
+    if (handle.copy == null) {
+      cache.use(handle); // Somebody is about to read it, and need not take the slow path to say so.
+    }
+    replace(handle, slots, stamp);
+    follow(handle);
+  }
+
+  public void onUnchanged(long id, long stamp) {
+    Handle handle = cache.peek(id);
+    if (handle != null && handle.copy != null && handle.stamp == stamp) {
+      follow(handle);
+    } else {
+      decline(id, handle);
+    }
+  }
+
+  /** Returns the stamp that the copy has reached, or 0 if the patch was of no use. */
+  public long onPatch(long id, long fromStamp, Input changes) {
+    Handle handle = cache.peek(id);
+    if (handle == null || handle.copy == null || handle.stamp < fromStamp) {
+      decline(id, handle);
+      return 0;
+    }
+    // This node's own batches may have moved the copy on since it asked.
+    long reached = Patches.skipThrough(changes, fromStamp, handle.stamp);
+    Patcher patcher = new Patcher(handle.copy, cache.handles);
+    long stamp = reached + Patches.read(changes, patcher);
+    replace(handle, patcher.result(), stamp);
+    follow(handle);
+    return stamp;
+  }
+
+  /** An answer is about a version that was evicted or replaced while it was on its way. */
+  private void decline(long id, @Nullable Handle handle) {
+    if (handle == null || !handle.followed) {
+      dropped.add(id);
+    }
+  }
+
+  public void onInvalidate(long id) {
+    timeline.invalidated(id);
+    Handle handle = cache.peek(id);
+    if (handle != null && handle.followed) {
+      unfollow(handle);
+      handle.changes = true;
+      subscriptions.outdated(id);
+      refresh(handle);
+      wakeWatchers(handle);
+    }
+  }
+
+  /** Invalidations may have been lost with the old connection, so each copy needs a recheck. */
+  public void unfollowAll() {
+    timeline.unfollowed();
+    cache.forEach(
+        handle -> {
+          unfollow(handle);
+          handle.close();
+        });
+    wakeAllWatchers();
+  }
+
+  private void unfollow(Handle handle) {
+    if (handle.followed) {
+      handle.followed = false;
+      handle.goodThrough = timeline.through();
+    }
+  }
+
+  /** Sends every read to the slow path, where it waits for the lease. */
+  public void hideAll() {
+    cache.forEach(Handle::close);
+  }
+
+  /** Notes that the stripe has the object. With {@code followed}, it is the image as created. */
+  public void created(Handle handle, boolean followed, long stamp, List<Strand> dependents) {
+    if (handle.creation != Creation.SAVED) {
+      for (Strand strand : dependents) {
+        strand.inherited.created(handle, followed, timeline.through());
+      }
+      handle.creation = Creation.SAVED;
+      handle.followed = followed;
+      replace(handle, followed ? handle.copy : null, stamp);
+    }
+  }
+
+  /**
+   * Takes in this node's own saved edit. A followed copy has missed no other change, so with the
+   * edit it is exactly the stripe's version. Any other copy stays as it is, and will be replaced.
+   */
+  public void saved(Handle handle, Edit edit, long stamp, List<Strand> dependents) {
+    timeline.saved(handle.id());
+    for (Strand strand : dependents) {
+      strand.inherited.edited(handle, edit, timeline.through());
+    }
+    if (handle.followed && handle.copy != null) {
+      replace(handle, edit.over(handle.copy), stamp);
+    }
+  }
+
+  /** Opens or closes the lock-free path. Call it after any change to what a thread would read. */
+  public void refresh(Handle handle) {
+    boolean same = handle.drafts == 0 && handle.copy != Slots.COLLECTED && handle.overlays == null;
+    Slots clean = same && !handle.watched && !lease.isSuspended() ? handle.goodCopy() : null;
+    if (clean == null) {
+      handle.close();
+    } else {
+      handle.open(clean);
+    }
+  }
+
+  /** Forgets an evicted copy. An unsaved image is the only one there is, so it stays. */
+  public void letGo(Handle handle) {
+    if (handle.followed) {
+      handle.followed = false;
+      dropped.add(handle.id());
+    }
+    if (handle.creation == Creation.SAVED) {
+      handle.copy = null;
+    }
+  }
+
+  public void sendDrops() {
+    if (!dropped.isEmpty()) {
+      link.sendIds(dropped.toLongArray(), ToStripe::drop);
+      dropped.clear();
+    }
+  }
+
+  private void send(List<Want> wants) {
+    for (int from = 0; from < wants.size(); from += Limits.IDS_PER_MESSAGE) {
+      List<Want> part = wants.subList(from, Math.min(wants.size(), from + Limits.IDS_PER_MESSAGE));
+      link.send(stripe -> stripe.fetch(part));
+    }
+  }
+
+  private void replace(Handle handle, @Nullable Slots copy, long stamp) {
+    handle.copy = copy;
+    handle.stamp = stamp;
+    handle.since = stamp == 0 ? timeline.through() : stamp;
+    handle.goodThrough = 0;
+    cache.reweigh(handle);
+    wakeWatchers(handle);
+  }
+
+  private void wakeWatchers(Handle handle) {
+    if (!watchers.isEmpty()) {
+      watchers.getOrDefault(handle, List.of()).forEach(Strand::wake);
+    }
+  }
+
+  /** Hands waiters their version now, or an object that keeps changing could starve them. */
+  private void follow(Handle handle) {
+    handle.followed = true;
+    handle.awaited = false;
+    refresh(handle);
+    List<Strand> readers = fetches.remove(handle);
+    if (readers != null) {
+      handle.pins--;
+      for (Strand reader : readers) {
+        reader.fetched = versionFor.apply(reader, handle);
+        reader.wake();
+      }
+    }
+  }
+
+  public static Slots withOverlays(Strand strand, Handle handle, Slots copy) {
+    return handle.overlays == null || copy == Slots.COLLECTED
+        ? copy
+        : handle.overlays.over(copy, strand.dependencies);
+  }
+}

@@ -1,0 +1,234 @@
+package io.oneheap.node.conflicts;
+
+import io.oneheap.node.cache.Cache;
+import io.oneheap.node.cache.Handles;
+import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Change;
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.ChangeClock;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises.Scope;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Remembers when each slot last changed, for as long as a section is open that began before that.
+ * Times are those of the {@link ChangeClock}. Another node's change is dated by its invalidation,
+ * which always comes before the grant of a lock that it was made under.
+ */
+public final class RecentChanges {
+  /** Beyond this many objects, only those that an open section has read are kept. */
+  private static final int MAX_UNREAD = 1 << 12;
+
+  /** The same, while a section is open that has read too many objects to list. */
+  private static final int MAX_UNLISTED = 1 << 17;
+
+  private static final int TICKS_BETWEEN_ENCODINGS = 40;
+
+  /** One object's recent changes. */
+  private static final class Entry {
+    final Int2ObjectOpenHashMap<Change> bySlot = new Int2ObjectOpenHashMap<>(2);
+    @Nullable Change resize;
+    long newest;
+
+    /** While the copy is out of date: since when, and what it would be if only by this node. */
+    @Nullable Change outdating;
+
+    @Nullable Slots expected;
+
+    /**
+     * Replaces an old {@link #expected}, which would keep what it refers to from being collected.
+     */
+    @Nullable Output encoded;
+
+    void encode() {
+      if (expected != null) {
+        encoded = new Output();
+        expected.write(encoded);
+        expected = null;
+      }
+    }
+
+    void decode(Handles handles) {
+      if (encoded != null) {
+        expected = Slots.read(encoded.toInput(), handles::find);
+        encoded = null;
+      }
+    }
+  }
+
+  /** By object, in the order of their last changes. */
+  private final Long2ObjectLinkedOpenHashMap<Entry> entries = new Long2ObjectLinkedOpenHashMap<>();
+
+  private final Cache cache;
+  private final List<Strand> strands;
+  private final ChangeClock time;
+  private long ticks;
+
+  /** {@code strands} is a view that includes every strand with an open section. */
+  public RecentChanges(Cache cache, ChangeClock time, List<Strand> strands) {
+    this.time = time;
+    this.cache = cache;
+    this.strands = strands;
+  }
+
+  /** Dates the result of one of this node's batches. */
+  public Change settled(Batch batch) {
+    time.advance();
+    batch.settledAt = time.now();
+    return new Change(batch.settledAt, batch);
+  }
+
+  public void saved(Handle handle, Edit edit, Change change) {
+    if (Ids.isBucket(handle.id())) {
+      return;
+    }
+    Entry entry = touch(handle, change);
+    if (edit.isResizing()) {
+      resized(entry, change);
+    } else {
+      for (int slot : edit.slots()) {
+        entry.bySlot.put(slot, change);
+      }
+    }
+    entry.decode(cache.handles);
+    if (entry.expected != null) {
+      entry.expected = edit.over(entry.expected);
+    }
+  }
+
+  /** Call this while a copy is still good but is about to be given up, then advance the clock. */
+  public void outdating(@Nullable Handle handle) {
+    if (!strands.isEmpty()
+        && handle != null
+        && handle.goodCopy() != null
+        && !Ids.isBucket(handle.id())) {
+      Change change = new Change(time.now() + 1, null);
+      Entry entry = touch(handle, change);
+      entry.outdating = change;
+      entry.expected = handle.copy;
+      entry.encoded = null;
+    }
+  }
+
+  /** Does {@link #outdating} for every followed copy that an open section may have read. */
+  public void outdatingAll() {
+    LongSet read = new LongOpenHashSet();
+    boolean listed = addReadsTo(read);
+    cache.forEach(
+        handle -> {
+          if (handle.followed && (!listed || read.contains(handle.id()))) {
+            outdating(handle);
+          }
+        });
+  }
+
+  /** Finds what other nodes changed, if the copy is now good again. */
+  public void refreshed(long id) {
+    Entry entry = entries.get(id);
+    Handle handle = entry == null ? null : cache.peek(id);
+    Slots after = handle == null ? null : handle.goodCopy();
+    if (entry == null || handle == null || after == null) {
+      return;
+    }
+    entry.decode(cache.handles);
+    if (entry.expected == null) {
+      return;
+    }
+    Slots before = entry.expected;
+    Change change = Objects.requireNonNull(entry.outdating);
+    entry.expected = null;
+    if (handle.scope != Scope.FIELDS && before.length() != after.length()) {
+      resized(entry, change);
+    } else if (before.width() == after.width()) {
+      before.diff(
+          after,
+          slot -> {
+            // Padding changes no field.
+            if (after.width() != Body.VALUES
+                || after.get(slot) != null
+                || before.get(slot) != null) {
+              entry.bySlot.put(slot, change);
+            }
+          });
+    }
+  }
+
+  boolean hasAny(Handle handle) {
+    return entries.containsKey(handle.id());
+  }
+
+  /** Returns the last change to a slot, to its place or to any slot, if it is not {@code seen}. */
+  @Nullable Change unseen(Handle handle, int slot, Predicate<Change> seen) {
+    Entry entry = entries.get(handle.id());
+    if (entry == null) {
+      return null;
+    } else if (entry.resize != null && !seen.test(entry.resize)) {
+      return entry.resize;
+    } else if (slot == Edit.ANY_SLOT) {
+      return entry.bySlot.values().stream().filter(seen.negate()).findAny().orElse(null);
+    }
+    Change change = entry.bySlot.get(slot);
+    return change == null || seen.test(change) ? null : change;
+  }
+
+  /** Forgets what no open section can have missed. */
+  public void tick() {
+    long oldestStart = time.now();
+    for (Strand strand : strands) {
+      oldestStart = Math.min(oldestStart, strand.reads.start());
+    }
+    while (!entries.isEmpty() && entries.get(entries.firstLongKey()).newest <= oldestStart) {
+      entries.removeFirst();
+    }
+    if (entries.size() > MAX_UNREAD) {
+      LongSet read = new LongOpenHashSet();
+      int excess = entries.size() - (addReadsTo(read) ? MAX_UNREAD : MAX_UNLISTED);
+      for (LongIterator oldest = entries.keySet().iterator(); excess > 0; excess--) {
+        if (!read.contains(oldest.nextLong())) {
+          oldest.remove();
+        }
+      }
+    }
+    if (++ticks % TICKS_BETWEEN_ENCODINGS == 0) {
+      entries.values().forEach(Entry::encode);
+    }
+  }
+
+  private boolean addReadsTo(LongSet read) {
+    boolean listed = true;
+    for (Strand strand : strands) {
+      listed &= strand.reads.addTo(read);
+    }
+    return listed;
+  }
+
+  private Entry touch(Handle handle, Change change) {
+    Entry entry = entries.getAndMoveToLast(handle.id());
+    if (entry == null) {
+      entry = new Entry();
+      entries.put(handle.id(), entry);
+    }
+    entry.newest = change.time();
+    return entry;
+  }
+
+  /** Slots have moved, so a write that has not seen this conflicts wherever it is. */
+  private static void resized(Entry entry, Change change) {
+    entry.resize = change;
+    entry.bySlot.clear();
+    entry.bySlot.trim();
+  }
+}

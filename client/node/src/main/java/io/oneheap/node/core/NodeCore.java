@@ -1,0 +1,409 @@
+package io.oneheap.node.core;
+
+import io.oneheap.HeapException;
+import io.oneheap.NodeStatistics;
+import io.oneheap.UnshareableException;
+import io.oneheap.node.conflicts.Names;
+import io.oneheap.node.delegation.Run;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.locks.HotLocks;
+import io.oneheap.node.locks.Occupants;
+import io.oneheap.node.moments.MomentLostException;
+import io.oneheap.node.moments.Page;
+import io.oneheap.node.sections.Sections;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.state.Ticks;
+import io.oneheap.node.strand.Failures;
+import io.oneheap.node.strand.Hold;
+import io.oneheap.node.strand.Parents;
+import io.oneheap.node.strand.SectionChecks;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.tasks.TaskMoments;
+import io.oneheap.node.tasks.TaskOrder;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Mode;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a thread may do with the heap, as a state machine with no threads or I/O. Its owner makes
+ * one call at a time, calls {@link #tick} every {@link #TICK_NANOS}, and calls {@link #flush} after
+ * each tick, after each event from the network, and whenever {@link #isUnflushed}.
+ *
+ * <p>No call blocks. One that returns false or null must be repeated, with the same arguments,
+ * after the strand's next wake-up, and the strand must make no other call meanwhile. Wake-ups may
+ * be spurious, and must not call back into the core.
+ */
+public final class NodeCore {
+  public static final long TICK_NANOS = Ticks.NANOS;
+
+  private final NodeAssembly node;
+  private final Membership membership;
+  private final SectionChecks checks;
+  private final Sections sections;
+
+  public NodeCore(NodeSettings settings, Environment environment) {
+    node = new NodeAssembly(settings, environment);
+    membership = node.membership;
+    checks = node.checks;
+    sections = node.sections;
+    membership.link.deliverTo(new StripeReceiver(node, membership));
+  }
+
+  public Strand newStrand(Runnable wake) {
+    return new Strand(wake, membership);
+  }
+
+  public Handle handle(long id) {
+    return node.cache.handle(id);
+  }
+
+  /** Returns the lock for an object's volatile state, which is apart from its monitor. */
+  public Handle guardOf(Handle object) {
+    Handle guard = handle(Ids.guard(object.id()));
+    guard.guarded = object;
+    return guard;
+  }
+
+  /** Makes a new object, which the first batch that refers to it will create. */
+  public Handle create(long id, int type, Slots image) {
+    Handle handle = Handle.create(id, type);
+    handle.define(image);
+    return handle;
+  }
+
+  /** Returns one version of the object as this strand sees it. */
+  public @Nullable Slots read(Strand strand, Handle handle) {
+    return read(strand, handle, Parents.ANY_SLOT);
+  }
+
+  /** Does {@link #read(Strand, Handle)} for a caller that uses only one slot. */
+  public @Nullable Slots read(Strand strand, Handle handle, int slot) {
+    return node.objects.read(strand, handle, slot);
+  }
+
+  public boolean set(Strand strand, Handle handle, int slot, @Nullable Object value) {
+    return node.objects.set(strand, handle, slot, value);
+  }
+
+  public boolean splice(Strand strand, Handle handle, int index, int removed, int inserted) {
+    return node.objects.splice(strand, handle, index, removed, inserted);
+  }
+
+  public boolean acquire(Strand strand, Handle handle, Mode mode) {
+    checks.requireMayTake(strand, handle);
+    Hold hold = strand.holds.on(handle);
+    if (strand.isInSnapshot()) {
+      return true;
+    } else if (hold != null) {
+      if (!hold.mode.covers(mode)) {
+        throw new UnshareableException(
+            "The thread holds this shared lock for reading, and would wait for itself to write."
+                + " Release it first.");
+      }
+      hold.depth++;
+      return true;
+    }
+    try {
+      return checks.finish(strand, checks.mayGoOn(strand) && sections.enter(strand, handle, mode));
+    } catch (HeapException e) {
+      cancel(strand, handle);
+      throw e;
+    }
+  }
+
+  /**
+   * Does the work of taking a read lock, reading an object and releasing the lock, if none of them
+   * would wait or leave a trace. Otherwise it returns null, and need not be repeated.
+   */
+  public @Nullable Slots tryReadLocked(Strand strand, Handle lock, Handle object) {
+    boolean quiet =
+        strand.isUntroubled()
+            && checks.mayGoOn(strand)
+            && node.locks.isFreeFor(strand, lock, Mode.READ)
+            && lock.lock != null
+            && !lock.lock.isInUse()
+            && lock.lock.dependencies.newestUnsettled() == null;
+    if (!quiet) {
+      return null;
+    }
+    node.cache.use(lock);
+    node.cache.use(object);
+    node.copies.refresh(object);
+    node.cache.handles.noteQuiet(lock);
+    return strand.viewpoint().latest(object);
+  }
+
+  /**
+   * Repeats a successful {@link #tryReadLocked}, if nothing has happened to the lock since. The
+   * strand's thread may call this at any time, even during another thread's call.
+   *
+   * @param object what to read, or null for the lock's own object
+   */
+  public @Nullable Slots readIfQuiet(Strand strand, long lockId, @Nullable Handle object) {
+    Handle lock = node.cache.handles.quiet(lockId);
+    // In this order: the copy was the latest while the lock was quiet, and can only get newer.
+    return lock == null || !strand.isUntroubled()
+        ? null
+        : strand.viewpoint().latest(object == null ? lock : object);
+  }
+
+  /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */
+  public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
+    if (strand.holds(handle) || strand.isInSnapshot() || strand.body() != null) {
+      return acquire(strand, handle, mode);
+    }
+    return checks.mayGoOn(strand)
+        && node.locks.isFreeFor(strand, handle, mode)
+        && sections.enter(strand, handle, mode);
+  }
+
+  /**
+   * Takes a lock unless a thread, on any node, is using it. It waits only for messages: an idle
+   * grant elsewhere is recalled. The result is whether the lock was taken.
+   */
+  public @Nullable Boolean acquireUnlessUsed(Strand strand, Handle handle, Mode mode) {
+    if (!strand.holds(handle) && !strand.isInSnapshot()) {
+      if (node.locks.isUsedAgainst(strand, handle, mode)) {
+        cancel(strand, handle);
+        return false;
+      }
+      strand.waiter.probes = true;
+    }
+    return acquire(strand, handle, mode) ? Boolean.TRUE : null;
+  }
+
+  /**
+   * Leaves a lock, and hands it on at once. Leaving a write lock publishes all the strand's drafts
+   * if it has written since it took that lock, and completes when all that it has published or
+   * depends on is saved. The lock is let go even if this throws.
+   */
+  public boolean release(Strand strand, Handle handle) {
+    return strand.isInSnapshot() || sections.release(strand, handle, true);
+  }
+
+  /**
+   * Releases a write lock that the strand has also taken for reading, and keeps it for reading with
+   * no gap. One hold is gone even if this throws. The strand must not be in an atomic stretch.
+   */
+  public boolean downgrade(Strand strand, Handle handle) {
+    return sections.downgrade(strand, handle);
+  }
+
+  /** Leaves a lock under which the strand wrote nothing, as if it had only been a read lock. */
+  public boolean releaseUnchanged(Strand strand, Handle handle) {
+    return strand.isInSnapshot() || sections.release(strand, handle, false);
+  }
+
+  /**
+   * Makes a delegated call, after saving all that the strand has written. The strand must not hold
+   * the lock. The arguments and the answer are slot values. An empty answer means that the call has
+   * no effect, and that the strand should take the lock and do the work itself.
+   */
+  public @Nullable Object @Nullable [] call(
+      Strand strand, Handle lock, @Nullable Object[] arguments) {
+    return node.calls.call(strand, lock, arguments);
+  }
+
+  /** Takes back the run that a worker has ended, if any, and gives it the next. */
+  public @Nullable Run nextRun(Strand worker, @Nullable Run ended) {
+    return node.executors.nextRun(worker, ended);
+  }
+
+  public void names(Names names) {
+    node.conflicts.names = names;
+  }
+
+  public HotLocks hotLocks() {
+    return node.hotLocks;
+  }
+
+  /**
+   * Completes once {@code seen} may no longer be the object's saved version. It has no time limit,
+   * since it relies on nothing.
+   */
+  public boolean awaitChange(Strand strand, Handle handle, Slots seen) {
+    strand.viewpoint().renew();
+    return membership.isLeaving() || node.copies.hasChanged(strand, handle, seen);
+  }
+
+  /** Withdraws a waiting call to take a lock or await a change, instead of repeating it. */
+  public void cancel(Strand strand, Handle handle) {
+    node.objects.cancel(strand, handle);
+  }
+
+  /**
+   * Starts a stretch in which the strand publishes nothing: the write locks that it leaves stay
+   * held. Stretches nest.
+   */
+  public void beginAtomic(Strand strand) {
+    strand.drafts.mark();
+    strand.writes().mark();
+  }
+
+  /**
+   * Ends the stretch, and unless {@code keep} undoes its writes. Returns the locks that the strand
+   * must now release.
+   */
+  public List<Handle> endAtomic(Strand strand, boolean keep) {
+    node.batches.unmark(strand, keep);
+    if (!keep) {
+      TaskOrder.dropped(strand);
+    }
+    strand.writes().unmark(keep);
+    for (Hold hold : strand.holds.all()) { // It may have been taken after undone writes.
+      hold.writesBefore = Math.min(hold.writesBefore, strand.writes().count());
+    }
+    if (strand.isAtomic()) {
+      return List.of();
+    }
+    List<Handle> kept = List.copyOf(strand.holds.kept);
+    strand.holds.kept.clear();
+    return kept;
+  }
+
+  /**
+   * Fixes the strand's reads to the heap as it is saved now, beneath its own unsaved changes. Until
+   * {@link #closeMoment} its locks do nothing, it cannot write, and a read may throw {@link
+   * MomentLostException}.
+   */
+  public boolean openMoment(Strand strand) {
+    try {
+      return checks.finish(strand, checks.mayGoOn(strand) && node.moments.openSnapshot(strand));
+    } catch (HeapException e) {
+      node.moments.closeSnapshot(strand);
+      throw e;
+    }
+  }
+
+  /** Returns whether every read in the moment succeeded. */
+  public boolean closeMoment(Strand strand) {
+    return node.moments.closeSnapshot(strand);
+  }
+
+  /** Returns up to {@code limit} of a concurrent map's buckets, as saved. */
+  public @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit) {
+    try {
+      Page page = checks.mayGoOn(strand) ? node.scans.scan(strand, map, afterBucket, limit) : null;
+      checks.finish(strand, page != null);
+      return page;
+    } catch (HeapException | MomentLostException e) {
+      node.scans.stopWaiting(strand);
+      node.stalls.done(strand);
+      throw e;
+    }
+  }
+
+  public void prefetch(List<Handle> handles) {
+    node.copies.fetch(handles);
+  }
+
+  /** Prefetches the versions that this strand would read. */
+  public void prefetch(Strand strand, List<Handle> handles) {
+    node.moments.prefetch(strand, handles);
+  }
+
+  /** Asks for a grant without waiting for it. */
+  public void request(Handle handle, Mode mode) {
+    node.cache.use(handle);
+    node.locks.request(handle, mode);
+  }
+
+  /** Returns the buckets of which the strand reads a draft. */
+  public List<Handle> draftedBuckets(Strand strand) {
+    return Stream.concat(Stream.of(strand), strand.parents.strands().stream())
+        .flatMap(writer -> writer.drafts.handles().stream())
+        .filter(handle -> Ids.isBucket(handle.id()))
+        .distinct()
+        .toList();
+  }
+
+  /** Fails the rest of the strand's section, if it is in one, so that it publishes nothing more. */
+  public HeapException fail(Strand strand, HeapException cause) {
+    return checks.fail(strand, Failures.like(cause));
+  }
+
+  public long fencingToken(Strand strand, Handle handle) {
+    long token = strand.holds.require(handle).lock.token;
+    checks.throwIfFailed(
+        strand); // The lock may have been lost and granted again, with a newer token.
+    return token;
+  }
+
+  /** Returns whether the node has joined and its lease is good now. */
+  public boolean hasLease() {
+    return membership.lease.isValid();
+  }
+
+  /** Says what is known of each server, for an error message. */
+  public String describeServers() {
+    return membership.link.describe();
+  }
+
+  public NodeStatistics statistics() {
+    return new NodeStatistics(
+        node.locks.writeAcquisitions(),
+        node.locks.writeGrants(),
+        node.batches.published(),
+        node.copies.faults(),
+        node.cache.evictions(),
+        node.cache.bytes(),
+        membership.link.bytesSent,
+        membership.link.bytesReceived,
+        membership.link.upkeepBytesSent,
+        node.calls.sent(),
+        node.executors.served(),
+        node.hotLocks.samples());
+  }
+
+  public TaskMoments taskMoments() {
+    return node.taskMoments;
+  }
+
+  public Occupants occupants() {
+    return node.occupants;
+  }
+
+  public void inspected(long ticket, Input report) {
+    membership.link.sendUpkeep(stripe -> stripe.inspected(ticket, report));
+  }
+
+  public void tick() {
+    node.tick();
+  }
+
+  public boolean isUnflushed() {
+    return membership.link.isUnflushed() || node.executors.hasDue();
+  }
+
+  /** Returns whether the flush had better wait, a millisecond at most, for more that is coming. */
+  public boolean isGathering() {
+    return membership.link.expectsMore();
+  }
+
+  /** Brings the cache within its bound, and sends what has gathered. */
+  public void flush() {
+    node.executors.advanceDue();
+    node.cache.trim(node::letGo);
+    node.copies.sendDrops();
+    membership.link.flush();
+  }
+
+  /** Fails all further calls, and asks the stripe to free this node's locks at once. */
+  public void leave() {
+    node.leave();
+  }
+
+  /** Returns whether the node has left or been stopped, and has closed its connections. */
+  public boolean isStopped() {
+    return membership.isStopped();
+  }
+
+  /** Stops waiting for the stripe. Calls that still wait for a result fail. */
+  public void stop() {
+    node.stop();
+  }
+}

@@ -1,0 +1,238 @@
+package io.oneheap.node.core;
+
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.locks.Occupants;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToStripe;
+
+/** Passes each message from one stripe to the features that it concerns. */
+final class StripeReceiver implements ToNode {
+  private final NodeAssembly node;
+  private final Membership membership;
+  private final StripeLink link;
+
+  StripeReceiver(NodeAssembly node, Membership membership) {
+    this.node = node;
+    this.membership = membership;
+    this.link = membership.link;
+  }
+
+  @Override
+  public void role(Role role) {
+    if (!link.onRole(role)) {
+      return;
+    }
+    membership.checkIn(
+        role.view(),
+        stripe -> {
+          node.locks.claimAll(stripe);
+          node.batches.resendAll(stripe);
+        });
+    node.locks.requestAgain();
+    node.copies.fetchAgain();
+    node.scans.askAgain();
+    node.moments.onCheckIn();
+    node.calls.onCheckIn();
+    node.executors.forgetQueues();
+    if (membership.isLeaving()) {
+      link.send(ToStripe::leave);
+    }
+  }
+
+  @Override
+  public void rejected(String reason) {
+    link.hangUp("rejects this node: " + reason);
+  }
+
+  @Override
+  public void welcome(long lastBatch, long leaseNanos, long through) {
+    link.expectActive();
+    membership.onWelcome(leaseNanos);
+    unfollowAll();
+    through(through);
+    node.batches.settleThrough(lastBatch);
+  }
+
+  @Override
+  public void through(long stamp) {
+    shown(stamp);
+    membership.timeline.advance(stamp);
+  }
+
+  @Override
+  public void expired(long lastBatch) {
+    link.expectActive();
+    link.hangUp("ended this node's lease");
+    membership.lease.end();
+    node.hideCopiesIfLapsed();
+    unfollowAll();
+    node.batches.onExpired(lastBatch);
+    node.locks.onExpired();
+    node.calls.onExpired(lastBatch == FORGOTTEN);
+    node.executors.forgetQueues();
+    membership.startAfresh();
+    node.stalls.wakeAll();
+    if (membership.isLeaving()) {
+      node.stop();
+    }
+  }
+
+  @Override
+  public void renewed(long sentAt) {
+    link.expectActive();
+    if (!membership.isLeaving() && membership.lease.renewed(sentAt)) {
+      node.stalls.wakeAll();
+    }
+  }
+
+  @Override
+  public void saved(long number, long stamp) {
+    through(stamp);
+    node.batches.onSaved(number, stamp);
+  }
+
+  @Override
+  public void refused(long number, Refusal reason) {
+    link.expectActive();
+    node.batches.onRefused(number, reason, membership.isWelcomed());
+  }
+
+  @Override
+  public void grant(long lock, Mode mode, long token) {
+    link.expectActive();
+    node.locks.onGrant(lock, mode, token);
+    if (mode == Mode.WRITE) {
+      node.hotLocks.onWriteGrant(lock);
+    }
+  }
+
+  @Override
+  public void recall(long lock, Mode keep) {
+    link.expectActive();
+    node.locks.onRecall(lock, keep);
+  }
+
+  @Override
+  public void lent(long lock) {
+    link.expectActive();
+    node.locks.onLent(lock);
+  }
+
+  @Override
+  public void copy(long object, long stamp, int type, Input body) {
+    shown(stamp);
+    node.copies.onCopy(object, stamp, type, body);
+    node.batches.onRefreshed(object);
+  }
+
+  @Override
+  public void unchanged(long object, long stamp) {
+    shown(stamp);
+    node.copies.onUnchanged(object, stamp);
+    node.batches.onRefreshed(object);
+  }
+
+  @Override
+  public void patch(long object, long fromStamp, Input changes) {
+    link.expectActive();
+    shown(node.copies.onPatch(object, fromStamp, changes));
+    node.batches.onRefreshed(object);
+  }
+
+  @Override
+  public void invalidate(long object) {
+    link.expectActive();
+    node.recent.outdating(node.cache.peek(object));
+    node.copies.onInvalidate(object);
+    node.changes.advance();
+  }
+
+  @Override
+  public void page(long request, long entries, long[] buckets, boolean more) {
+    link.expectActive();
+    node.scans.onPage(request, entries, buckets, more);
+  }
+
+  @Override
+  public void probe(long lock, long ticket) {
+    link.expectActive();
+    node.locks.onProbe(lock, ticket);
+  }
+
+  @Override
+  public void busy(long lock, int number) {
+    link.expectActive();
+    node.locks.onBusy(lock, number);
+  }
+
+  @Override
+  public void momentOpened(long moment) {
+    link.expectActive();
+    node.moments.onOpened(moment);
+  }
+
+  @Override
+  public void pastCopy(long moment, long object, long stamp, int type, Input body) {
+    link.expectActive();
+    node.moments.onPastCopy(moment, object, stamp, type, body);
+  }
+
+  @Override
+  public void momentLost(long moment) {
+    link.expectActive();
+    node.moments.onLost(moment);
+    node.scans.onLost(moment);
+  }
+
+  @Override
+  public void report(int pieceIds, long gainBytes) {
+    link.expectActive();
+    node.gcReporter.onReport(pieceIds, gainBytes);
+  }
+
+  @Override
+  public void unreachable(long[] ids) {
+    link.expectActive();
+    node.gcReporter.onUnreachable(ids);
+  }
+
+  @Override
+  public void serve(long lock, long caller, long number, Input parcel) {
+    link.expectActive();
+    node.executors.onServe(lock, caller, number, parcel);
+  }
+
+  @Override
+  public void answered(long number, Input parcel) {
+    link.expectActive();
+    node.calls.onAnswered(number, parcel, membership.isWelcomed());
+  }
+
+  @Override
+  public void answersForgotten() {
+    link.expectActive();
+    node.calls.onAnswersForgotten();
+  }
+
+  @Override
+  public void inspect(long ticket, boolean threads) {
+    link.expectActive();
+    node.occupants.onQuestion(new Occupants.Question(ticket, threads));
+  }
+
+  private void unfollowAll() {
+    node.recent.outdatingAll();
+    node.copies.unfollowAll();
+    node.changes.advance();
+  }
+
+  private void shown(long stamp) {
+    link.expectActive();
+    membership.onStamp(stamp);
+  }
+}

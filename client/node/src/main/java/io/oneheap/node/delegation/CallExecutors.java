@@ -1,0 +1,224 @@
+package io.oneheap.node.delegation;
+
+import io.oneheap.node.cache.Cache;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.locks.Locks;
+import io.oneheap.node.sections.Sections;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Lock;
+import io.oneheap.node.state.Ticks;
+import io.oneheap.node.strand.SectionChecks;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Mode;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locks on which delegated calls have lately flowed here, and the threads that serve them. It
+ * decides when a lock had better go to its caller: when it is cold, or has no other caller.
+ */
+public final class CallExecutors {
+  /** A lock with no delegated call for this long is not contended. */
+  private static final long WARM_NANOS = 2_000_000_000;
+
+  /** A node that has made this many calls in a row, over this long, is the only caller. */
+  private static final int SOLE_CALLS = 8;
+
+  private static final long SOLE_NANOS = 4 * Ticks.NANOS;
+
+  /** A lock's recent calls, whether they were served here or ran in place. */
+  private static final class Flow {
+    long lastCaller;
+    long lastNanos;
+    int streakCalls;
+    long streakSinceNanos;
+    @Nullable CallExecutor executor;
+
+    boolean isBeingServed() {
+      return executor != null && !executor.isIdle();
+    }
+  }
+
+  private final Membership membership;
+  private final Cache cache;
+  private final Locks locks;
+  private final Supplier<CallExecutor> newExecutor;
+  final LongSupplier clock;
+
+  /** By lock, least recently called first. */
+  private final Long2ObjectLinkedOpenHashMap<Flow> flows = new Long2ObjectLinkedOpenHashMap<>();
+
+  private final ArrayDeque<CallExecutor> due = new ArrayDeque<>();
+  private final ArrayDeque<CallExecutor> ready = new ArrayDeque<>();
+  private final ArrayDeque<Strand> idleWorkers = new ArrayDeque<>();
+  private boolean workerAtHand;
+  private long served;
+
+  /** As of the last tick, which is exact enough and spares each call the clock. */
+  private long nowNanos;
+
+  public CallExecutors(
+      Membership membership,
+      SectionChecks checks,
+      Cache cache,
+      Locks locks,
+      Sections sections,
+      RunBatches runs,
+      LongSupplier clock) {
+    this.membership = membership;
+    this.cache = cache;
+    this.locks = locks;
+    this.newExecutor = () -> new CallExecutor(membership, checks, sections, runs, this);
+    this.clock = clock;
+    this.nowNanos = clock.getAsLong();
+  }
+
+  public long served() {
+    return served;
+  }
+
+  void served(int calls) {
+    served += calls;
+  }
+
+  /** Returns whether a local thread had better take the lock than send its call. */
+  boolean runsHere(Handle lock) {
+    Lock grant = lock.lock;
+    if (grant == null || grant.granted != Mode.WRITE || grant.isRecalled()) {
+      return false;
+    }
+    Flow flow = flowOf(lock.id());
+    if (flow.isBeingServed()) {
+      return false;
+    }
+    note(flow, membership.id());
+    return true;
+  }
+
+  /** The lock is on its way to a thread whose call was declined, and will not arrive cold. */
+  void expect(Handle lock) {
+    note(flowOf(lock.id()), membership.id());
+  }
+
+  public void onServe(long id, long caller, long number, Input parcel) {
+    Handle lock = cache.handle(id);
+    boolean cold = !isWarm(id) && (lock.lock == null || !lock.lock.isInUse());
+    Flow flow = flowOf(id);
+    note(flow, caller);
+    if (cold || (flow.streakCalls > SOLE_CALLS && nowNanos - flow.streakSinceNanos > SOLE_NANOS)) {
+      if (caller != membership.id()) {
+        locks.letGo(lock); // That saves a recall.
+      }
+      decline(caller, number);
+      return;
+    }
+    if (flow.executor == null) {
+      flow.executor = newExecutor.get();
+    }
+    flow.executor.add(lock, new Run.Call(caller, number, Parcels.read(parcel, cache), nowNanos));
+  }
+
+  /** Returns whether calls flow on a lock, which should then stay here. */
+  public boolean isWarm(long lock) {
+    return flows.containsKey(lock);
+  }
+
+  void decline(long caller, long number) {
+    membership.link.send(stripe -> stripe.decline(caller, number));
+  }
+
+  /** Takes back the run that a worker has ended, if any, and gives it the next. */
+  public @Nullable Run nextRun(Strand worker, @Nullable Run ended) {
+    idleWorkers.remove(worker);
+    if (ended != null && !ended.takenBack) {
+      ended.takenBack = true;
+      workerAtHand = true;
+      ended.executor.takeBack(ended);
+      workerAtHand = false;
+    }
+    for (CallExecutor executor; (executor = ready.poll()) != null; ) {
+      executor.isReady = false;
+      Run run = executor.lendTo(worker, nowNanos);
+      if (run != null) {
+        return run;
+      }
+    }
+    idleWorkers.push(worker);
+    return null;
+  }
+
+  /** The executor has its lock and some calls, and needs a worker. */
+  void ready(CallExecutor executor) {
+    if (!executor.isReady) {
+      executor.isReady = true;
+      ready.add(executor);
+      if (!workerAtHand && !idleWorkers.isEmpty()) {
+        idleWorkers.pop().wake();
+      }
+    }
+  }
+
+  /**
+   * The executor's strand was woken. A wake-up must not call into the core, so it is served later.
+   */
+  void due(CallExecutor executor) {
+    if (!executor.isDue) {
+      executor.isDue = true;
+      due.add(executor);
+    }
+  }
+
+  public boolean hasDue() {
+    return !due.isEmpty();
+  }
+
+  public void advanceDue() {
+    for (CallExecutor executor; (executor = due.poll()) != null; ) {
+      executor.isDue = false;
+      executor.advance();
+    }
+  }
+
+  public void forgetQueues() {
+    for (Flow flow : flows.values()) {
+      if (flow.executor != null) {
+        flow.executor.forgetQueue();
+      }
+    }
+  }
+
+  public void tick() {
+    nowNanos = clock.getAsLong();
+    while (!flows.isEmpty() && nowNanos - flows.get(flows.firstLongKey()).lastNanos > WARM_NANOS) {
+      long oldest = flows.firstLongKey();
+      if (flows.get(oldest).isBeingServed()) {
+        flowOf(oldest);
+      } else {
+        flows.removeFirst();
+      }
+    }
+  }
+
+  private Flow flowOf(long lock) {
+    Flow flow = flows.getAndMoveToLast(lock);
+    if (flow == null) {
+      flow = new Flow();
+      flows.put(lock, flow);
+    }
+    flow.lastNanos = nowNanos;
+    return flow;
+  }
+
+  private void note(Flow flow, long caller) {
+    if (caller != flow.lastCaller) {
+      flow.lastCaller = caller;
+      flow.streakCalls = 0;
+      flow.streakSinceNanos = nowNanos;
+    }
+    flow.streakCalls++;
+  }
+}

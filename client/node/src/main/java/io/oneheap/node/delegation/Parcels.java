@@ -1,0 +1,50 @@
+package io.oneheap.node.delegation;
+
+import io.oneheap.node.cache.Cache;
+import io.oneheap.node.state.Creation;
+import io.oneheap.node.state.Handle;
+import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Values;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** A call's arguments or its answer, as slot values and as bytes. See {@link Answers}. */
+final class Parcels {
+  static final @Nullable Object[] DECLINED = {};
+
+  private Parcels() {}
+
+  /** Writes to an empty output, and returns whether the values fit a parcel. */
+  static boolean write(Output out, @Nullable Object[] values) {
+    for (Object value : values) {
+      Values.write(out, value);
+    }
+    return out.size() <= Answers.PARCEL_BYTES;
+  }
+
+  /** Each reference becomes a handle at once, so that the node reports it from here on. */
+  static @Nullable Object[] read(Input parcel, Cache cache) {
+    List<@Nullable Object> values = new ArrayList<>(4);
+    while (parcel.hasRemaining()) {
+      values.add(Values.read(parcel, cache.handles::refer));
+    }
+    return values.toArray();
+  }
+
+  /** Returns those objects among the values that the stripe may not have yet. */
+  static List<Handle> unsavedIn(@Nullable Object[] values) {
+    List<Handle> unsaved = new ArrayList<>(0);
+    for (Object value : values) {
+      if (value instanceof Composite composite) {
+        unsaved.addAll(unsavedIn(composite.parts().toArray()));
+      } else if (value instanceof Handle handle && handle.creation != Creation.SAVED) {
+        unsaved.add(handle);
+      }
+    }
+    return unsaved;
+  }
+}

@@ -1,0 +1,72 @@
+package io.oneheap.node.garbage;
+
+import io.oneheap.node.cache.LocalCollector;
+import io.oneheap.node.cache.WeakHandle;
+import io.oneheap.node.state.Handle;
+import java.lang.ref.ReferenceQueue;
+import java.time.Duration;
+
+/** Runs the JVM's collector when the gain is worth the cost, since a quiet JVM may never do so. */
+public final class JvmCollector implements LocalCollector {
+  /** A run must promise the stripe at least this share of what the JVM's own heap holds. */
+  private static final int HEAP_SHARE = 64;
+
+  /** Collecting more than this takes so long that only a full store is worth it. */
+  private static final long LARGE_HEAP_BYTES = 512L << 20;
+
+  /** Runs take at most this share of the time, if they stop the program and if they do not. */
+  private static final int PAUSED_SHARE = 100;
+
+  private static final int CONCURRENT_SHARE = 5;
+
+  /** With less to gain, it still runs this often. */
+  private static final long PATIENCE_NANOS = Duration.ofHours(1).toNanos();
+
+  /** A shared array lets go of its handle only after one run, and the handle goes in the next. */
+  private static final int FOLLOW_UPS = 2;
+
+  private final ConcurrentCycles cycles = new ConcurrentCycles();
+  private int runsWanted;
+  private volatile boolean running;
+  private volatile long ranAtNanos = System.nanoTime();
+  private volatile long restNanos;
+
+  @Override
+  public WeakHandle watch(Handle handle, ReferenceQueue<Handle> queue) {
+    return new WeakHandle(handle, queue);
+  }
+
+  @Override
+  public void suggestRun(long gainBytes) {
+    Runtime jvm = Runtime.getRuntime();
+    long usedBytes = jvm.totalMemory() - jvm.freeMemory();
+    if (usedBytes > LARGE_HEAP_BYTES && gainBytes != Long.MAX_VALUE) {
+      return;
+    }
+    if (gainBytes > usedBytes / HEAP_SHARE) {
+      runsWanted = 1 + FOLLOW_UPS;
+    }
+    long waitNanos = runsWanted > 0 ? restNanos : PATIENCE_NANOS;
+    if (!running && System.nanoTime() - ranAtNanos >= waitNanos) {
+      runsWanted = Math.max(0, runsWanted - 1);
+      running = true;
+      // A concurrent collector blocks only its caller, and this caller renews the lease.
+      Thread thread = new Thread(null, this::run, "oneheap-collector", 0, false);
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  private void run() {
+    boolean concurrent = cycles.areNeeded();
+    long startNanos = System.nanoTime();
+    if (concurrent) {
+      cycles.run();
+    } else {
+      System.gc();
+    }
+    ranAtNanos = System.nanoTime();
+    restNanos = (ranAtNanos - startNanos) * (concurrent ? CONCURRENT_SHARE : PAUSED_SHARE);
+    running = false;
+  }
+}

@@ -1,0 +1,117 @@
+package io.oneheap.node.link;
+
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.ToStripe;
+import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
+
+/**
+ * The node's membership of one stripe: the id that it has there, its link and its lease. When the
+ * lease has expired, the node joins again under a new id.
+ */
+public final class Membership {
+  private static final long RENEW_NANOS = 250_000_000;
+
+  public final StripeLink link;
+  public final Lease lease;
+  public final Timeline timeline = new Timeline();
+
+  private final String name;
+  private final RandomGenerator random;
+  private long id;
+  private boolean joined;
+  private long connections;
+  private boolean welcomed;
+  private long highestStamp;
+  private long renewAtNanos;
+  private boolean leaving;
+  private boolean stopped;
+
+  public Membership(String name, StripeLink link, Lease lease, RandomGenerator random) {
+    this.name = name;
+    this.link = link;
+    this.lease = lease;
+    this.random = random;
+    this.id = random.nextLong();
+  }
+
+  public long id() {
+    return id;
+  }
+
+  /** Returns whether the stripe has ever welcomed this id. */
+  public boolean hasJoined() {
+    return joined;
+  }
+
+  /** Returns whether the stripe has answered the latest check-in. */
+  public boolean isWelcomed() {
+    return welcomed;
+  }
+
+  public boolean isLeaving() {
+    return leaving;
+  }
+
+  public boolean isStopped() {
+    return stopped;
+  }
+
+  public void tick() {
+    link.tick();
+    if (lease.nowNanos() - renewAtNanos >= 0) {
+      renew();
+    }
+  }
+
+  /** Checks in with a new active. {@code declare} tells it what the node holds and has sent. */
+  public void checkIn(long view, Consumer<ToStripe> declare) {
+    welcomed = false;
+    link.send(
+        stripe -> {
+          stripe.checkIn(new CheckIn(view, id, !joined, ++connections, highestStamp, name));
+          declare.accept(stripe);
+          stripe.checkedIn();
+        });
+    renew();
+  }
+
+  public void onWelcome(long leaseNanos) {
+    link.onWelcome();
+    joined = true;
+    welcomed = true;
+    lease.length(leaseNanos);
+  }
+
+  /** Notes a stamp that the stripe has shown this node, which the next check-in reports. */
+  public void onStamp(long stamp) {
+    highestStamp = Math.max(highestStamp, stamp);
+  }
+
+  /** Has the next check-in join as a new node. */
+  public void startAfresh() {
+    id = random.nextLong();
+    joined = false;
+    connections = 0;
+  }
+
+  /** The request goes behind the unacknowledged batches, so they still get their results. */
+  public void leave() {
+    leaving = true;
+    lease.end();
+    link.send(ToStripe::leave);
+  }
+
+  public void stop() {
+    leaving = true;
+    stopped = true;
+    lease.end();
+    link.hangUpAll();
+  }
+
+  private void renew() {
+    renewAtNanos = lease.nowNanos() + RENEW_NANOS;
+    long sentAt = lease.timeOfSending();
+    link.sendUpkeep(stripe -> stripe.renew(sentAt));
+  }
+}

@@ -1,0 +1,162 @@
+package io.oneheap.node.link;
+
+import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.message.ToStripeCodec;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.Network;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a connection to one server: dials it, pings it, and replaces it when it goes silent. */
+final class ServerConnection implements Connection.Listener {
+  private static final long PING_NANOS = 400_000_000;
+
+  /** Shorter than a lease, so that a node can replace a dead connection and keep its locks. */
+  private static final long SILENCE_NANOS = 2_000_000_000;
+
+  private static final long FIRST_RETRY_NANOS = 20_000_000;
+  private static final long LAST_RETRY_NANOS = 500_000_000;
+
+  final Address address;
+  private final StripeLink link;
+  private final Network network;
+  private final LongSupplier clock;
+  private final RandomGenerator random;
+  private @Nullable Connection connection;
+  private @Nullable ToStripeCodec out;
+  private long dialAtNanos;
+  private long retryNanos = FIRST_RETRY_NANOS;
+  private long heardAtNanos;
+  private long pingAtNanos;
+  private long lastQueuedBytes;
+
+  /** What an operator would want to know if this server is not serving the node. */
+  String state = "does not answer";
+
+  ServerConnection(
+      Address address,
+      StripeLink link,
+      Network network,
+      LongSupplier clock,
+      RandomGenerator random) {
+    this.address = address;
+    this.link = link;
+    this.network = network;
+    this.clock = clock;
+    this.random = random;
+    this.dialAtNanos = now();
+  }
+
+  void tick() {
+    long now = now();
+    if (connection == null) {
+      if (now - dialAtNanos >= 0) {
+        heardAtNanos = now;
+        connection = network.dial(address, this);
+      }
+      return;
+    }
+    long queued = connection.queuedBytes();
+    if (queued < lastQueuedBytes) { // A ping may be stuck behind a large batch that is moving.
+      heardAtNanos = now;
+    }
+    lastQueuedBytes = queued;
+    if (now - heardAtNanos > SILENCE_NANOS) {
+      state = "does not answer";
+      hangUp();
+    } else if (now - pingAtNanos >= 0) {
+      pingAtNanos = now + PING_NANOS;
+      sendUpkeep(ToStripe::ping);
+    }
+  }
+
+  void send(Consumer<ToStripe> messages) {
+    if (out != null) {
+      long before = out.bytesSent();
+      messages.accept(out);
+      link.bytesSent += out.bytesSent() - before;
+    }
+  }
+
+  void flush() {
+    link.bytesSent += flushedBytes();
+  }
+
+  /** Sends a message in a frame of its own, so that it is counted apart from the node's work. */
+  void sendUpkeep(Consumer<ToStripe> message) {
+    flush();
+    send(message);
+    link.upkeepBytesSent += flushedBytes();
+  }
+
+  /** The server has welcomed this node, so the next break deserves a quick retry. */
+  void resetBackoff() {
+    retryNanos = FIRST_RETRY_NANOS;
+  }
+
+  /** Closes the connection, ignores whatever else comes on it, and plans the next dial. */
+  void hangUp() {
+    if (connection != null) {
+      connection.close();
+      connection = null;
+      out = null;
+      lastQueuedBytes = 0;
+      dialAtNanos = now() + random.nextLong(retryNanos);
+      retryNanos = Math.min(LAST_RETRY_NANOS, retryNanos * 2);
+      link.onHungUp(this);
+    }
+  }
+
+  @Override
+  public void opened(Connection opened) {
+    if (opened == connection) {
+      byte[] greeting = Greeting.NODE.frame();
+      opened.send(greeting);
+      link.upkeepBytesSent += Connection.FRAME_HEADER_BYTES + greeting.length;
+      out = new ToStripeCodec(opened);
+      pingAtNanos = now() + PING_NANOS;
+    }
+  }
+
+  @Override
+  public void received(Connection from, byte[] frame) {
+    if (from == connection) {
+      heardAtNanos = now();
+      link.onFrame(this, frame);
+    }
+  }
+
+  @Override
+  public void closed(Connection closed) {
+    if (closed == connection) {
+      Connection.Failure failure = closed.failure();
+      if (failure != null) {
+        state = "cannot be used: " + failure.cause();
+      } else {
+        state = out == null ? "accepts no connection" : "closed the connection";
+      }
+      hangUp();
+    }
+  }
+
+  boolean isOpen() {
+    return out != null;
+  }
+
+  private long flushedBytes() {
+    if (out == null) {
+      return 0;
+    }
+    long before = out.bytesSent();
+    out.flush();
+    return out.bytesSent() - before;
+  }
+
+  private long now() {
+    return clock.getAsLong();
+  }
+}

@@ -1,0 +1,197 @@
+package io.oneheap.node.link;
+
+import static java.util.stream.Collectors.joining;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToNodeCodec;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.Network;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The one ordered connection to a stripe's active, and the quiet ones on which the node hears of a
+ * new view. What is sent while there is no active is dropped: a check-in says it all again.
+ */
+public final class StripeLink {
+  private final Network network;
+  private final LongSupplier clock;
+  private final RandomGenerator random;
+  private final List<ServerConnection> servers = new ArrayList<>();
+  private @Nullable ToNode receiver;
+  private @Nullable ServerConnection active;
+  private @Nullable ServerConnection speaking;
+  private long heap;
+  private long view;
+  private boolean unflushed;
+  private boolean expectsMore;
+
+  public long bytesSent;
+  public long upkeepBytesSent;
+  public long bytesReceived;
+
+  public StripeLink(
+      List<Address> seeds, Network network, LongSupplier clock, RandomGenerator random) {
+    this.network = network;
+    this.clock = clock;
+    this.random = random;
+    seeds.forEach(this::addServer);
+  }
+
+  public void deliverTo(ToNode messages) {
+    receiver = messages;
+  }
+
+  public boolean hasActive() {
+    return active != null;
+  }
+
+  public void send(Consumer<ToStripe> messages) {
+    if (active != null) {
+      active.send(messages);
+      unflushed = true;
+      expectsMore = false;
+    }
+  }
+
+  /** Sends a message that can wait for the next frame or tick. */
+  public void sendWithNext(Consumer<ToStripe> message) {
+    if (active != null) {
+      active.send(message);
+    }
+  }
+
+  /** Sends as many messages as the ids need. */
+  public void sendIds(long[] ids, BiConsumer<ToStripe, long[]> message) {
+    for (int from = 0; from < ids.length; from += Limits.IDS_PER_MESSAGE) {
+      long[] part =
+          Arrays.copyOfRange(ids, from, Math.min(ids.length, from + Limits.IDS_PER_MESSAGE));
+      send(stripe -> message.accept(stripe, part));
+    }
+  }
+
+  public void sendUpkeep(Consumer<ToStripe> message) {
+    if (active != null) {
+      active.sendUpkeep(message);
+    }
+  }
+
+  public boolean isUnflushed() {
+    return unflushed;
+  }
+
+  /** Says that the last message had better leave with some that are about to follow. */
+  public void expectMore() {
+    expectsMore = true;
+  }
+
+  public boolean expectsMore() {
+    return expectsMore;
+  }
+
+  public void flush() {
+    unflushed = false;
+    if (active != null) {
+      active.flush();
+    }
+  }
+
+  void tick() {
+    servers.forEach(ServerConnection::tick);
+  }
+
+  void hangUpAll() {
+    servers.forEach(ServerConnection::hangUp);
+  }
+
+  /** Says what is known of each server, for an error message. */
+  public String describe() {
+    return servers.stream()
+        .map(server -> server.address + " " + server.state)
+        .collect(joining("; "));
+  }
+
+  void onFrame(ServerConnection server, byte[] frame) {
+    bytesReceived += Connection.FRAME_HEADER_BYTES + frame.length;
+    speaking = server;
+    try {
+      for (Input in = new Input(frame); in.hasRemaining() && server.isOpen(); ) {
+        ToNodeCodec.read(in, Objects.requireNonNull(receiver));
+      }
+    } catch (MalformedException e) {
+      hangUp("does not speak OneHeap's protocol (" + e.getMessage() + ")");
+    }
+  }
+
+  /** Guards every message that only the active may send. */
+  public void expectActive() {
+    if (speaking != active) {
+      throw new MalformedException("it spoke as the active before any check-in");
+    }
+  }
+
+  /** Returns whether the speaker is now the active, with which the node must check in. */
+  public boolean onRole(Role role) {
+    ServerConnection server = Objects.requireNonNull(speaking);
+    if (heap != 0 && role.heap() != 0 && role.heap() != heap) {
+      server.state = "holds another heap than this node joined, so the node must be restarted";
+      return false;
+    }
+    // Seeds that name the whole stripe are kept as they are: they may be the only route to it.
+    for (int i = 0; i < role.servers().size() && servers.size() < role.servers().size(); i++) {
+      if (i != role.self()) {
+        addServer(role.servers().get(i));
+      }
+    }
+    server.state = role.active() ? "is active but has no mirror or cannot save" : "is not active";
+    if (!role.active() || role.view() < view || (active != null && role.view() == view)) {
+      return false;
+    }
+    if (active != null) {
+      active.hangUp();
+    }
+    if (!server.isOpen()) { // A connection checks in once at most.
+      return false;
+    }
+    active = server;
+    heap = role.heap();
+    view = role.view();
+    return true;
+  }
+
+  void onWelcome() {
+    Objects.requireNonNull(speaking).resetBackoff();
+  }
+
+  /** Closes the connection that is being read. */
+  public void hangUp(String state) {
+    ServerConnection server = Objects.requireNonNull(speaking);
+    server.state = state;
+    server.hangUp();
+  }
+
+  void onHungUp(ServerConnection server) {
+    if (server == active) {
+      active = null;
+    }
+  }
+
+  private void addServer(Address address) {
+    if (servers.stream().noneMatch(server -> server.address.equals(address))) {
+      servers.add(new ServerConnection(address, this, network, clock, random));
+    }
+  }
+}

@@ -1,0 +1,82 @@
+package io.oneheap.node.link;
+
+/**
+ * How far the stripe's stream has come, and which followed objects changed on the way. A moment
+ * that has shown none of those is as good as a new one, so it can move on to the latest stamp.
+ */
+public final class Timeline {
+  /** The saved changes that a reader has already seen, as unsaved batches. */
+  public interface Inherited {
+    boolean has(long id, long stamp);
+  }
+
+  private static final int KEPT_CHANGES = 1 << 12;
+  private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
+
+  private volatile long through;
+
+  // The latest changes. A place is twice the change's stamp or, if that is unknown, odd.
+  private final long[] ids = new long[KEPT_CHANGES];
+  private final long[] places = new long[KEPT_CHANGES];
+  private int next;
+
+  /** Changes up to this place may be missing. */
+  private long forgottenPlace;
+
+  /** Returns one of 64 bits, so that a set of objects fits in a number, though roughly. */
+  public static long bitOf(long id) {
+    return 1L << ((id * GOLDEN_RATIO) >>> 58);
+  }
+
+  /** Returns a stamp up to which no followed copy lacks a change. Any thread may call this. */
+  public long through() {
+    return through;
+  }
+
+  public void advance(long stamp) {
+    if (stamp > through) {
+      through = stamp;
+    }
+  }
+
+  /** Notes that an object changed, or stopped being followed, some time after {@link #through}. */
+  public void invalidated(long id) {
+    add(id, 2 * through + 1);
+  }
+
+  /** Notes that this node's own batch, whose stamp is {@link #through}, changed an object. */
+  public void saved(long id) {
+    add(id, 2 * through);
+  }
+
+  /** Notes that any object may change unheard. */
+  public void unfollowed() {
+    forgottenPlace = 2 * through + 1;
+  }
+
+  /** Returns whether the objects of these bits are as they were, but for inherited changes. */
+  public boolean isUnchangedSince(long stamp, long bits, Inherited inherited) {
+    if (bits == 0 || stamp == through) {
+      return true;
+    } else if (forgottenPlace > 2 * stamp) {
+      return false;
+    }
+    for (int back = 1; back <= KEPT_CHANGES; back++) {
+      int at = (next - back) & (KEPT_CHANGES - 1);
+      if (places[at] <= 2 * stamp) {
+        break;
+      } else if ((bitOf(ids[at]) & bits) != 0
+          && !(places[at] % 2 == 0 && inherited.has(ids[at], places[at] / 2))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void add(long id, long place) {
+    forgottenPlace = Math.max(forgottenPlace, places[next]);
+    ids[next] = id;
+    places[next] = place;
+    next = (next + 1) & (KEPT_CHANGES - 1);
+  }
+}

@@ -1,0 +1,337 @@
+package io.oneheap.node.locks;
+
+import io.oneheap.node.cache.Cache;
+import io.oneheap.node.cache.Wants;
+import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Creation;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Horizon;
+import io.oneheap.node.state.Lock;
+import io.oneheap.node.state.Waiter;
+import io.oneheap.node.strand.ChangeClock;
+import io.oneheap.node.strand.Dependents;
+import io.oneheap.node.strand.Hold;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.message.ToStripe;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.function.LongPredicate;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * This node's grants. A grant is kept after use until it is recalled or evicted, and threads hand
+ * the lock on among themselves without waiting for one another's batches to be saved.
+ */
+public final class Locks {
+  private final Set<Lock> all = new LinkedHashSet<>();
+  private final Occupants occupants;
+  private final Dependents dependents;
+  private final ChangeClock changes;
+  private final StripeLink link;
+  private final Cache cache;
+  private final LongSupplier clock;
+  private final LongPredicate servesCalls;
+  private long writeAcquisitions;
+  private long writeGrants;
+  private int lastProbe;
+
+  /** {@code servesCalls} says whether delegated calls on a lock flow here, so it should stay. */
+  public Locks(
+      StripeLink link,
+      Cache cache,
+      Occupants occupants,
+      Dependents dependents,
+      ChangeClock changes,
+      LongSupplier clock,
+      LongPredicate servesCalls) {
+    this.link = link;
+    this.cache = cache;
+    this.clock = clock;
+    this.occupants = occupants;
+    this.dependents = dependents;
+    this.changes = changes;
+    this.servesCalls = servesCalls;
+  }
+
+  public long writeAcquisitions() {
+    return writeAcquisitions;
+  }
+
+  public long writeGrants() {
+    return writeGrants;
+  }
+
+  /** Takes the lock, or queues the strand. The caller has checked the lease. */
+  public boolean enter(Strand strand, Handle handle, Mode mode) {
+    Lock lock = lockOf(handle);
+    occupants.add(strand);
+    boolean entered = lock.mayEnter(strand.waiter, mode);
+    if (entered) {
+      if (mode == Mode.WRITE && strand.waiter.queuedFor == Mode.NONE) {
+        Affinity.reused(handle);
+      }
+      lock.enter(strand.waiter, mode);
+      strand.waiter.endProbe();
+      strand.holds.add(hold(strand, lock, mode));
+      if (lock.dependencies.newestUnsettled() != null) {
+        strand.dependencies = strand.dependencies.plus(lock.dependencies);
+        dependents.addHeir(strand);
+      }
+      writeAcquisitions += mode == Mode.WRITE ? 1 : 0;
+    } else {
+      occupants.waits(strand, handle);
+      lock.enqueue(strand.waiter, mode);
+      strand.waiter.roused = lock.isAboutToServe(strand.waiter);
+      strand.waiter.standsBy = strand.waiter.roused;
+    }
+    advance(lock);
+    if (strand.waiter.probes && strand.waiter.probeNumber == 0 && lock.requested != Mode.NONE) {
+      lastProbe = lastProbe % Integer.MAX_VALUE + 1;
+      strand.waiter.probeNumber = lastProbe;
+      link.send(stripe -> stripe.probe(handle.id(), lastProbe));
+    }
+    return entered;
+  }
+
+  private Hold hold(Strand strand, Lock lock, Mode mode) {
+    if (strand.holds.count() == 0) {
+      strand.reads.begin(changes);
+    }
+    strand.drafts.forgetLast(); // Its next write must start from what this lock shows it.
+    Hold hold = new Hold(lock, mode, occupants.tickedAtNanos);
+    hold.writesBefore = strand.writes().count();
+    if (mode == Mode.WRITE) {
+      long handedOnAt = Math.max(lock.handedOnAt, lock.dependencies.settledAt());
+      hold.horizon = new Horizon(handedOnAt, lock.dependencies, null);
+    }
+    return hold;
+  }
+
+  public boolean isFreeFor(Strand strand, Handle handle, Mode mode) {
+    return handle.lock != null && handle.lock.mayEnter(strand.waiter, mode);
+  }
+
+  public boolean isUsedAgainst(Strand strand, Handle handle, Mode mode) {
+    return strand.waiter.heardBusy
+        || (handle.lock != null && handle.lock.isUsedAgainst(strand.waiter, mode));
+  }
+
+  public void exit(Strand strand, Hold hold) {
+    strand.holds.remove(hold);
+    if (strand.holds.count() == 0) {
+      strand.reads.end();
+      dependents.removeHeir(strand);
+    }
+    hold.lock.exit();
+    PartlySaved.left(link, hold);
+    if (hold.mode == Mode.WRITE) {
+      handOn(strand, hold);
+    }
+    advance(hold.lock);
+    hold.lock.wakeAhead();
+    if (hold.lock.isInMidTurn()) {
+      // Sent now, the batch would start a save that the turn's last one must then wait behind.
+      link.expectMore();
+    }
+  }
+
+  /** Lets readers in, on every node, while the strand keeps writers out. */
+  public void downgrade(Strand strand, Hold hold) {
+    strand.holds.downgrade(hold);
+    hold.lock.downgrade();
+    handOn(strand, hold);
+    advance(hold.lock);
+  }
+
+  private void handOn(Strand strand, Hold hold) {
+    // These include all that the lock had, and batches published under inner locks too.
+    hold.lock.dependencies = strand.dependencies;
+    hold.lock.handedOnAt = changes.now();
+  }
+
+  public void stopWaiting(Strand strand, Handle handle) {
+    strand.waiter.endProbe();
+    Lock lock = handle.lock;
+    if (lock != null) {
+      lock.dequeue(strand.waiter);
+      if (lock.requested == Mode.WRITE && !lock.isAwaitedForWriting()) {
+        // Left in the stripe's queue, the request would hold up readers on every node.
+        lock.requested = Mode.NONE;
+        link.send(stripe -> stripe.withdraw(handle.id()));
+      }
+      advance(lock);
+    }
+  }
+
+  /** Asks for a grant that no thread waits for yet. */
+  public void request(Handle handle, Mode mode) {
+    request(lockOf(handle), mode);
+  }
+
+  public void onGrant(long id, Mode mode, long token) {
+    Lock lock = lockOf(cache.handle(id));
+    lock.grant(mode, token, clock.getAsLong());
+    lock.handedOnAt = changes.now();
+    writeGrants += mode == Mode.WRITE ? 1 : 0;
+    lock.wakeAhead();
+    advance(lock);
+  }
+
+  public void onRecall(long id, Mode keep) {
+    Lock lock = find(id);
+    if (lock != null) { // Otherwise the recall crossed a return.
+      lock.recall(keep, clock.getAsLong());
+      advance(lock);
+    }
+  }
+
+  public void onLent(long id) {
+    Lock lock = find(id);
+    if (lock != null) {
+      lock.passesOn = true;
+    }
+  }
+
+  /** The recall came first, so a grant that is still here is being used. */
+  public void onProbe(long id, long ticket) {
+    Lock lock = find(id);
+    if (lock != null && lock.isRecalled()) {
+      link.send(stripe -> stripe.busy(id, ticket));
+    }
+  }
+
+  public void onBusy(long id, int number) {
+    Lock lock = find(id);
+    for (Waiter waiter : lock == null ? List.<Waiter>of() : lock.waiters()) {
+      if (waiter.probeNumber != 0 && waiter.probeNumber <= number) {
+        waiter.heardBusy = true;
+        waiter.wake();
+      }
+    }
+  }
+
+  /** Returns an idle grant so that its handle can be evicted; false if the lock is in use. */
+  public boolean letGo(Handle handle) {
+    Lock lock = handle.lock;
+    if (lock != null && !lock.isInUse()) {
+      giveBack(lock, Mode.NONE);
+      advance(lock);
+    }
+    return handle.lock == null;
+  }
+
+  /** Declares every grant, idle ones too: the stripe takes back the rest. */
+  public void claimAll(ToStripe stripe) {
+    for (Lock lock : all) {
+      if (lock.granted != Mode.NONE) {
+        stripe.claim(lock.handle.id(), lock.granted, lock.token);
+      }
+    }
+    occupants.forEachHold(hold -> PartlySaved.tell(stripe, hold));
+  }
+
+  /** Asks again for what threads wait for, since requests and recalls die with their connection. */
+  public void requestAgain() {
+    for (Lock lock : all.stream().filter(Lock::isInUse).toList()) {
+      lock.requested = Mode.NONE;
+      lock.recall(Mode.WRITE, clock.getAsLong());
+      advance(lock);
+    }
+  }
+
+  /**
+   * Forgets every grant, apart from those of objects that no other node knows of. Threads that were
+   * inside still keep other local threads out.
+   */
+  public void onExpired() {
+    for (Lock lock : List.copyOf(all)) {
+      if (lock.handle.creation != Creation.PRIVATE) {
+        lock.reduce(Mode.NONE);
+        lock.requested = Mode.NONE;
+        advance(lock);
+      }
+    }
+  }
+
+  private @Nullable Lock find(long id) {
+    Handle handle = cache.peek(id);
+    return handle == null ? null : handle.lock;
+  }
+
+  private Lock lockOf(Handle handle) {
+    Lock lock = handle.lock;
+    if (lock == null) {
+      lock = new Lock(handle);
+      handle.lock = lock;
+      all.add(lock);
+      if (handle.creation == Creation.PRIVATE) {
+        // Nobody else can want it yet, and the claim goes ahead of any batch that reveals the id.
+        lock.grant(Mode.WRITE, 0, clock.getAsLong());
+        lock.handedOnAt = changes.now();
+        link.send(stripe -> stripe.claim(handle.id(), Mode.WRITE, 0));
+      }
+    }
+    return lock;
+  }
+
+  /** Does whatever the lock's state now calls for. Every change ends here. */
+  private void advance(Lock lock) {
+    lock.handle.disturb();
+    Mode keep = lock.isRecalled() ? lock.dueBack(clock.getAsLong()) : null;
+    if (keep != null) {
+      answerRecall(lock, keep);
+    } else if (lock.isSpent() && !servesCalls.test(lock.handle.id())) {
+      giveBack(lock, Mode.NONE);
+    }
+    lock.wakeBlockedProbers();
+    Waiter next = lock.next();
+    if (next != null && lock.mayEnter(next, next.queuedFor)) {
+      next.wake();
+    } else if (next != null) {
+      request(lock, next.queuedFor);
+    } else if (lock.granted == Mode.NONE && !lock.isInUse()) {
+      all.remove(lock);
+      lock.handle.lock = null;
+    }
+  }
+
+  private void request(Lock lock, Mode mode) {
+    if (!lock.granted.covers(mode) && !lock.requested.covers(mode)) {
+      lock.requested = mode;
+      for (Waiter waiter : lock.waiters()) {
+        if (waiter.probes) { // A probe belongs to a request, so each of these must send a new one.
+          waiter.probeNumber = 0;
+          waiter.wake();
+        }
+      }
+      List<Handle> likely = Wants.underLock(lock.handle);
+      // With no sign that another node had the lock since it left, it may have come to stay.
+      lock.passesOn = Affinity.isPassing(lock.handle) && Wants.anyOutdated(likely);
+      link.send(stripe -> stripe.acquire(lock.handle.id(), mode, Wants.of(likely)));
+    }
+  }
+
+  /** A lock that belongs here is only lent, so that it is back before a thread needs it. */
+  private void answerRecall(Lock lock, Mode keep) {
+    Handle handle = lock.handle;
+    if (lock.granted == Mode.WRITE) {
+      if (keep == Mode.NONE && !lock.isInUse() && Affinity.isAtHome(handle)) {
+        link.send(stripe -> stripe.lend(handle.id(), Wants.of(Wants.underLock(handle))));
+      }
+      Affinity.recalled(handle);
+    }
+    giveBack(lock, keep);
+  }
+
+  /** The return is sent behind the lock's unacknowledged batches, which saves a round trip. */
+  private void giveBack(Lock lock, Mode keep) {
+    Batch newest = lock.dependencies.newestUnsettled();
+    long afterBatch = newest == null ? 0 : newest.number;
+    link.send(stripe -> stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch));
+    lock.reduce(keep);
+  }
+}

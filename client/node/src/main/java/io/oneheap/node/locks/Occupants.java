@@ -1,0 +1,119 @@
+package io.oneheap.node.locks;
+
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Hold;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.NodeReport.Use;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Knows which strands hold or await a lock, for operators who ask. A strand leaves the list only on
+ * a tick, and holds are dated by the tick, so taking a free lock costs one test and no clock.
+ */
+public final class Occupants {
+  private static final int MAX_QUESTIONS = 64;
+
+  /** An operator's question, and whether it is about threads too. */
+  public record Question(long ticket, boolean threads) {}
+
+  /** What a strand held and awaited at one instant. An executor between runs has no thread. */
+  public record Sighting(@Nullable Thread thread, List<Use> uses) {}
+
+  private final List<Strand> strands = new ArrayList<>();
+  private final ArrayDeque<Question> questions = new ArrayDeque<>();
+  private final LongSupplier clock;
+  private @Nullable Strand inspector;
+
+  long tickedAtNanos;
+
+  public Occupants(LongSupplier clock) {
+    this.clock = clock;
+    this.tickedAtNanos = clock.getAsLong();
+  }
+
+  /** Returns a view of those strands, and of some that have just left their locks. */
+  public List<Strand> strands() {
+    return Collections.unmodifiableList(strands);
+  }
+
+  void add(Strand strand) {
+    if (!strand.holds.isListed) {
+      strand.holds.isListed = true;
+      strands.add(strand);
+    }
+  }
+
+  /** Call this before the strand is queued. */
+  void waits(Strand strand, Handle lock) {
+    if (strand.waiter.queuedFor == Mode.NONE) {
+      strand.waiter.awaited = lock;
+      strand.waiter.awaitedSinceNanos = clock.getAsLong();
+    }
+  }
+
+  public void tick() {
+    tickedAtNanos = clock.getAsLong();
+    strands.removeIf(Occupants::leaves);
+  }
+
+  private static boolean leaves(Strand strand) {
+    if (strand.waiter.queuedFor == Mode.NONE) {
+      strand.waiter.awaited = null; // It would keep the object from being collected.
+      strand.holds.isListed = strand.holds.count() > 0;
+    }
+    return !strand.holds.isListed;
+  }
+
+  public void onQuestion(Question question) {
+    if (inspector != null && questions.size() < MAX_QUESTIONS) {
+      questions.add(question);
+      inspector.wake();
+    }
+  }
+
+  /** Returns the next question, or null; the strand is woken when one comes. */
+  public @Nullable Question nextQuestion(Strand strand) {
+    inspector = strand;
+    return questions.poll();
+  }
+
+  void forEachHold(Consumer<Hold> action) {
+    strands.forEach(strand -> strand.holds.all().forEach(action));
+  }
+
+  public List<Sighting> sightings() {
+    long nowNanos = clock.getAsLong();
+    List<Sighting> sightings = new ArrayList<>();
+    for (Strand strand : strands) {
+      List<Use> uses = new ArrayList<>();
+      for (Hold hold : strand.holds.all()) {
+        uses.add(use(hold.lock.handle, hold.mode, true, nowNanos - hold.sinceNanos));
+      }
+      if (strand.waiter.awaited != null && strand.waiter.queuedFor != Mode.NONE) {
+        uses.add(
+            use(
+                strand.waiter.awaited,
+                strand.waiter.queuedFor,
+                false,
+                nowNanos - strand.waiter.awaitedSinceNanos));
+      }
+      if (!uses.isEmpty()) {
+        sightings.add(new Sighting(strand.thread, uses));
+      }
+    }
+    return sightings;
+  }
+
+  private static Use use(Handle lock, Mode mode, boolean held, long ageNanos) {
+    // A named lock has no object, and its handle keeps the name instead.
+    return new Use(
+        lock.id(), mode, held, ageNanos, lock.instance() instanceof String name ? name : null);
+  }
+}

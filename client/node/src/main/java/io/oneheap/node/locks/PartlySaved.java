@@ -1,0 +1,86 @@
+package io.oneheap.node.locks;
+
+import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Hold;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.message.ToStripe;
+import java.lang.StackWalker.StackFrame;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Tells the stripe of sections that have published part of their work under an inner lock. If the
+ * node dies in one, the heap keeps that part alone, and the stripe logs where it came from.
+ */
+public final class PartlySaved {
+  private static final StackWalker STACK = StackWalker.getInstance();
+  private static final List<String> NOT_THE_PROGRAM =
+      List.of("io.oneheap.node.", "io.oneheap.runtime.", "java.", "jdk.");
+
+  private PartlySaved() {}
+
+  /**
+   * Notes the caller's place in the program, if leaving {@code inner} would be the first to publish
+   * under an outer lock. It walks the stack, so call it on the strand's thread and with no mutex.
+   */
+  public static void locate(Strand strand, Handle inner) {
+    Hold outer = outerHold(strand, inner);
+    if (outer != null && outer.splitAt == null && strand.wouldPublish(inner)) {
+      String site = STACK.walk(PartlySaved::firstOfProgram);
+      outer.splitAt = site.substring(Math.max(0, site.length() - Limits.CALL_SITE_CHARS));
+    }
+  }
+
+  /** Goes ahead of the batch that leaving {@code inner} publishes. */
+  public static void publishing(StripeLink link, Strand strand, Handle inner) {
+    Hold outer = outerHold(strand, inner);
+    if (outer != null && outer.splitAt != null && !outer.isPartlySaved) {
+      outer.isPartlySaved = true;
+      link.send(stripe -> tell(stripe, outer));
+    }
+  }
+
+  /** Follows the outer lock's release. */
+  static void left(StripeLink link, Hold hold) {
+    if (hold.isPartlySaved) {
+      link.sendWithNext(stripe -> stripe.partlySaved(hold.lock.handle.id(), ""));
+    }
+  }
+
+  /** Tells of a hold, if it is partly saved. Each check-in must do that again. */
+  static void tell(ToStripe stripe, Hold hold) {
+    if (hold.isPartlySaved && hold.splitAt != null) {
+      stripe.partlySaved(hold.lock.handle.id(), hold.splitAt);
+    }
+  }
+
+  /** Returns the first write lock that the strand took before {@code inner}. */
+  private static @Nullable Hold outerHold(Strand strand, Handle inner) {
+    List<Hold> holds = strand.holds.all();
+    for (int i = 0; i < holds.size() && holds.get(i).lock != inner.lock; i++) {
+      if (holds.get(i).mode == Mode.WRITE) {
+        return holds.get(i);
+      }
+    }
+    return null;
+  }
+
+  private static String firstOfProgram(Stream<StackFrame> frames) {
+    return frames
+        .filter(frame -> NOT_THE_PROGRAM.stream().noneMatch(frame.getClassName()::startsWith))
+        .findFirst()
+        .map(PartlySaved::describe)
+        .orElse("an unknown place");
+  }
+
+  /** Leaves out the package, because every section that publishes in parts sends this. */
+  private static String describe(StackFrame frame) {
+    int packageChars = frame.getClassName().lastIndexOf('.') + 1;
+    String whole = frame.toStackTraceElement().toString();
+    return whole.substring(whole.indexOf(frame.getClassName()) + packageChars);
+  }
+}

@@ -1,0 +1,299 @@
+package io.oneheap.node.moments;
+
+import static io.oneheap.node.strand.Viewpoint.NOT_OPEN;
+
+import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.node.cache.Cache;
+import io.oneheap.node.cache.Copies;
+import io.oneheap.node.link.Lease;
+import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.link.Timeline;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Moment;
+import io.oneheap.node.strand.SectionChecks;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.Viewpoint;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads in a moment what the lock-free path could not. A followed copy serves if it is no newer
+ * than the moment, or if the moment can move on to it. The stripe supplies any other version, so
+ * the node keeps no old ones in case they are wanted.
+ */
+public final class Moments {
+  private final StripeLink link;
+  private final Cache cache;
+  private final Copies copies;
+  private final Timeline timeline;
+  private final Lease lease;
+  private final SectionChecks checks;
+
+  /** The moments that wait for an answer, by number. */
+  private final Map<Long, Moment> asking = new LinkedHashMap<>();
+
+  private long lastNumber;
+  private long tickedAtNanos;
+
+  public Moments(
+      StripeLink link,
+      Cache cache,
+      Copies copies,
+      Timeline timeline,
+      Lease lease,
+      SectionChecks checks) {
+    this.link = link;
+    this.cache = cache;
+    this.copies = copies;
+    this.timeline = timeline;
+    this.lease = lease;
+    this.checks = checks;
+    tick();
+  }
+
+  public void tick() {
+    tickedAtNanos = lease.nowNanos();
+  }
+
+  /** Returns whether the strand's snapshot is open, after asking for its stamp if need be. */
+  public boolean openSnapshot(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    if (!view.inSnapshot) {
+      strand.restartMoment();
+      view.inSnapshot = true;
+      Moment moment = pin(strand);
+      asking.put(moment.number, moment);
+      askAgain(moment);
+    }
+    return view.stamp != NOT_OPEN;
+  }
+
+  /** Returns whether every read in the snapshot succeeded. */
+  public boolean closeSnapshot(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    Moment moment = view.inSnapshot ? view.moment : null;
+    if (moment != null) {
+      asking.remove(moment.number);
+      view.inSnapshot = false;
+      strand.restartMoment();
+    }
+    return moment != null && !moment.spoiled;
+  }
+
+  /** Returns the object beneath the strand's draft, or null after asking for it. */
+  public @Nullable Slots read(Strand strand, Handle handle) {
+    Viewpoint view = strand.viewpoint();
+    if (!view.isInMoment()) {
+      return copies.read(strand, handle);
+    }
+    Slots version = strand.fetched;
+    strand.fetched = null;
+    if (version == null) {
+      prepare(strand);
+      cache.use(handle);
+      copies.refresh(handle);
+      version = known(strand, handle);
+    }
+    if (version != null) {
+      excuseStall(strand);
+    } else if (!isTooNew(view, handle)) {
+      copies.fetchFor(strand, handle);
+    } else if (cannotAsk(pin(strand), handle)) {
+      return read(strand, handle);
+    } else {
+      fetch(pin(strand), List.of(handle));
+    }
+    return version;
+  }
+
+  /** Asks for the versions that the strand would read. */
+  public void prefetch(Strand strand, List<Handle> handles) {
+    copies.fetch(handles);
+    Viewpoint view = strand.viewpoint();
+    if (view.isInMoment() && view.isPinned) {
+      fetch(pin(strand), handles.stream().filter(handle -> isTooNew(view, handle)).toList());
+    }
+  }
+
+  /** Opens the strand's moment, or a new one if a call's has grown old. */
+  public void prepare(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    long untilNanos = strand.stall.isWaiting() ? strand.stall.sinceNanos() : tickedAtNanos;
+    if (view.stamp == NOT_OPEN) {
+      view.open(lease.nowNanos());
+    } else if (!view.keepsItsMoment()
+        && Viewpoint.isOld(untilNanos - view.openedNanos)
+        && !moveOn(strand)) {
+      strand.restartMoment();
+      view.open(lease.nowNanos());
+    }
+  }
+
+  /** Time spent waiting for the stripe does not age a moment, so a failover does not end it. */
+  void excuseStall(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    if (strand.stall.isWaiting()) {
+      view.openedNanos =
+          lease.nowNanos() - Math.max(0, strand.stall.sinceNanos() - view.openedNanos);
+    }
+  }
+
+  /** Moves the strand's moment to the latest stamp, unless it has shown what has changed since. */
+  boolean moveOn(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    view.isPinned =
+        view.isPinned || !timeline.isUnchangedSince(view.stamp, view.shown, strand.inherited);
+    if (!view.isPinned) {
+      view.open(lease.nowNanos());
+    }
+    return !view.isPinned;
+  }
+
+  /** Fixes the strand's moment at its stamp, so that the stripe can be asked about it. */
+  public Moment pin(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    view.isPinned = true;
+    if (view.moment == null) {
+      view.moment = new Moment(++lastNumber, strand, view.stamp);
+    }
+    return view.moment;
+  }
+
+  /**
+   * Ends a moment that cannot go on. It throws, unless the thread has merely met an object that is
+   * younger than the moment. Whatever told it of that object has ordered it after the creation.
+   */
+  void giveUp(Moment moment) {
+    Strand strand = moment.strand;
+    if (strand.isInSnapshot()) {
+      moment.origin.spoiled = true;
+      throw new MomentLostException();
+    }
+    strand.restartMoment();
+    if (moment.lost) {
+      throw checks.fail(strand, Moments::lost);
+    }
+  }
+
+  private static HeapException lost() {
+    return new HeapUnavailableException(
+        "The moment that this call or rendering reads is lost: the servers no longer have the"
+            + " shared objects as they were when it began. Repeat it. If this recurs, read less at"
+            + " once, or render into a buffer if the output is slow.");
+  }
+
+  /** Requests die with their connection. Moments do not, since every server has their past. */
+  public void onCheckIn() {
+    asking.values().forEach(this::askAgain);
+  }
+
+  public void onOpened(long number) {
+    Moment moment = asking.remove(number);
+    if (moment != null) {
+      moment.stamp = timeline.through();
+      moment.strand.viewpoint().open(lease.nowNanos());
+      moment.strand.wake();
+    }
+  }
+
+  public void onPastCopy(long number, long id, long stamp, int type, Input body) {
+    Moment moment = asking.get(number);
+    if (moment == null) {
+      return;
+    }
+    Handle handle = cache.handle(id);
+    if (stamp == 0 && !Ids.isBucket(id)) {
+      moment.younger.add(handle);
+    } else {
+      handle.type = type;
+      moment.keep(handle, Slots.read(body, cache.handles::refer));
+    }
+    moment.asked.remove(handle);
+    if (moment.asked.isEmpty()) {
+      asking.remove(number);
+    }
+    moment.strand.wake();
+  }
+
+  public void onLost(long number) {
+    Moment moment = asking.remove(number);
+    if (moment != null) {
+      moment.lost = true;
+      moment.strand.wake();
+    }
+  }
+
+  /** Returns the object as the strand should see it, if the node has all that this takes. */
+  public @Nullable Slots known(Strand strand, Handle handle) {
+    Viewpoint view = strand.viewpoint();
+    Slots copy = handle.goodCopy();
+    if (copy != null && (!view.isInMoment() || suits(strand, handle))) {
+      view.shown |= Timeline.bitOf(handle.id());
+      return Copies.withOverlays(strand, handle, copy);
+    }
+    Slots past = moveOn(strand) ? null : past(strand, handle);
+    return past == null
+        ? null
+        : Copies.withOverlays(strand, handle, strand.inherited.over(past, handle, view.stamp));
+  }
+
+  private boolean suits(Strand strand, Handle handle) {
+    return handle.copy == Slots.COLLECTED
+        || strand.inherited.since(handle) <= strand.viewpoint().stamp
+        || moveOn(strand);
+  }
+
+  private static @Nullable Slots past(Strand strand, Handle handle) {
+    Viewpoint view = strand.viewpoint();
+    if (handle.copy != null && handle.since <= view.stamp && view.stamp <= handle.goodThrough) {
+      return handle.copy;
+    }
+    Slots fetched = view.moment == null ? null : view.moment.versions.get(handle);
+    return fetched != null ? fetched : strand.inherited.imageOf(handle, view.stamp);
+  }
+
+  /** Returns whether fetching the latest version is sure not to help. */
+  private static boolean isTooNew(Viewpoint view, Handle handle) {
+    return view.isPinned && handle.since > view.stamp;
+  }
+
+  /** Gives up the moment if it is no use asking the stripe for this object. */
+  private boolean cannotAsk(Moment moment, Handle handle) {
+    boolean hopeless = moment.lost || moment.younger.contains(handle);
+    if (hopeless) {
+      giveUp(moment);
+    }
+    return hopeless;
+  }
+
+  private void fetch(Moment moment, List<Handle> handles) {
+    List<Handle> absent =
+        handles.stream()
+            .filter(handle -> !moment.versions.containsKey(handle) && moment.asked.add(handle))
+            .toList();
+    if (!absent.isEmpty()) {
+      asking.put(moment.number, moment);
+      send(moment, absent);
+    }
+  }
+
+  private void askAgain(Moment moment) {
+    if (moment.stamp == NOT_OPEN) {
+      link.send(stripe -> stripe.openMoment(moment.number));
+    } else {
+      send(moment, moment.asked);
+    }
+  }
+
+  private void send(Moment moment, Collection<Handle> handles) {
+    long[] ids = handles.stream().mapToLong(Handle::id).toArray();
+    link.sendIds(ids, (stripe, part) -> stripe.fetchAt(moment.number, moment.stamp, part));
+  }
+}

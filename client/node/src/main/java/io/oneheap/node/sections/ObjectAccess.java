@@ -1,0 +1,116 @@
+package io.oneheap.node.sections;
+
+import io.oneheap.HeapException;
+import io.oneheap.UnlockedWriteException;
+import io.oneheap.node.cache.Copies;
+import io.oneheap.node.commit.Batches;
+import io.oneheap.node.locks.Locks;
+import io.oneheap.node.moments.MomentLostException;
+import io.oneheap.node.moments.Moments;
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Failures;
+import io.oneheap.node.strand.Parents;
+import io.oneheap.node.strand.SectionChecks;
+import io.oneheap.node.strand.Stalls;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Refusal;
+import org.jspecify.annotations.Nullable;
+
+/** A strand's reads and writes of objects, when the lock-free path cannot serve them. */
+public final class ObjectAccess {
+  private final SectionChecks checks;
+  private final Stalls stalls;
+  private final Copies copies;
+  private final Moments moments;
+  private final Locks locks;
+  private final Batches batches;
+
+  public ObjectAccess(
+      SectionChecks checks,
+      Stalls stalls,
+      Copies copies,
+      Moments moments,
+      Locks locks,
+      Batches batches) {
+    this.checks = checks;
+    this.stalls = stalls;
+    this.copies = copies;
+    this.moments = moments;
+    this.locks = locks;
+    this.batches = batches;
+  }
+
+  /**
+   * Returns the object as the strand sees it, for a caller that uses {@code slot}, or null to wait.
+   */
+  public @Nullable Slots read(Strand strand, Handle handle, int slot) {
+    Slots base = readBeneathDraft(strand, handle, slot);
+    Edit draft = strand.drafts.get(handle);
+    return base == null || draft == null ? base : draft.over(base);
+  }
+
+  public boolean set(Strand strand, Handle handle, int slot, @Nullable Object value) {
+    Edit draft = draft(strand, handle, slot, slot + 1L);
+    if (draft != null) {
+      draft.set(slot, value);
+    }
+    return draft != null;
+  }
+
+  public boolean splice(Strand strand, Handle handle, int index, int removed, int inserted) {
+    Edit draft =
+        draft(strand, handle, Parents.ANY_SLOT, Math.max(removed, (long) index + inserted));
+    if (draft != null) {
+      draft.splice(index, removed, inserted);
+    }
+    return draft != null;
+  }
+
+  /** Withdraws a waiting call to take a lock or await a change, instead of repeating it. */
+  public void cancel(Strand strand, Handle handle) {
+    locks.stopWaiting(strand, handle);
+    copies.stopWaiting(strand, handle);
+    stalls.done(strand);
+  }
+
+  private @Nullable Slots readBeneathDraft(Strand strand, Handle handle, int slot) {
+    strand.parents.prepareToRead(handle);
+    try {
+      Slots version = checks.mayGoOn(strand) ? moments.read(strand, handle) : null;
+      if (version == Slots.COLLECTED) {
+        throw checks.fail(strand, Failures.COLLECTED);
+      }
+      if (!checks.finish(strand, version != null)) {
+        strand.fetched = null; // After a lapse it could be any age.
+      } else {
+        strand.reads.add(handle, strand.dependencies);
+      }
+      return version == null ? null : strand.parents.over(handle, version, slot);
+    } catch (HeapException | MomentLostException e) {
+      cancel(strand, handle);
+      throw e;
+    }
+  }
+
+  private @Nullable Edit draft(Strand strand, Handle handle, int slot, long slotsNeeded) {
+    if (!strand.holdsWriteLock() || strand.isInSnapshot()) {
+      throw new UnlockedWriteException(
+          strand.isInSnapshot()
+              ? "A shared object was written inside a snapshot, which only reads. Write after it ends."
+              : "A shared object was written with no shared write lock held. Put the write inside"
+                  + " `synchronized` on a shared object.");
+    }
+    if (slotsNeeded > Limits.OBJECT_SLOTS) {
+      throw checks.fail(strand, Failures.refused(Refusal.OBJECT_TOO_LARGE));
+    }
+    Slots base = readBeneathDraft(strand, handle, slot);
+    if (base == null) {
+      return null;
+    }
+    strand.writes().add();
+    return batches.draft(strand, handle, base);
+  }
+}

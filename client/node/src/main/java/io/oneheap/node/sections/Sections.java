@@ -1,0 +1,200 @@
+package io.oneheap.node.sections;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.cache.Cache;
+import io.oneheap.node.commit.Batches;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.locks.Locks;
+import io.oneheap.node.locks.PartlySaved;
+import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Dependencies;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Failures;
+import io.oneheap.node.strand.Hold;
+import io.oneheap.node.strand.SectionChecks;
+import io.oneheap.node.strand.Stalls;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.tasks.TaskOrder;
+import io.oneheap.protocol.Mode;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Takes and leaves a strand's locks. A release publishes its drafts, and waits for the result. */
+public final class Sections {
+  private final Membership membership;
+  private final SectionChecks checks;
+  private final Stalls stalls;
+  private final Cache cache;
+  private final Locks locks;
+  private final Batches batches;
+  private final TaskOrder taskOrder;
+
+  public Sections(
+      Membership membership,
+      SectionChecks checks,
+      Stalls stalls,
+      Cache cache,
+      Locks locks,
+      Batches batches,
+      TaskOrder taskOrder) {
+    this.membership = membership;
+    this.checks = checks;
+    this.stalls = stalls;
+    this.cache = cache;
+    this.locks = locks;
+    this.batches = batches;
+    this.taskOrder = taskOrder;
+  }
+
+  /** Takes a lock or queues for it. The caller has checked {@link SectionChecks#mayGoOn}. */
+  public boolean enter(Strand strand, Handle handle, Mode mode) {
+    cache.use(handle);
+    if (strand.holds.count() == 0) {
+      strand.section.nodeId = membership.id();
+    }
+    strand.restartMoment();
+    return locks.enter(strand, handle, mode);
+  }
+
+  /** Leaves a lock, even if it throws. Returns false if the call must be repeated. */
+  public boolean release(Strand strand, Handle handle, boolean mayHaveWritten) {
+    if (!strand.section.awaitingResult) {
+      Hold hold = strand.holds.require(handle);
+      if (hold.depth > 1) {
+        hold.depth--;
+        return true;
+      }
+      Mode used = mayHaveWritten ? hold.mode : Mode.READ;
+      if (used == Mode.WRITE && strand.isAtomic()) {
+        strand.holds.kept.add(handle);
+        return true;
+      }
+      // An enclosing lock's release vouches for what was read under a read lock.
+      boolean vouches = used == Mode.WRITE || strand.holds.count() == 1;
+      boolean wrote = mayHaveWritten && strand.hasWrittenUnder(hold);
+      try {
+        if (vouches
+            && !checks.finish(strand, checks.mayGoOn(strand) && publish(strand, handle, wrote))) {
+          return false;
+        }
+      } catch (HeapException e) {
+        locks.exit(strand, hold);
+        endIfLast(strand);
+        throw e;
+      }
+      locks.exit(strand, hold);
+      Batch newest = hold.lock.dependencies.newestUnsettled();
+      if (newest != null) {
+        newest.leftBehind(hold.lock);
+      }
+      if (!vouches) {
+        return true;
+      }
+    }
+    return awaitResult(strand);
+  }
+
+  /** Publishes as a release does, and keeps the write lock for reading. */
+  public boolean downgrade(Strand strand, Handle handle) {
+    if (!strand.section.awaitingResult) {
+      Hold hold = strand.holds.require(handle);
+      try {
+        boolean wrote = strand.hasWrittenUnder(hold);
+        if (!checks.finish(strand, checks.mayGoOn(strand) && publish(strand, handle, wrote))) {
+          return false;
+        }
+      } catch (HeapException e) {
+        hold.depth--;
+        throw e;
+      }
+      hold.depth--;
+      locks.downgrade(strand, hold);
+    }
+    return awaitResult(strand);
+  }
+
+  /** Ends a strand's wait for a lock, if it is queued, and its time limit. */
+  public void stopWaiting(Strand strand, Handle lock) {
+    if (strand.waiter.queuedFor != Mode.NONE) {
+      locks.stopWaiting(strand, lock);
+    }
+    stalls.done(strand);
+  }
+
+  /** Publishes and waits as a release does, but leaves no lock. */
+  public boolean saveAll(Strand strand) {
+    return (strand.section.awaitingResult
+            || checks.finish(strand, checks.mayGoOn(strand) && publish(strand, null, true)))
+        && awaitResult(strand);
+  }
+
+  private boolean publish(Strand strand, @Nullable Handle leaving, boolean wrote) {
+    boolean writes = wrote && strand.hasDrafts();
+    HeapException refusal = strand.writes().refusal();
+    if (writes && refusal != null) {
+      throw checks.fail(strand, Failures.like(refusal));
+    }
+    // A delegated call leaves no lock, and its arguments take effect like writes.
+    if ((writes || leaving == null) && !taskOrder.mayPublish(strand)) {
+      return false;
+    }
+    if (writes && !batches.isReady(strand)) {
+      return false;
+    }
+    if (writes && leaving != null) {
+      PartlySaved.publishing(membership.link, strand, leaving);
+    }
+    Supplier<HeapException> refused = writes ? batches.publish(strand) : null;
+    if (refused != null) {
+      throw checks.fail(strand, refused);
+    }
+    if (writes) {
+      taskOrder.published(strand);
+    }
+    strand.section.published = writes;
+    return true;
+  }
+
+  private boolean awaitResult(Strand strand) {
+    Batch newest = strand.dependencies.newestUnsettled();
+    if (newest != null && !membership.isStopped() && stalls.mayWait(strand)) {
+      newest.wakeWhenSettled(strand.waiter);
+      strand.section.awaitingResult = true;
+      return false;
+    }
+    if (strand.section.awaitingResult) {
+      strand.restartMoment(); // It must see what it has waited for.
+    }
+    strand.section.awaitingResult = false;
+    stalls.done(strand);
+    Supplier<HeapException> failure = strand.dependencies.failure();
+    if (newest != null) {
+      failure =
+          strand.section.published
+              ? Failures.outcomeUnknown(checks.why())
+              : Failures.unavailable(checks.why());
+    } else if (failure != null && !strand.section.published) {
+      failure = SectionChecks.dependencyFailed(failure);
+    }
+    HeapException thrown = failure == null ? null : checks.fail(strand, failure);
+    endIfLast(strand);
+    if (thrown != null) {
+      throw thrown;
+    }
+    return true;
+  }
+
+  private void endIfLast(Strand strand) {
+    if (strand.holds.count() == 0) {
+      TaskOrder.endSection(strand);
+      batches.dropDrafts(strand);
+      Batch newest = strand.dependencies.newestUnsettled();
+      if (newest != null) {
+        strand.section.owed = newest;
+      }
+      strand.dependencies = Dependencies.NONE;
+      strand.section.failure = null;
+      strand.writes().refusal(null);
+    }
+  }
+}

@@ -1,0 +1,80 @@
+package io.oneheap.node.state;
+
+import io.oneheap.HeapException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A published batch's fate, which the threads that wrote it or depend on it wait for. */
+public final class Batch {
+  /** Orders all of a node's batches. Unlike the number, it does not restart at a new join. */
+  final long order;
+
+  public final long number;
+
+  /** Stands for its strand, which sees it whatever it has read. */
+  public @Nullable Object author;
+
+  /** The ids of the locks that its thread held, for errors. */
+  public long[] locks = {};
+
+  /** What it depends on, until it is settled. */
+  public Dependencies dependencies = Dependencies.NONE;
+
+  /** When its result came, by the node's count of changes. */
+  public long settledAt;
+
+  private @Nullable List<Waiter> waiters;
+  private @Nullable Lock lock;
+  private boolean settled;
+  private @Nullable Supplier<HeapException> failure;
+
+  public Batch(long order, long number) {
+    this.order = order;
+    this.number = number;
+  }
+
+  public boolean isSettled() {
+    return settled;
+  }
+
+  /** Returns why the batch is not known to be saved, once it is settled or doomed. */
+  public @Nullable Supplier<HeapException> failure() {
+    return failure;
+  }
+
+  public void wakeWhenSettled(Waiter waiter) {
+    if (waiters == null) {
+      waiters = new ArrayList<>(1);
+    }
+    if (!waiters.contains(waiter)) {
+      waiters.add(waiter);
+    }
+  }
+
+  /** Notes a lock whose next holder would depend on this and on nothing newer. */
+  public void leftBehind(Lock left) {
+    lock = left;
+  }
+
+  /** Notes that the stripe is sure to refuse this batch, before it has said so. */
+  public void doom(Supplier<HeapException> cause) {
+    failure = cause;
+  }
+
+  public void settle(@Nullable Supplier<HeapException> cause) {
+    settled = true;
+    failure = cause;
+    dependencies = Dependencies.NONE;
+    if (lock != null && lock.dependencies.newestUnsettled() == null) {
+      lock.handedOnAt = Math.max(lock.handedOnAt, settledAt);
+      lock.dependencies = Dependencies.NONE; // An idle lock then keeps no young objects alive.
+    }
+    lock = null;
+    if (waiters != null) {
+      waiters.forEach(Waiter::wake);
+      waiters = null;
+    }
+  }
+}

@@ -1,0 +1,31 @@
+package io.oneheap.node.state;
+
+/** The part of a {@link Handle} that decides how long it stays in the node's cache. */
+public abstract class CacheFields extends CopyFields {
+  /** Its place in the table of handles, or -1 while it has none. */
+  public int place = -1;
+
+  /** Counts the drafts, unacknowledged batches and fetches that forbid eviction. */
+  public int pins;
+
+  /** What the cache counts for this; 0 while it is not in the cache. */
+  public volatile long cachedBytes;
+
+  /** Set by the cache and cleared by the next use, which is how the cache hears of one. */
+  public boolean watched;
+
+  /** How often the cache has heard of a use, less the times that this has been spared for it. */
+  public byte uses;
+
+  /** The last of this node's reports in answer to which the stripe called it unreachable. */
+  public int unreachableIn;
+
+  CacheFields(long id, Creation creation) {
+    super(id, creation);
+  }
+
+  /** Returns whether the node's cache holds this now. The answer may be slightly out of date. */
+  public boolean isCached() {
+    return cachedBytes != 0;
+  }
+}

@@ -1,0 +1,52 @@
+package io.oneheap.node.state;
+
+import io.oneheap.protocol.Premises.Scope;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Handle} that has the object's copy, and this node's unsaved changes. */
+public abstract class CopyFields extends LockFreeFields {
+  public Creation creation;
+
+  /** The last batch that carried the creation, until that batch's result is known. */
+  public @Nullable Batch carrier;
+
+  /** The version of {@link #stamp} or, until the creation is saved, the first image. */
+  public @Nullable Slots copy;
+
+  public long stamp;
+
+  /** Once the copy is no longer followed, the latest moment that it is known to suit. */
+  public long goodThrough;
+
+  /** Whether the stripe will invalidate {@link #copy} when it changes, on this connection. */
+  public boolean followed;
+
+  /** Whether the stripe has been told that a thread sleeps until the followed copy changes. */
+  public boolean awaited;
+
+  /** Whether the object has been seen to change, which makes it worth bringing with a grant. */
+  public boolean changes;
+
+  /** How much of the object a write to one slot relies on. */
+  public Scope scope = Scope.FIELDS;
+
+  public @Nullable Overlays overlays;
+
+  /** How many strands have a draft of the object. */
+  public int drafts;
+
+  CopyFields(long id, Creation creation) {
+    super(id);
+    this.creation = creation;
+  }
+
+  /** Says how much of a collection a write to one slot relies on. Call it before any write. */
+  public void scope(Scope reliedOn) {
+    scope = reliedOn;
+  }
+
+  /** Returns the copy if it is known to lack no change that this node has heard of. */
+  public @Nullable Slots goodCopy() {
+    return followed || creation != Creation.SAVED ? copy : null;
+  }
+}

@@ -1,0 +1,246 @@
+package io.oneheap.node.state;
+
+import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Premises.Base;
+import io.oneheap.protocol.Premises.Scope;
+import io.oneheap.protocol.Values;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One thread's steps on one object: first its draft, then part of a batch. It keeps the steps, not
+ * just their result, so that it can be laid over a newer version.
+ */
+public final class Edit {
+  /** Up to this many steps are searched one by one. */
+  private static final int FEW_STEPS = 8;
+
+  /** Stands for all of an object's slots. */
+  public static final int ANY_SLOT = -1;
+
+  /** What a step was based on: the version beneath the draft, and what its locks showed. */
+  public record Basis(Slots version, Horizon locks) {}
+
+  /** Looks for a change to a slot that a step's thread never saw. */
+  public interface Finder {
+    @Nullable Conflict find(int slot, Basis basis);
+  }
+
+  private final List<Step> steps = new ArrayList<>(4);
+  private int firstSinceSplice;
+  private @Nullable Int2ObjectOpenHashMap<Write> writesSinceSplice;
+
+  // The last result, and the version beneath it.
+  private Slots base;
+  private Slots result;
+
+  private final Scope scope;
+
+  /** What the thread's locks show it, for the steps that follow. */
+  private Horizon locks = Horizon.NONE;
+
+  /** That of the first step that added, removed or moved a slot. */
+  private @Nullable Basis resizeBasis;
+
+  /** A set relies on the object as far as {@code scope} says. */
+  public Edit(Slots base, Scope scope) {
+    this.base = base;
+    this.result = base;
+    this.scope = scope;
+  }
+
+  /** Says what the steps that follow are based on. */
+  public void basedOn(Slots version, Horizon held) {
+    over(version);
+    locks = held;
+  }
+
+  public boolean isEmpty() {
+    return steps.isEmpty();
+  }
+
+  public boolean isResizing() {
+    return resizeBasis != null;
+  }
+
+  /** Returns the slots that an edit sets, unless it {@link #isResizing}. */
+  public int[] slots() {
+    int[] slots = new int[steps.size()];
+    Arrays.setAll(slots, i -> ((Write) steps.get(i)).slot);
+    return slots;
+  }
+
+  /** Returns whether this may change what a slot, or {@link #ANY_SLOT}, holds. */
+  boolean changes(int slot) {
+    return slot == ANY_SLOT ? !isEmpty() : isResizing() || earlierWrite(slot) != null;
+  }
+
+  /** Puts all that the steps rely on to the finder, until it finds something. */
+  public @Nullable Conflict findConflict(Finder finder) {
+    Conflict found = resizeBasis == null ? null : finder.find(ANY_SLOT, resizeBasis);
+    for (int i = 0; found == null && i < steps.size() && steps.get(i) instanceof Write write; i++) {
+      found = finder.find(write.slot, write.basis);
+      if (found == null && scope == Scope.ENTRIES && write.slot > 0) {
+        found = finder.find(write.slot - 1, write.basis);
+      }
+    }
+    return found;
+  }
+
+  /** Says what the steps were based on. There must be some. */
+  public Base base(long id, long stamp) {
+    if (isResizing()) {
+      return new Base(id, stamp, Scope.WHOLE, 0);
+    }
+    Output seen = new Output();
+    if (scope != Scope.FIELDS) {
+      seen.writeVar(((Write) steps.get(0)).basis.version.length());
+    }
+    for (int slot : scope.slotsBehind(slots())) {
+      Write write = earlierWrite(slot);
+      Objects.requireNonNull(write == null ? earlierWrite(slot + 1) : write)
+          .basis
+          .version
+          .write(seen, slot);
+    }
+    return new Base(id, stamp, scope, Premises.digest(seen));
+  }
+
+  /** Returns the length of the last result. */
+  public int length() {
+    return result.length();
+  }
+
+  public Edit copy() {
+    Edit copy = new Edit(base, scope);
+    copy.resizeBasis = resizeBasis;
+    for (Step step : steps) {
+      if (step instanceof Write write) {
+        copy.add(new Write(write.slot, write.basis)).value = write.value;
+      } else if (step instanceof Splice splice) {
+        copy.add(splice);
+      }
+    }
+    copy.result = result;
+    copy.locks = locks;
+    return copy;
+  }
+
+  public Slots over(Slots version) {
+    if (version != base) {
+      base = version;
+      result = version;
+      for (Step step : steps) {
+        result = step.applyTo(result);
+      }
+    }
+    return result;
+  }
+
+  /** Writing a slot again replaces the earlier write, so a loop ships only its last value. */
+  public void set(int slot, @Nullable Object value) {
+    Write write = earlierWrite(slot);
+    if (write == null) {
+      write = add(new Write(slot, new Basis(base, locks)));
+    }
+    if (scope != Scope.FIELDS && slot >= result.length()) {
+      resize();
+    }
+    write.value = value;
+    result = write.applyTo(result);
+  }
+
+  public void splice(int index, int removed, int inserted) {
+    Splice splice = new Splice(index, removed, inserted);
+    add(splice);
+    resize();
+    result = splice.applyTo(result);
+  }
+
+  private Write add(Write write) {
+    steps.add(write);
+    if (writesSinceSplice != null) {
+      writesSinceSplice.put(write.slot, write);
+    }
+    return write;
+  }
+
+  private void add(Splice splice) {
+    steps.add(splice);
+    firstSinceSplice = steps.size();
+    writesSinceSplice = null;
+  }
+
+  private void resize() {
+    if (resizeBasis == null) {
+      resizeBasis = new Basis(base, locks);
+    }
+  }
+
+  /** Encodes the steps, and shows {@code stored} each value that they store. */
+  public void write(Output out, Consumer<@Nullable Object> stored) {
+    for (Step step : steps) {
+      if (step instanceof Write write) {
+        stored.accept(write.value);
+        Changes.set(out, write.slot);
+        Values.write(out, write.value);
+      } else if (step instanceof Splice splice) {
+        Changes.splice(out, splice.index, splice.removed, splice.inserted);
+      }
+    }
+  }
+
+  private @Nullable Write earlierWrite(int slot) {
+    if (writesSinceSplice == null && steps.size() - firstSinceSplice > FEW_STEPS) {
+      writesSinceSplice = new Int2ObjectOpenHashMap<>();
+      for (Step step : steps.subList(firstSinceSplice, steps.size())) {
+        writesSinceSplice.put(((Write) step).slot, (Write) step);
+      }
+    }
+    if (writesSinceSplice != null) {
+      return writesSinceSplice.get(slot);
+    }
+    for (int i = firstSinceSplice; i < steps.size(); i++) {
+      if (steps.get(i) instanceof Write write && write.slot == slot) {
+        return write;
+      }
+    }
+    return null;
+  }
+
+  private sealed interface Step {
+    Slots applyTo(Slots slots);
+  }
+
+  private static final class Write implements Step {
+    final int slot;
+    @Nullable Object value;
+
+    /** That of the first write to the slot. */
+    final Basis basis;
+
+    Write(int slot, Basis basis) {
+      this.slot = slot;
+      this.basis = basis;
+    }
+
+    @Override
+    public Slots applyTo(Slots slots) {
+      return slots.with(slot, value);
+    }
+  }
+
+  private record Splice(int index, int removed, int inserted) implements Step {
+    @Override
+    public Slots applyTo(Slots slots) {
+      return slots.splice(index, removed, inserted);
+    }
+  }
+}

@@ -1,0 +1,249 @@
+package io.oneheap.node.state;
+
+import io.oneheap.protocol.Mode;
+import java.util.ArrayDeque;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** One shared lock on this node: its grant, its local holders and the threads that wait for it. */
+public final class Lock {
+  /** A turn after a recall serves at most this many of the threads that were waiting... */
+  private static final int TURN_ENTRIES = 256;
+
+  /** ...and starts no further one after this long. */
+  private static final long TURN_NANOS = 5_000_000;
+
+  /** This many of a turn's next threads are kept awake. More only fight over the processors. */
+  private static final int AWAKE = 4;
+
+  /** A running thread may pass sleeping ones this often in a row, which avoids convoys. */
+  private static final int MAX_BYPASSES = 64;
+
+  public final Handle handle;
+  public Mode granted = Mode.NONE;
+  public long token;
+  public Mode requested = Mode.NONE;
+
+  /** What the next holder will depend on. */
+  public Dependencies dependencies = Dependencies.NONE;
+
+  /** By this count of the node's changes, all else that was published under it was saved. */
+  public long handedOnAt;
+
+  /** Whether another node is likely to want a write grant next, so it should not lie idle. */
+  public boolean passesOn;
+
+  /** What the stripe lets this node keep; WRITE while there is no recall. */
+  private Mode keep = Mode.WRITE;
+
+  private boolean usedSinceGrant;
+
+  /** The turn belongs to this many threads at the head of the queue, in any order. */
+  private int turnEntries;
+
+  private long turnEndNanos;
+
+  /** The number of readers, or -1 for a writer. Never 0 while any strand holds the lock. */
+  private int holders;
+
+  private int bypasses;
+  private @Nullable ArrayDeque<Waiter> queue;
+
+  /** Whether the queue may hold a strand that waits only for messages. */
+  private boolean probed;
+
+  public Lock(Handle handle) {
+    this.handle = handle;
+  }
+
+  public boolean isHeld() {
+    return holders != 0;
+  }
+
+  public boolean isInUse() {
+    return isHeld() || queue != null || requested != Mode.NONE;
+  }
+
+  public @Nullable Waiter next() {
+    return queue == null ? null : queue.peek();
+  }
+
+  public Iterable<Waiter> waiters() {
+    return queue == null ? List.of() : queue;
+  }
+
+  /**
+   * Returns whether a local thread that holds the lock, or is ahead in the queue, is in the way.
+   */
+  public boolean isUsedAgainst(Waiter waiter, Mode mode) {
+    if (mayEnter(waiter, mode)) {
+      return false;
+    }
+    for (Waiter ahead : waiters()) {
+      if (ahead == waiter) {
+        break;
+      } else if (mode == Mode.WRITE || ahead.queuedFor == Mode.WRITE) {
+        return true;
+      }
+    }
+    return isHeld() && (mode == Mode.WRITE || holders < 0 || isRecalled());
+  }
+
+  public boolean isAwaitedForWriting() {
+    return queue != null && queue.stream().anyMatch(queued -> queued.queuedFor == Mode.WRITE);
+  }
+
+  public void enqueue(Waiter waiter, Mode mode) {
+    if (waiter.queuedFor == Mode.NONE) {
+      if (queue == null) {
+        queue = new ArrayDeque<>(4);
+      }
+      waiter.queuedFor = mode;
+      queue.add(waiter);
+      probed |= waiter.probes;
+    }
+  }
+
+  public void dequeue(Waiter waiter) {
+    if (queue != null && waiter.queuedFor != Mode.NONE) {
+      turnEntries -= isAmongFirst(turnEntries, waiter) ? 1 : 0;
+      waiter.roused = false;
+      waiter.standsBy = false;
+      waiter.queuedFor = Mode.NONE;
+      queue.remove(waiter);
+      if (queue.isEmpty()) {
+        queue = null;
+        probed = false;
+      }
+    }
+  }
+
+  /** Wakes those that wait only for messages, if a local thread has since got in their way. */
+  public void wakeBlockedProbers() {
+    if (probed) {
+      for (Waiter queued : waiters()) {
+        if (queued.probes && isUsedAgainst(queued, queued.queuedFor)) {
+          queued.wake();
+        }
+      }
+    }
+  }
+
+  public boolean mayEnter(Waiter waiter, Mode mode) {
+    if (!granted.covers(mode) || (mode == Mode.WRITE ? holders != 0 : holders < 0)) {
+      return false;
+    }
+    return (queue == null || waiter == next() || bypasses < MAX_BYPASSES)
+        && (!isRecalled() || isAmongFirst(turnEntries, waiter));
+  }
+
+  /** Returns whether a queued strand may well have the lock sooner than it could sleep and wake. */
+  public boolean isAboutToServe(Waiter waiter) {
+    return granted.covers(waiter.queuedFor) && isAmongFirst(Math.min(AWAKE, turnEntries), waiter);
+  }
+
+  /** Returns whether more threads will use the lock before it leaves. */
+  public boolean isInMidTurn() {
+    return isRecalled() && turnEntries > 0;
+  }
+
+  /**
+   * Waking a thread takes far longer than most sections, so it starts ahead of time. A free lock is
+   * also offered to a thread that stands by, in case the first in the queue is still waking.
+   */
+  public void wakeAhead() {
+    if (queue == null || granted == Mode.NONE) {
+      return;
+    }
+    boolean free = !isHeld();
+    int left = Math.min(AWAKE, turnEntries);
+    for (Waiter queued : queue) {
+      if (left-- == 0) {
+        break;
+      } else if (!queued.roused || (free && queued.standsBy)) {
+        free &= !queued.standsBy;
+        queued.roused = true;
+        queued.wake();
+      }
+    }
+  }
+
+  private boolean isAmongFirst(int count, Waiter waiter) {
+    int left = count;
+    for (Waiter queued : waiters()) {
+      if (left-- == 0 || queued == waiter) {
+        return left >= 0;
+      }
+    }
+    return false;
+  }
+
+  public void enter(Waiter waiter, Mode mode) {
+    bypasses = queue == null || waiter == next() ? 0 : bypasses + 1;
+    dequeue(waiter);
+    holders = mode == Mode.WRITE ? -1 : holders + 1;
+    usedSinceGrant = true;
+  }
+
+  /** Turns the writer into the only reader. */
+  public void downgrade() {
+    holders = 1;
+  }
+
+  public void exit() {
+    holders = Math.max(0, holders - 1);
+  }
+
+  public void grant(Mode mode, long newToken, long nowNanos) {
+    granted = mode;
+    token = newToken;
+    usedSinceGrant = false;
+    if (mode.covers(requested)) {
+      requested = Mode.NONE;
+    }
+    startTurn(nowNanos);
+  }
+
+  public void recall(Mode mode, long nowNanos) {
+    if (!isRecalled()) {
+      startTurn(nowNanos);
+    }
+    if (mode == Mode.WRITE || (!mode.covers(granted) && keep.covers(mode))) {
+      keep = mode;
+    }
+  }
+
+  public boolean isRecalled() {
+    return keep != Mode.WRITE;
+  }
+
+  /** Ends the turn if it is over. Returns what to keep if the grant must go back now. */
+  public @Nullable Mode dueBack(long nowNanos) {
+    Waiter next = next();
+    boolean inTime = !usedSinceGrant || nowNanos - turnEndNanos < 0;
+    if (next == null || !granted.covers(next.queuedFor) || !inTime) {
+      turnEntries = 0;
+    }
+    return turnEntries == 0 && (holders == 0 || (holders > 0 && keep == Mode.READ)) ? keep : null;
+  }
+
+  /** Returns whether the grant has done what it came for, and had better not await a recall. */
+  public boolean isSpent() {
+    return passesOn && granted == Mode.WRITE && usedSinceGrant && !isInUse();
+  }
+
+  /** Notes that the grant is now only {@code kept}. */
+  public void reduce(Mode kept) {
+    granted = kept;
+    passesOn = false;
+    keep = Mode.WRITE;
+    if (kept == Mode.NONE) {
+      dependencies = Dependencies.NONE;
+    }
+  }
+
+  private void startTurn(long nowNanos) {
+    turnEntries = queue == null ? 0 : Math.min(TURN_ENTRIES, queue.size());
+    turnEndNanos = nowNanos + TURN_NANOS;
+  }
+}

@@ -1,0 +1,105 @@
+package io.oneheap.node.state;
+
+import io.oneheap.protocol.Ref;
+import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
+import org.jspecify.annotations.Nullable;
+
+/** The part of a {@link Handle} that any thread may use without the node's mutex. */
+public abstract class LockFreeFields extends Ref {
+  private static final int[] NO_FIELDS = {};
+  private static final AtomicReferenceFieldUpdater<LockFreeFields, Object> INSTANCE =
+      AtomicReferenceFieldUpdater.newUpdater(LockFreeFields.class, Object.class, "instance");
+
+  private volatile @Nullable Object instance;
+
+  private volatile @Nullable Runnable prerequisite;
+
+  /** Non-null only while every thread would read exactly this. */
+  private volatile @Nullable Slots clean;
+
+  /** The first slots of {@link #clean}, or none. It saves a field's read two dependent loads. */
+  private volatile @Nullable Object[] cleanValues = Slots.NO_VALUES;
+
+  private volatile int[] fieldSlots = NO_FIELDS;
+
+  /** True only while any thread could take this lock for reading, and would depend on nothing. */
+  public volatile boolean quiet;
+
+  /** The earliest moment that the copy is known to suit. It is set before the copy opens. */
+  public volatile long since;
+
+  LockFreeFields(long id) {
+    super(id);
+  }
+
+  /** Lets every thread read this version with no lock. */
+  public void open(Slots version) {
+    if (clean != version) {
+      cleanValues = version.decodedValues();
+      clean = version;
+    }
+  }
+
+  /** Sends every read to the slow path. */
+  public void close() {
+    disturb();
+    if (clean != null) {
+      cleanValues = Slots.NO_VALUES;
+      clean = null;
+    }
+  }
+
+  /** Loads what a read of this object begins with, and returns a number that depends on it. */
+  public int touch() {
+    Object known = instance;
+    @Nullable Object[] values = cleanValues;
+    int found = known instanceof Ref ? 1 : 0; // Testing an object's class is what loads it.
+    return values.length > 0 && values[0] instanceof Ref ? found + 1 : found;
+  }
+
+  /** Sends every locked read to the slow path. */
+  public void disturb() {
+    if (quiet) {
+      quiet = false;
+    }
+  }
+
+  /** Returns the latest version, or null. It is a hint: to read, ask a viewpoint. */
+  public @Nullable Slots clean() {
+    return clean;
+  }
+
+  /**
+   * Returns the first slots of {@link #clean}, perhaps none, in an array that nobody may change.
+   */
+  public @Nullable Object[] cleanValues() {
+    return cleanValues;
+  }
+
+  /** Returns the slot of each of the instance's fields, or none until the runtime has said. */
+  public int[] fieldSlots() {
+    return fieldSlots;
+  }
+
+  public void fieldSlots(int[] slots) {
+    fieldSlots = slots;
+  }
+
+  public @Nullable Object instance() {
+    return instance;
+  }
+
+  /** Attaches the Java object for this handle, and returns the first that was ever attached. */
+  public Object attach(Object candidate) {
+    return INSTANCE.updateAndGet(this, first -> first == null ? candidate : first);
+  }
+
+  /** Returns what the runtime must still do before it stores a reference to this, or null. */
+  public @Nullable Runnable prerequisite() {
+    return prerequisite;
+  }
+
+  public void prerequisite(@Nullable Runnable work) {
+    prerequisite = work;
+  }
+}

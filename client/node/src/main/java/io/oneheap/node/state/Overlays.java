@@ -1,0 +1,56 @@
+package io.oneheap.node.state;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** This node's unacknowledged edits of one object, oldest first. Only dependents see them. */
+public final class Overlays {
+  private final List<Overlay> chain = new ArrayList<>(2);
+
+  private record Overlay(Batch batch, Edit edit) {}
+
+  public void add(Batch batch, Edit edit) {
+    chain.add(new Overlay(batch, edit));
+  }
+
+  /** Results come in order, so the batch that has one is always the oldest. */
+  public Edit removeOldest() {
+    return chain.remove(0).edit();
+  }
+
+  public Edit oldest() {
+    return chain.get(0).edit();
+  }
+
+  /** Returns a change to a slot, or to any, that is not {@code seen} and may yet be saved. */
+  public @Nullable Change unseen(int slot, Predicate<Change> seen) {
+    for (Overlay overlay : chain) {
+      if (overlay.batch().failure() == null && overlay.edit().changes(slot)) {
+        Change change = new Change(Long.MAX_VALUE, overlay.batch());
+        if (!seen.test(change)) {
+          return change;
+        }
+      }
+    }
+    return null;
+  }
+
+  public boolean isEmpty() {
+    return chain.isEmpty();
+  }
+
+  /** Each edit remembers its last result, so this is cheap while the chain's base stays put. */
+  public Slots over(Slots copy, Dependencies visible) {
+    Slots version = copy;
+    int from = 0;
+    for (Overlay overlay : chain) {
+      from = visible.skipTo(overlay.batch(), from);
+      if (visible.isAt(from, overlay.batch())) {
+        version = overlay.edit().over(version);
+      }
+    }
+    return version;
+  }
+}

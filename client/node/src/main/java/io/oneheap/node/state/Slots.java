@@ -1,0 +1,417 @@
+package io.oneheap.node.state;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Ref;
+import io.oneheap.protocol.Values;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.IntConsumer;
+import java.util.function.IntFunction;
+import java.util.function.IntToLongFunction;
+import java.util.function.LongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One version of an object's slots. It is immutable, so any thread may read it with no lock.
+ *
+ * <p>It is a tree with 64 children to a branch, and versions share what they have in common. An
+ * object of up to 64 slots is one leaf. Changing one slot of a large one copies only the path to
+ * it. A leaf is an {@code Object[]} of values or, if the body is packed, a {@code byte[]}. A small
+ * object that came from the stripe is a {@link WireLeaf} instead, and a long one that has been
+ * spliced in the middle is {@link RaggedLeaves}.
+ */
+public final class Slots {
+  private static final int BITS = 6;
+  private static final int FAN = 1 << BITS;
+  private static final int MASK = FAN - 1;
+  public static final Object[] NO_VALUES = {};
+
+  /** A body of fewer bytes would be no smaller as a {@link WireLeaf}. */
+  private static final int MIN_WIRE_LEAF_BYTES = 64;
+
+  private static final VarHandle SHORTS = view(short[].class);
+  private static final VarHandle INTS = view(int[].class);
+  private static final VarHandle LONGS = view(long[].class);
+
+  /** Stands for the copy of an object that the stripe does not have. No thread is shown it. */
+  public static final Slots COLLECTED = of();
+
+  private final Object root;
+
+  /** The first leaf of a body of decoded values, which is all that a plain object has. */
+  private final @Nullable Object[] first;
+
+  private final int length;
+  private final byte shift;
+  private final byte width;
+  private final long weight;
+
+  /** See {@link #references}. Threads that race to fill it find equal, immutable lists. */
+  private @Nullable List<Handle> references;
+
+  private Slots(Object root, int length, int width, long weight) {
+    this.root = root;
+    this.length = length;
+    this.shift = (byte) shiftFor(length);
+    this.width = (byte) width;
+    this.weight = weight;
+    if (width == Body.VALUES && root instanceof Object[]) {
+      this.first = (Object[]) node(0, 0);
+    } else {
+      this.first = root instanceof RaggedLeaves ragged ? ragged.leading(FAN) : NO_VALUES;
+    }
+  }
+
+  /** Returns a body of these values. */
+  public static Slots of(@Nullable Object... values) {
+    return values(values.length, slot -> values[slot]);
+  }
+
+  /** Returns a body of values. Calls {@code value} once for each slot, in order. */
+  public static Slots values(int length, IntFunction<@Nullable Object> value) {
+    long[] weight = {0};
+    Object root =
+        build(
+            length,
+            (start, count) -> {
+              @Nullable Object[] leaf = new Object[count];
+              for (int i = 0; i < count; i++) {
+                leaf[i] = value.apply(start + i);
+                weight[0] += weigh(leaf[i]);
+              }
+              return leaf;
+            });
+    return new Slots(root, length, Body.VALUES, weight[0]);
+  }
+
+  /** Returns a packed body whose slots hold the low {@code width} bytes of {@code bits}. */
+  public static Slots packed(int width, int length, IntToLongFunction bits) {
+    Object root =
+        build(
+            length,
+            (start, count) -> {
+              byte[] leaf = new byte[count * width];
+              for (int i = 0; i < count; i++) {
+                putBits(leaf, i, width, bits.applyAsLong(start + i));
+              }
+              return leaf;
+            });
+    return new Slots(root, length, width, 0);
+  }
+
+  public static Slots read(Input in, LongFunction<Handle> handles) {
+    int width = Body.readWidth(in);
+    int length = Body.readLength(in);
+    if (width == Body.VALUES && length <= FAN && in.remaining() >= MIN_WIRE_LEAF_BYTES) {
+      return new Slots(new WireLeaf(in, length, handles), length, width, 0);
+    } else if (width == Body.VALUES) {
+      return values(length, slot -> Values.read(in, handles));
+    }
+    Object root =
+        build(
+            length,
+            (start, count) -> {
+              int at = in.skip((long) count * width);
+              return Arrays.copyOfRange(in.array(), at, at + count * width);
+            });
+    return new Slots(root, length, width, 0);
+  }
+
+  public void write(Output out) {
+    Body.writeHeader(out, width, length);
+    for (int slot = 0; slot < length; slot += width == Body.VALUES ? 1 : FAN) {
+      if (width == Body.VALUES) {
+        Values.write(out, get(slot));
+      } else {
+        byte[] leaf = (byte[]) node(0, slot);
+        out.writeBytes(leaf, 0, leaf.length);
+      }
+    }
+  }
+
+  /** Writes one slot as the body has it. Past the end it is null or zero. */
+  void write(Output out, int slot) {
+    if (width == Body.VALUES) {
+      Values.write(out, get(slot));
+      return;
+    }
+    long bits = slot < length ? bits(slot) : 0;
+    for (int i = 0; i < width; i++) {
+      out.writeByte((int) (bits >> (i * Byte.SIZE)));
+    }
+  }
+
+  public int length() {
+    return length;
+  }
+
+  /** Returns the bytes in a packed slot, or {@link Body#VALUES}. */
+  public int width() {
+    return width;
+  }
+
+  /** Returns a slot of a body of values, or null past its end. */
+  public @Nullable Object get(int slot) {
+    return slot < first.length ? first[slot] : getPastFirst(slot);
+  }
+
+  private @Nullable Object getPastFirst(int slot) {
+    if (slot >= length) {
+      return null;
+    }
+    return root instanceof RaggedLeaves ragged
+        ? ragged.get(slot)
+        : ((Object[]) node(0, slot))[slot & MASK];
+  }
+
+  /** Returns the first values if they need no decoding, in an array that nobody may change. */
+  @Nullable Object[] decodedValues() {
+    return root instanceof WireLeaf leaf ? leaf.valuesIfDecoded() : first;
+  }
+
+  /** Returns what the first 64 slots refer to, directly or inside values. It decodes nothing. */
+  public List<Handle> references() {
+    if (root instanceof WireLeaf leaf) {
+      return leaf.references();
+    }
+    List<Handle> known = references;
+    if (known == null) {
+      List<Handle> found = new ArrayList<>(0);
+      for (Object value : first) {
+        addReferences(value, found);
+      }
+      known = List.copyOf(found);
+      references = known;
+    }
+    return known;
+  }
+
+  private static void addReferences(@Nullable Object value, List<Handle> found) {
+    if (value instanceof Handle handle) {
+      found.add(handle);
+    } else if (value instanceof Composite composite) {
+      composite.parts().forEach(part -> addReferences(part, found));
+    }
+  }
+
+  /** Returns the leaf that can change between bytes and values, if this has one. */
+  public @Nullable WireLeaf wireLeaf() {
+    return root instanceof WireLeaf leaf ? leaf : null;
+  }
+
+  /** Returns a slot of a packed body, extended with its sign. */
+  public long bits(int slot) {
+    byte[] leaf = (byte[]) node(0, Objects.checkIndex(slot, length));
+    int low = (slot & MASK) * width;
+    return switch (width) {
+      case Byte.BYTES -> leaf[low];
+      case Short.BYTES -> (short) SHORTS.get(leaf, low);
+      case Integer.BYTES -> (int) INTS.get(leaf, low);
+      default -> (long) LONGS.get(leaf, low);
+    };
+  }
+
+  /**
+   * Reports, in order, each slot where two bodies of one width differ or that only one has. Its
+   * cost follows the parts that they do not share.
+   */
+  public void diff(Slots other, IntConsumer changed) {
+    diff(other, Math.max(shift, other.shift), 0, changed);
+  }
+
+  private void diff(Slots other, int level, int start, IntConsumer changed) {
+    if (has(level, start)
+        && other.has(level, start)
+        && node(level, start) == other.node(level, start)) {
+      return;
+    }
+    long end = Math.min(Math.max(length, other.length), start + ((long) FAN << level));
+    for (int at = start; at < end; at += 1 << level) {
+      if (level > 0) {
+        diff(other, level - BITS, at, changed);
+      } else if (at >= length || at >= other.length || !isSameAt(at, other)) {
+        changed.accept(at);
+      }
+    }
+  }
+
+  public boolean isSameAt(int slot, Slots other) {
+    return width == Body.VALUES
+        ? Objects.equals(get(slot), other.get(slot))
+        : bits(slot) == other.bits(slot);
+  }
+
+  /** Estimates the heap that this keeps alive. */
+  public long weightBytes() {
+    long slots = (long) length * (width == Body.VALUES ? 4 : width);
+    return 56 + (root instanceof WireLeaf leaf ? leaf.weightBytes() : slots + weight);
+  }
+
+  /** Returns an equal version with an ordinary leaf, whose weight is exact. */
+  private Slots unwired(WireLeaf leaf) {
+    @Nullable Object[] values = leaf.values();
+    long sum = 0;
+    for (Object value : values) {
+      sum += weigh(value);
+    }
+    Slots plain = new Slots(values, length, width, sum);
+    plain.references = leaf.references();
+    return plain;
+  }
+
+  /** Applies {@link io.oneheap.protocol.Changes.Visitor#set}. */
+  public Slots with(int slot, @Nullable Object value) {
+    if (root instanceof WireLeaf leaf) {
+      return unwired(leaf).with(slot, value);
+    } else if (slot >= length) {
+      return splice(length, 0, slot + 1 - length).with(slot, value);
+    }
+    Object old = width == Body.VALUES ? get(slot) : null;
+    long gained = width == Body.VALUES ? weigh(value) - weigh(old) : 0;
+    Object changed =
+        root instanceof RaggedLeaves ragged
+            ? ragged.with(slot, value)
+            : copyPath(root, shift, slot, value);
+    Slots next = new Slots(changed, length, width, weight + gained);
+    next.references = mayRefer(old) || mayRefer(value) ? null : references;
+    return next;
+  }
+
+  private static boolean mayRefer(@Nullable Object value) {
+    return value instanceof Ref || value instanceof Composite;
+  }
+
+  private Object copyPath(Object node, int level, int slot, @Nullable Object value) {
+    if (node instanceof byte[] packed) {
+      byte[] leaf = packed.clone();
+      putBits(leaf, slot & MASK, width, value instanceof Long bits ? bits : 0);
+      return leaf;
+    }
+    @Nullable Object[] copy = ((Object[]) node).clone();
+    int child = (slot >>> level) & MASK;
+    copy[child] =
+        level == 0 ? value : copyPath(((Object[]) node)[child], level - BITS, slot, value);
+    return copy;
+  }
+
+  /** Applies {@link io.oneheap.protocol.Changes.Visitor#splice}. */
+  public Slots splice(int wantedIndex, int wantedRemoved, int inserted) {
+    if (root instanceof WireLeaf leaf) {
+      return unwired(leaf).splice(wantedIndex, wantedRemoved, inserted);
+    }
+    int index = Math.min(wantedIndex, length);
+    int removed = Math.min(wantedRemoved, length - index);
+    long lost = 0;
+    for (int slot = index; width == Body.VALUES && slot < index + removed; slot++) {
+      lost += weigh(get(slot));
+    }
+    int newLength = length - removed + inserted;
+    int moved = length - index - removed;
+    if (root instanceof RaggedLeaves && newLength < RaggedLeaves.MIN_SLOTS) {
+      return values(
+          newLength,
+          slot ->
+              slot < index
+                  ? get(slot)
+                  : slot < index + inserted ? null : get(slot - inserted + removed));
+    } else if (root instanceof RaggedLeaves
+        || (width == Body.VALUES && moved >= RaggedLeaves.MIN_SLOTS)) {
+      RaggedLeaves ragged =
+          root instanceof RaggedLeaves already ? already : RaggedLeaves.of(length, this::get);
+      return new Slots(ragged.splice(index, removed, inserted), newLength, width, weight - lost);
+    }
+    LeafMaker leaves =
+        (start, count) -> {
+          Object leaf = width == Body.VALUES ? new Object[count] : new byte[count * width];
+          copySlots(start, Math.min(start + count, index) - start, leaf, 0);
+          int tail = Math.max(start, index + inserted);
+          copySlots(tail - inserted + removed, start + count - tail, leaf, tail - start);
+          return leaf;
+        };
+    Object newRoot = build(shiftFor(newLength), 0, newLength, leaves, this, index);
+    return new Slots(newRoot, newLength, width, weight - lost);
+  }
+
+  private void copySlots(int from, int count, Object leaf, int to) {
+    int unit = Math.max(1, width);
+    for (int done = 0; done < count; ) {
+      int offset = (from + done) & MASK;
+      int run = Math.min(count - done, FAN - offset);
+      System.arraycopy(node(0, from + done), offset * unit, leaf, (to + done) * unit, run * unit);
+      done += run;
+    }
+  }
+
+  private boolean has(int level, int slot) {
+    return level <= shift && slot < length && !(root instanceof RaggedLeaves);
+  }
+
+  /** Returns the branch, or at level 0 the leaf, that holds a slot. */
+  private Object node(int level, int slot) {
+    Object node = root instanceof WireLeaf leaf ? leaf.values() : root;
+    for (int at = shift; at > level; at -= BITS) {
+      node = ((Object[]) node)[(slot >>> at) & MASK];
+    }
+    return node;
+  }
+
+  private interface LeafMaker {
+    Object make(int start, int count);
+  }
+
+  private static Object build(int length, LeafMaker leaves) {
+    return build(shiftFor(length), 0, length, leaves, null, 0);
+  }
+
+  /** Builds a subtree, reusing each full one of {@code old} that ends by slot {@code same}. */
+  private static Object build(
+      int level, int start, int length, LeafMaker leaves, @Nullable Slots old, int same) {
+    long fullEnd = start + ((long) FAN << level);
+    if (old != null && fullEnd <= same) {
+      return old.node(level, start);
+    }
+    int count = (int) Math.min(fullEnd, length) - start;
+    if (level == 0) {
+      return leaves.make(start, count);
+    }
+    Object[] children = new Object[((count - 1) >>> level) + 1];
+    for (int i = 0; i < children.length; i++) {
+      children[i] = build(level - BITS, start + (i << level), length, leaves, old, same);
+    }
+    return children;
+  }
+
+  private static VarHandle view(Class<?> array) {
+    return MethodHandles.byteArrayViewVarHandle(array, ByteOrder.LITTLE_ENDIAN);
+  }
+
+  private static int shiftFor(int length) {
+    return length <= FAN ? 0 : (31 - Integer.numberOfLeadingZeros(length - 1)) / BITS * BITS;
+  }
+
+  private static void putBits(byte[] leaf, int index, int width, long bits) {
+    for (int i = 0; i < width; i++) {
+      leaf[index * width + i] = (byte) (bits >> (i * Byte.SIZE));
+    }
+  }
+
+  /** A reference counts for the handle that it keeps alive. */
+  private static long weigh(@Nullable Object value) {
+    if (value instanceof String text) {
+      return 44L + text.length();
+    } else if (value instanceof Ref) {
+      return Handle.WEIGHT_BYTES;
+    } else if (value instanceof Composite composite) {
+      return 96 + composite.parts().stream().mapToLong(Slots::weigh).sum();
+    }
+    return value == null ? 0 : 24;
+  }
+}

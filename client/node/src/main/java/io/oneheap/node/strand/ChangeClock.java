@@ -1,0 +1,18 @@
+package io.oneheap.node.strand;
+
+/** Counts the changes that this node has heard of, which dates them for the check on conflicts. */
+public final class ChangeClock {
+  private volatile long now;
+
+  /** Any thread may call this. Every copy that it loads afterwards has the changes up to then. */
+  public long now() {
+    return now;
+  }
+
+  /** Moves the time past a change, once no copy lacks it. */
+  @SuppressWarnings("NonAtomicVolatileUpdate")
+  public // Only the core writes it.
+  void advance() {
+    now++;
+  }
+}

@@ -1,0 +1,96 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One strand's unpublished edits, in the order that it first wrote each object. */
+public final class Drafts {
+  private final Map<Handle, Edit> edits = new LinkedHashMap<>();
+
+  /** The edits as they were when each open atomic stretch began, innermost last. */
+  private final List<Map<Handle, Edit>> marks = new ArrayList<>(0);
+
+  // The latest of the edits. Only the strand's own calls change these.
+  private @Nullable Handle lastHandle;
+  private @Nullable Edit last;
+
+  public boolean isEmpty() {
+    return edits.isEmpty();
+  }
+
+  public @Nullable Edit get(Handle handle) {
+    return edits.get(handle);
+  }
+
+  public Set<Handle> handles() {
+    return edits.keySet();
+  }
+
+  public Set<Map.Entry<Handle, Edit>> entries() {
+    return edits.entrySet();
+  }
+
+  public void forEach(BiConsumer<Handle, Edit> action) {
+    edits.forEach(action);
+  }
+
+  public void put(Handle handle, Edit edit) {
+    edits.put(handle, edit);
+  }
+
+  public void clear() {
+    edits.clear();
+    forgetLast();
+  }
+
+  /** Returns the object's edit if it was written last, and the next write may go straight to it. */
+  @Nullable Edit ifLast(Handle handle) {
+    return Objects.equals(handle, lastHandle) ? last : null;
+  }
+
+  public void noteLast(Handle handle, Edit edit) {
+    lastHandle = handle;
+    last = edit;
+  }
+
+  public void forgetLast() {
+    lastHandle = null;
+    last = null;
+  }
+
+  boolean isMarked() {
+    return !marks.isEmpty();
+  }
+
+  /** Remembers the edits as they are. */
+  public void mark() {
+    Map<Handle, Edit> mark = new HashMap<>();
+    edits.forEach((handle, edit) -> mark.put(handle, edit.copy()));
+    marks.add(mark);
+  }
+
+  public void dropMark() {
+    marks.remove(marks.size() - 1);
+  }
+
+  /** Goes back to the last mark and drops it. Reports each object that no longer has an edit. */
+  public void resetToMark(Consumer<Handle> undrafted) {
+    Map<Handle, Edit> mark = marks.remove(marks.size() - 1);
+    forgetLast();
+    for (Handle handle : List.copyOf(edits.keySet())) {
+      if (edits.compute(handle, (same, edit) -> mark.get(handle)) == null) {
+        undrafted.accept(handle);
+      }
+    }
+  }
+}

@@ -1,0 +1,120 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.CollectedException;
+import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.OutcomeUnknownException;
+import io.oneheap.UnshareableException;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Refusal;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Why a section fails. Each is a supplier, so that every throw has its own thread's trace. */
+public final class Failures {
+  private static final String DROPPED =
+      " The thread's changes since its last release are dropped: take the lock again and repeat those. What an inner release has saved stays saved.";
+
+  public static final Supplier<HeapException> EXPIRED =
+      () ->
+          new LeaseExpiredException(
+              "This node's lease expired while the thread held a shared lock, because the node was"
+                  + " paused or cut off. The node rejoins by itself."
+                  + DROPPED);
+
+  public static final Supplier<HeapException> FORGOTTEN =
+      () ->
+          new OutcomeUnknownException(
+              "This node's lease expired so long ago that the stripe no longer knows whether the"
+                  + " batch was saved. Take the lock again and look before repeating the work.");
+
+  private static final String WHY_COLLECTED =
+      " No root reached it while this node's lease had expired, so it was collected as garbage; or"
+          + " it belongs to another heap. Drop the reference, and start again from a root.";
+
+  public static final Supplier<HeapException> COLLECTED =
+      () -> new CollectedException("This shared object is not in the heap." + WHY_COLLECTED);
+
+  public static final Supplier<HeapException> TOO_LARGE =
+      refusal(
+          "One release would publish more than "
+              + (Limits.BATCH_BYTES >> 20)
+              + " MiB. Share or change less under one lock, such as by adding to a shared"
+              + " ConcurrentHashMap entry by entry.");
+
+  private static final String ONE_LOCK =
+      " Hold the same shared lock wherever that data is read and then written, for example by"
+          + " synchronizing on the object that has it, or use an atomic. The monitor of a class or"
+          + " of an unshared object, such as a controller, does not count.";
+
+  private Failures() {}
+
+  /** Repeats a failure. Throwing one object twice would break a try-with-resources that unlocks. */
+  public static Supplier<HeapException> like(HeapException first) {
+    return () -> {
+      try {
+        return first.getClass().getConstructor(String.class).newInstance(first.getMessage());
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("Every HeapException is made from its message", e);
+      }
+    };
+  }
+
+  public static Supplier<HeapException> refused(Refusal reason) {
+    return refusal(
+        switch (reason) {
+          case STORE_FULL ->
+              "The servers' store is full. Remove data, or restart the servers one at a time with a"
+                  + " larger capacity or Java heap. `oneheap status` says which.";
+          case OBJECT_TOO_LARGE ->
+              "An object, array or collection would pass "
+                  + (Limits.OBJECT_BYTES >> 20)
+                  + " MiB. Split it, or use a ConcurrentHashMap, which has no such limit.";
+          case COLLECTED ->
+              "It stores or changes an object that is not in the heap." + WHY_COLLECTED;
+          case DEPENDS_ON_REFUSED ->
+              "The thread may have seen another thread's changes, which were then refused. Take the"
+                  + " lock again and repeat the work.";
+          case CONFLICT -> "It would overwrite a change that this thread never saw." + ONE_LOCK;
+        });
+  }
+
+  /** With no {@code otherLocks}, the change came from another node. */
+  public static Supplier<HeapException> conflict(
+      String slot, String locks, @Nullable String otherLocks) {
+    return refusal(
+        "It would overwrite a change to %s that this thread never saw. This thread holds %s, and the change was made %s.%s"
+            .formatted(
+                slot,
+                locks,
+                otherLocks == null ? "on another node, under another lock" : "under " + otherLocks,
+                ONE_LOCK));
+  }
+
+  static Supplier<HeapException> lockInBody(String method) {
+    return () ->
+        new UnshareableException(
+            method
+                + " is @Delegated, so it cannot take another shared lock. Volatile fields, atomics"
+                + " and concurrent collections take one too. Move that out of the method, or remove"
+                + " the annotation. The thread's unpublished changes are dropped.");
+  }
+
+  public static Supplier<HeapException> unavailable(String cause) {
+    return () -> new HeapUnavailableException(cause + DROPPED);
+  }
+
+  public static Supplier<HeapException> outcomeUnknown(String cause) {
+    return () ->
+        new OutcomeUnknownException(
+            cause
+                + " The thread's last batch may or may not be saved. Take the lock again and look"
+                + " before repeating the work.");
+  }
+
+  private static Supplier<HeapException> refusal(String cause) {
+    return () -> new BatchRefusedException("None of the batch was saved. " + cause);
+  }
+}

@@ -1,0 +1,30 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.state.Horizon;
+import io.oneheap.node.state.Lock;
+import io.oneheap.protocol.Mode;
+import org.jspecify.annotations.Nullable;
+
+/** A lock that a strand holds. */
+public final class Hold {
+  public final Lock lock;
+  public final long sinceNanos;
+  public Mode mode;
+  public int depth = 1;
+
+  /** The strand's count of {@link Writes} when it took the lock. */
+  public long writesBefore;
+
+  /** What had been published under a write lock when the strand took it. */
+  public Horizon horizon = Horizon.NONE;
+
+  // Where the section first published under an inner lock, and whether the stripe has been told.
+  public @Nullable String splitAt;
+  public boolean isPartlySaved;
+
+  public Hold(Lock lock, Mode mode, long sinceNanos) {
+    this.lock = lock;
+    this.mode = mode;
+    this.sinceNanos = sinceNanos;
+  }
+}

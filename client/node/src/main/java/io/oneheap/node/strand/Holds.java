@@ -1,0 +1,86 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Horizon;
+import io.oneheap.node.state.Lock;
+import io.oneheap.protocol.Mode;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The locks that one strand holds, in the order that it took them. Only its own calls change them.
+ */
+public final class Holds {
+  /** The write locks that were left within an atomic stretch, and are released after it. */
+  public final Set<Handle> kept = new LinkedHashSet<>();
+
+  /** Whether the node's list of strands that hold or await a lock has this one. */
+  public boolean isListed;
+
+  private final List<Hold> holds = new ArrayList<>(2);
+  private int writeHolds;
+
+  public int count() {
+    return holds.size();
+  }
+
+  int writeCount() {
+    return writeHolds;
+  }
+
+  public List<Hold> all() {
+    return holds;
+  }
+
+  public @Nullable Hold on(Handle handle) {
+    // Only this strand's own calls can change the answer, so a stale read of the lock is harmless.
+    Lock lock = handle.lock;
+    if (lock != null && lock.isHeld()) {
+      for (int i = holds.size() - 1; i >= 0; i--) {
+        if (holds.get(i).lock == lock) {
+          return holds.get(i);
+        }
+      }
+    }
+    return null;
+  }
+
+  public Hold require(Handle handle) {
+    Hold hold = on(handle);
+    if (hold == null) {
+      throw new IllegalMonitorStateException("The thread does not hold this shared lock.");
+    }
+    return hold;
+  }
+
+  public void add(Hold hold) {
+
+    holds.add(hold);
+    writeHolds += hold.mode == Mode.WRITE ? 1 : 0;
+  }
+
+  public void downgrade(Hold hold) {
+    hold.mode = Mode.READ;
+    writeHolds--;
+  }
+
+  public void remove(Hold hold) {
+    holds.remove(holds.lastIndexOf(hold));
+    writeHolds -= hold.mode == Mode.WRITE ? 1 : 0;
+  }
+
+  /** Returns what was published under the write locks before the strand took them. */
+  public Horizon horizon() {
+    Horizon all = null;
+    for (int i = 0; i < holds.size(); i++) {
+      Horizon next = holds.get(i).horizon;
+      if (holds.get(i).mode == Mode.WRITE) {
+        all = all == null ? next : new Horizon(next.time(), next.batches(), all);
+      }
+    }
+    return all == null ? Horizon.NONE : all;
+  }
+}

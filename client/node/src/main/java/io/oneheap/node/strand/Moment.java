@@ -1,0 +1,53 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** What the stripe has been asked, and has said, about one strand's moment. Most never need one. */
+public final class Moment {
+  /** Past this, the old versions are dropped, and fetched again if they are read again. */
+  private static final long MAX_BYTES = 64 << 20;
+
+  public final long number;
+  public final Strand strand;
+
+  /** For a fork, the moment that it has joined. */
+  public Moment origin = this;
+
+  /** A snapshot has none until the stripe has answered. */
+  public long stamp;
+
+  /** The stripe can no longer answer for it. Copies that are old enough still can. */
+  public boolean lost;
+
+  /** Old versions that were fetched for this moment alone. */
+  public final Map<Handle, Slots> versions = new HashMap<>();
+
+  /** The objects that were created after it, which the thread knows from outside the heap. */
+  public final Set<Handle> younger = new LinkedHashSet<>();
+
+  /** A read has failed, so what the snapshot computed is void. */
+  public boolean spoiled;
+
+  public final Set<Handle> asked = new LinkedHashSet<>();
+  private long bytes;
+
+  public Moment(long number, Strand strand, long stamp) {
+    this.number = number;
+    this.strand = strand;
+    this.stamp = stamp;
+  }
+
+  public void keep(Handle handle, Slots version) {
+    if (bytes > MAX_BYTES) {
+      versions.clear();
+      bytes = 0;
+    }
+    versions.put(handle, version);
+    bytes += Handle.WEIGHT_BYTES + version.weightBytes();
+  }
+}

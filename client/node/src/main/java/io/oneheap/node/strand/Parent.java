@@ -1,0 +1,71 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.state.Batch;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A section that has handed over tasks. Until it ends, they read its drafts and dependencies as
+ * those are at the time, as threads of one JVM would.
+ */
+public final class Parent {
+  /** The section's writes from one publication to the next, and what became of them. */
+  public static final class WriteSet {
+    private @Nullable Batch batch;
+    private boolean dropped;
+
+    /** For how many of the node's ticks a task has waited for these to be published. */
+    public int ticksAwaited;
+
+    boolean isOpen() {
+      return batch == null && !dropped;
+    }
+
+    public boolean isLost() {
+      return dropped || (batch != null && batch.failure() != null);
+    }
+
+    @Nullable Batch batch() {
+      return batch;
+    }
+  }
+
+  private final Runnable onEnd;
+  private volatile @Nullable Strand strand;
+  private WriteSet drafts = new WriteSet();
+  private int publications;
+
+  public Parent(Strand strand, Runnable onEnd) {
+    this.strand = strand;
+    this.onEnd = onEnd;
+  }
+
+  /** Returns null once the section has ended. Any thread may call this. */
+  @Nullable Strand strand() {
+    return strand;
+  }
+
+  WriteSet drafts() {
+    return drafts;
+  }
+
+  int publications() {
+    return publications;
+  }
+
+  public void published(@Nullable Batch batch) {
+    drafts.batch = batch;
+    drafts = new WriteSet();
+    publications++;
+  }
+
+  public void dropped() {
+    drafts.dropped = true;
+    drafts = new WriteSet();
+  }
+
+  public void end() {
+    dropped();
+    strand = null;
+    onEnd.run();
+  }
+}

@@ -1,0 +1,173 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Dependencies;
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.protocol.Body;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/** The sections whose task a strand is running, and what it reads of them. */
+public final class Parents {
+  /** Stands for a read that may use any slot of its object. */
+  public static final int ANY_SLOT = -1;
+
+  /** Stands for a read of volatile state, which a parent drafts only while it holds the guard. */
+  public static final int NO_SLOT = -2;
+
+  /** Joins a task to a parent. Its subtasks have the same link, since results pass between them. */
+  public static final class Link {
+    private final Parent parent;
+
+    /** The latest drafts that the task has read, unless it has read some that were lost. */
+    private Parent.@Nullable WriteSet read;
+
+    public Link(Parent parent) {
+      this.parent = parent;
+    }
+  }
+
+  private final Strand task;
+
+  /** Outermost section first. A list is never changed. */
+  private volatile List<Link> links = List.of();
+
+  private int publicationsSeen;
+
+  Parents(Strand task) {
+    this.task = task;
+  }
+
+  /** Returns the links of both lists whose sections go on, one for each section. */
+  public static List<Link> union(List<Link> first, List<Link> second) {
+    List<Link> all = new ArrayList<>(first.size() + second.size());
+    for (List<Link> list : List.of(first, second)) {
+      for (Link link : list) {
+        if (link.parent.strand() != null && !includes(all, link.parent)) {
+          all.add(link);
+        }
+      }
+    }
+    return all;
+  }
+
+  private static boolean includes(List<Link> list, Parent wanted) {
+    for (Link link : list) {
+      if (link.parent == wanted) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  public List<Link> links() {
+    return links;
+  }
+
+  public void links(List<Link> now) {
+    links = now;
+  }
+
+  /** Returns the other strands whose drafts this one reads. */
+  public List<Strand> strands() {
+    return links.stream().map(this::strandOf).filter(Objects::nonNull).toList();
+  }
+
+  public boolean any(Predicate<Strand> test) {
+    List<Link> all = links;
+    for (int i = 0; i < all.size(); i++) {
+      Strand parent = strandOf(all.get(i));
+      if (parent != null && test.test(parent)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A thread may run a task of its own, whose drafts it reads anyway. */
+  private @Nullable Strand strandOf(Link link) {
+    Strand parent = link.parent.strand();
+    return parent == task ? null : parent;
+  }
+
+  public boolean keep(Handle lock) {
+    return any(parent -> parent.holds.kept.contains(lock));
+  }
+
+  /** Makes the task depend on its parents' unsaved batches, if those may matter to this read. */
+  public void prepareToRead(Handle handle) {
+    if (links.isEmpty()) {
+      return;
+    }
+    int publications = 0;
+    for (Link link : links) {
+      Strand parent = strandOf(link);
+      if (parent != null && handle.overlays != null) {
+        task.dependencies = task.dependencies.plus(parent.dependencies);
+      }
+      publications += link.parent.publications();
+    }
+    if (publications != publicationsSeen) {
+      publicationsSeen = publications;
+      task.fetched = null; // It may lack what has stopped being a draft since the read began.
+    }
+  }
+
+  /** Lays the parents' drafts over a version, and notes those that change {@code slot}. */
+  public Slots over(Handle handle, Slots base, int slot) {
+    Slots version = base;
+    for (int i = 0; i < links.size(); i++) {
+      Link link = links.get(i);
+      Strand parent = strandOf(link);
+      Edit draft = parent == null ? null : parent.drafts.get(handle);
+      if (draft != null) {
+        task.reads.add(link.parent.drafts());
+        Slots beneath = version;
+        version = draft.over(beneath);
+        if (differ(beneath, version, slot) && (link.read == null || !link.read.isLost())) {
+          link.read = link.parent.drafts();
+        }
+      }
+    }
+    return version;
+  }
+
+  private static boolean differ(Slots before, Slots after, int slot) {
+    if (slot == NO_SLOT || before == after) {
+      return false;
+    }
+    return slot == ANY_SLOT
+        || after.width() != Body.VALUES
+        || !Objects.equals(before.get(slot), after.get(slot));
+  }
+
+  /**
+   * Makes the task depend on the drafts that it has read. Returns any that it cannot depend on,
+   * because they are not published or are lost. Lost ones are returned only once.
+   */
+  public Parent.@Nullable WriteSet followWhatWasRead() {
+    for (int i = 0; i < links.size(); i++) {
+      Link link = links.get(i);
+      Parent.WriteSet read = link.read;
+      if (read == null || (read.isOpen() && link.parent.strand() == task)) {
+        continue;
+      }
+      Batch batch = read.batch();
+      if (read.isLost()) {
+        List<Link> rest = new ArrayList<>(links);
+        rest.set(i, new Link(link.parent));
+        links = rest;
+        return read;
+      } else if (batch == null) {
+        return read;
+      }
+      task.dependencies = task.dependencies.plus(Dependencies.on(batch));
+    }
+    return null;
+  }
+}

@@ -1,0 +1,24 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.state.Batch;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** How one strand's work stands, from taking its first lock to releasing its last. */
+public final class Section {
+  /** The node's id when the section began. Its locks are lost if the node has rejoined since. */
+  public long nodeId;
+
+  /** Once set, everything up to and including the section's last release throws this. */
+  public @Nullable Supplier<HeapException> failure;
+
+  /** A batch that the strand gave up waiting for. It goes no further until that is settled. */
+  public @Nullable Batch owed;
+
+  /** Whether the release that is being repeated has only its result to wait for. */
+  public boolean awaitingResult;
+
+  /** Whether that release published a batch of the strand's own. */
+  public boolean published;
+}

@@ -1,0 +1,101 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Dependencies;
+import io.oneheap.node.state.Handle;
+import io.oneheap.protocol.Refusal;
+import java.time.Duration;
+import java.util.Objects;
+import java.util.function.Supplier;
+
+/** Decides whether a strand may go on, and fails its section if not. */
+public final class SectionChecks {
+  private final Membership membership;
+  private final Stalls stalls;
+  private final Duration timeLimit;
+
+  public SectionChecks(Membership membership, Stalls stalls, Duration timeLimit) {
+    this.membership = membership;
+    this.stalls = stalls;
+    this.timeLimit = timeLimit;
+  }
+
+  /** Returns whether the strand may rely on this node's grants and copies now. */
+  public boolean mayGoOn(Strand strand) {
+    throwIfFailed(strand);
+    Batch owed = strand.section.owed;
+    if (owed != null && !owed.isSettled()) {
+      owed.wakeWhenSettled(strand.waiter);
+      return false;
+    } else if (owed != null) {
+      strand.section.owed = null;
+      strand.restartMoment();
+    }
+    return membership.lease.isValid();
+  }
+
+  public void throwIfFailed(Strand strand) {
+    if (strand.section.failure != null) {
+      throw fail(strand, strand.section.failure);
+    } else if (membership.isLeaving()) {
+      throw fail(strand, Failures.unavailable(why()));
+    } else if (strand.holds.count() > 0 && strand.section.nodeId != membership.id()) {
+      throw fail(strand, Failures.EXPIRED);
+    }
+    Supplier<HeapException> inherited = strand.dependencies.failure();
+    if (inherited != null) {
+      throw fail(strand, dependencyFailed(inherited));
+    }
+  }
+
+  /** The body of a delegated method that waited for another lock would hold up every caller. */
+  public void requireMayTake(Strand strand, Handle handle) {
+    if (!strand.mayTake(handle)) {
+      throw fail(strand, Failures.lockInBody(Objects.requireNonNull(strand.body())));
+    }
+  }
+
+  /** Ends a call that is done, or lets it wait within the time limit. */
+  public boolean finish(Strand strand, boolean done) {
+    if (done) {
+      stalls.done(strand);
+    } else if (!stalls.mayWait(strand)) {
+      throw fail(strand, Failures.unavailable(why()));
+    }
+    return done;
+  }
+
+  /**
+   * Fails the call and the rest of its section. Otherwise the releases that the exception unwinds
+   * would publish half of the thread's work, or hide this failure behind one of their own.
+   */
+  public HeapException fail(Strand strand, Supplier<HeapException> failure) {
+    stalls.done(strand);
+    if (strand.holds.count() > 0) {
+      strand.section.failure = failure;
+    } else if (strand.dependencies.failure() != null) {
+      // Only a task has dependencies with no lock. It is told once.
+      strand.dependencies = Dependencies.NONE;
+    }
+    return failure.get();
+  }
+
+  /** Another thread's batch failed. This thread's own outcome is known: nothing is saved. */
+  public static Supplier<HeapException> dependencyFailed(Supplier<HeapException> cause) {
+    boolean leaseLost = cause == Failures.EXPIRED || cause == Failures.FORGOTTEN;
+    return leaseLost ? Failures.EXPIRED : Failures.refused(Refusal.DEPENDS_ON_REFUSED);
+  }
+
+  /** Says why a call cannot be served. */
+  public String why() {
+    return membership.isLeaving()
+        ? "This node has left the heap."
+        : "No server has served this node for "
+            + timeLimit.toMillis()
+            + " ms ("
+            + membership.link.describe()
+            + "). Service returns by itself when enough servers do.";
+  }
+}

@@ -1,0 +1,167 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.state.Dependencies;
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.state.Waiter;
+import io.oneheap.protocol.Mode;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread as the heap sees it: its locks, its drafts and the unsaved batches that it depends on.
+ * Its <i>section</i> runs from taking its first lock to releasing its last. Each feature keeps its
+ * state in a part of its own.
+ *
+ * <p>One thread uses a strand. It may ask about its own locks, drafts and viewpoint without the
+ * node's mutex.
+ */
+public final class Strand {
+  public final Waiter waiter;
+  public final Stall stall = new Stall();
+  public final Holds holds = new Holds();
+  public final Section section = new Section();
+  public final Reads reads = new Reads();
+  public final Drafts drafts = new Drafts();
+  public final Parents parents = new Parents(this);
+  public final Inheritance inherited = new Inheritance();
+  private final Writes writes = new Writes();
+  private final Viewpoint viewpoint;
+
+  /** The unsaved batches that the strand is ordered after. */
+  public Dependencies dependencies = Dependencies.NONE;
+
+  /** Set from when the section first hands over a task. */
+  public @Nullable Parent asParent;
+
+  /** The version that has come for a read that is waiting to be repeated. */
+  public @Nullable Slots fetched;
+
+  /** The thread that runs the strand now. One that serves delegated calls has none between runs. */
+  public @Nullable Thread thread;
+
+  /** Never read: storing it keeps the JIT from dropping the loads that warm an object. */
+  public int touched;
+
+  /** The delegated method whose body the strand is in, and the only lock that it may enter. */
+  private @Nullable String body;
+
+  private @Nullable Handle bodyLock;
+
+  public Strand(Runnable wake, Membership membership) {
+    this.waiter = new Waiter(wake);
+    this.viewpoint = new Viewpoint(membership.timeline, membership.lease, reads, holds);
+  }
+
+  public boolean holdsWriteLock() {
+    return holds.writeCount() > 0;
+  }
+
+  public Writes writes() {
+    return writes;
+  }
+
+  public boolean hasDrafts() {
+    return !drafts.isEmpty();
+  }
+
+  /** Returns whether releasing a lock once would publish a batch. */
+  public boolean wouldPublish(Handle handle) {
+    Hold hold = holds.on(handle);
+    return hold != null && hold.depth == 1 && !isAtomic() && hasDrafts() && hasWrittenUnder(hold);
+  }
+
+  /** The last lock answers for all the drafts, whenever it was taken. */
+  public boolean hasWrittenUnder(Hold hold) {
+    return hold.mode == Mode.WRITE
+        && (writes.count() != hold.writesBefore || holds.writeCount() == 1);
+  }
+
+  public boolean holds(Handle handle) {
+    return holds.on(handle) != null;
+  }
+
+  /** Returns how many times over the strand holds a lock, and so must release it. */
+  public int depth(Handle handle) {
+    Hold hold = holds.on(handle);
+    return hold == null ? 0 : hold.depth - (holds.kept.contains(handle) ? 1 : 0);
+  }
+
+  public boolean isAtomic() {
+    return drafts.isMarked();
+  }
+
+  /** Returns whether the strand may be reading another's drafts. */
+  public boolean isTask() {
+    return parents.any(parent -> true);
+  }
+
+  public Viewpoint viewpoint() {
+    return viewpoint;
+  }
+
+  public boolean isInSnapshot() {
+    return viewpoint.inSnapshot;
+  }
+
+  /** Until {@link #endBody}, taking any other lock throws, naming {@code method}. */
+  public void beginBody(Handle lock, String method) {
+    bodyLock = lock;
+    body = method;
+  }
+
+  public void endBody() {
+    bodyLock = null;
+    body = null;
+  }
+
+  /** Returns the name of the delegated method that the strand is in, or null. */
+  public @Nullable String body() {
+    return body;
+  }
+
+  /**
+   * Drafts a write to the object that the strand wrote last, which involves nobody else. Returns
+   * false if the write has to go through the core.
+   */
+  public boolean setAgain(Handle handle, int slot, @Nullable Object value) {
+    Edit draft = drafts.ifLast(handle);
+    if (draft == null
+        || section.failure != null
+        || isInSnapshot()
+        || asParent != null // Its tasks read the draft.
+        || !holdsWriteLock()) {
+      return false;
+    }
+    boolean within = slot < draft.length();
+    if (within) {
+      draft.set(slot, value);
+      writes.add();
+    }
+    return within;
+  }
+
+  /** Returns whether nothing about the strand itself stands in the way of taking a lock. */
+  public boolean isUntroubled() {
+    return section.failure == null && section.owed == null && !isInSnapshot() && body == null;
+  }
+
+  /** Returns whether the strand is in no delegated body, or this is that body's lock. */
+  boolean mayTake(Handle lock) {
+    return body == null || Objects.equals(lock, bodyLock);
+  }
+
+  /** Has the next read open a moment that holds all the strand has been ordered after. */
+  public void restartMoment() {
+    if (!isInSnapshot()) {
+      viewpoint.close();
+      inherited.clear();
+    }
+  }
+
+  public void wake() {
+    waiter.wake();
+  }
+}

@@ -1,0 +1,192 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.link.Lease;
+import io.oneheap.node.link.Timeline;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Decides which saved state of the heap a thread's reads show. Inside a call on a shared object, a
+ * rendering or a snapshot they all show one <i>moment</i>, which is just a stamp. Any other read
+ * shows the latest copy.
+ *
+ * <p>The methods that begin a call or read a copy are for the strand's own thread. They take no
+ * lock, send nothing and allocate nothing. The core uses the rest, while that thread is in a call
+ * on it.
+ */
+public final class Viewpoint {
+  /** Below every stamp, so no copy suits it. */
+  public static final long NOT_OPEN = -1;
+
+  private static final long LATEST = Long.MAX_VALUE;
+
+  /** A call moves on after this, so a thread that spins on a plain field sees it change. */
+  private static final long MAX_AGE_NANOS = 2_000_000_000L;
+
+  // Woven code ends a call by clearing one of these, since a store cannot overflow the stack.
+  private final boolean[] inCall = {false};
+  private final boolean[] inRendering = {false};
+
+  private final Timeline timeline;
+  private final Lease lease;
+  private final Reads reads;
+  private final Holds holds;
+
+  public boolean inSnapshot;
+  public long stamp = NOT_OPEN;
+  public long openedNanos;
+
+  /** The {@link Timeline#bitOf bit} of each object that the moment has shown. */
+  public long shown;
+
+  /** Whether the moment has shown something that is no longer so, and must keep its stamp. */
+  public boolean isPinned;
+
+  /** What the stripe has been asked about this moment, if anything. */
+  public @Nullable Moment moment;
+
+  Viewpoint(Timeline timeline, Lease lease, Reads reads, Holds holds) {
+    this.reads = reads;
+    this.timeline = timeline;
+    this.lease = lease;
+    this.holds = holds;
+  }
+
+  /**
+   * Begins a call whose reads show one moment, which the first of them opens. Returns the flag to
+   * clear when the call ends, or null if the thread's reads already show one.
+   */
+  public boolean @Nullable [] enterCall() {
+    if (isInMoment()) {
+      return null;
+    }
+    close();
+    inCall[0] = true;
+    return inCall;
+  }
+
+  /** Like {@link #enterCall}, but only taking a shared lock ends a rendering's moment. */
+  public boolean @Nullable [] enterRendering() {
+    if (inRendering[0] || inSnapshot) {
+      return null;
+    }
+    if (!inCall[0] || isOld(lease.nowNanos() - openedNanos)) {
+      close();
+    }
+    inRendering[0] = true;
+    return inRendering;
+  }
+
+  /** Has a call's next read open a new moment, as after a sleep or a wait. */
+  public void renew() {
+    if (!keepsItsMoment()) {
+      close();
+    }
+  }
+
+  /** Returns whether even volatile state is read as of the moment, and so with no lock. */
+  public boolean isFixed() {
+    return inSnapshot || (inRendering[0] && stamp != NOT_OPEN);
+  }
+
+  /** Returns the version that this thread would read, or null: then ask the node. */
+  public @Nullable Slots clean(Handle handle) {
+    long limit = limit();
+    Slots version = handle.clean();
+    return version != null && shows(handle, limit) ? version : null;
+  }
+
+  /** Returns the first slots of {@link #clean}, perhaps none, in an array nobody may change. */
+  public @Nullable Object[] cleanValues(Handle handle) {
+    long limit = limit();
+    @Nullable Object[] values = handle.cleanValues();
+    return values.length > 0 && shows(handle, limit) ? values : Slots.NO_VALUES;
+  }
+
+  /** Starts a new moment, and does {@link #clean} in it. It always checks the lease. */
+  public @Nullable Slots latest(Handle handle) {
+    close();
+    return isInMoment() || holds.count() == 0 || lease.isValid() ? clean(handle) : null;
+  }
+
+  public boolean isInMoment() {
+    return inCall[0] || inRendering[0] || inSnapshot;
+  }
+
+  /** Returns whether neither age nor a wait ends the moment. */
+  public boolean keepsItsMoment() {
+    return inRendering[0] || inSnapshot;
+  }
+
+  /** Returns whether the thread is still reading that moment. Any thread may ask. */
+  public boolean isIn(Moment shared) {
+    return isInMoment() && moment == shared;
+  }
+
+  /** Reads as another thread does in its moment, until {@link #leave}. */
+  public void join(Viewpoint other, long otherStamp) {
+    inCall[0] = true;
+    inRendering[0] = other.inRendering[0];
+    inSnapshot = other.inSnapshot;
+    openedNanos = other.openedNanos;
+    stamp = otherStamp;
+  }
+
+  public void leave() {
+    inCall[0] = false;
+    inRendering[0] = false;
+    inSnapshot = false;
+    close();
+  }
+
+  public void open(long nowNanos) {
+    reads.catchUp();
+    stamp = timeline.through();
+    openedNanos = nowNanos;
+  }
+
+  void close() {
+    stamp = NOT_OPEN;
+    shown = 0;
+    isPinned = false;
+    if (moment != null) {
+      moment = null;
+    }
+  }
+
+  /**
+   * Returns the newest stamp that a read may show. Call it before loading the copy: a copy that is
+   * followed after that has missed nothing up to the stamp.
+   */
+  private long limit() {
+    if (!isInMoment()) {
+      reads.catchUp();
+      // The release of a lock checks the lease, and so vouches for what was read under it.
+      return holds.count() > 0 || lease.isValid() ? LATEST : NOT_OPEN;
+    }
+    return stamp != NOT_OPEN ? stamp : tryToOpen();
+  }
+
+  private long tryToOpen() {
+    long nowNanos = lease.nowNanos();
+    if (lease.isValidAt(nowNanos)) {
+      open(nowNanos);
+    }
+    return stamp;
+  }
+
+  /** Call it after loading the copy. The handle's stamp is then that copy's, or a later one. */
+  private boolean shows(Handle handle, long limit) {
+    boolean suits = handle.since <= limit;
+    if (suits) {
+      shown |= Timeline.bitOf(handle.id());
+      reads.add(handle.id());
+    }
+    return suits;
+  }
+
+  public static boolean isOld(long ageNanos) {
+    return ageNanos >= MAX_AGE_NANOS;
+  }
+}

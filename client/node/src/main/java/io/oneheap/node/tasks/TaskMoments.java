@@ -1,0 +1,63 @@
+package io.oneheap.node.tasks;
+
+import io.oneheap.node.moments.Moments;
+import io.oneheap.node.strand.Dependents;
+import io.oneheap.node.strand.Moment;
+import io.oneheap.node.strand.SectionChecks;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.Viewpoint;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Fits a task's moments to the thread that handed it over. A fork reads that thread's moment. In
+ * any moment, a task goes on seeing its parents' changes once they are saved.
+ */
+public final class TaskMoments {
+  private final SectionChecks checks;
+  private final Moments moments;
+  private final Dependents dependents;
+
+  public TaskMoments(SectionChecks checks, Moments moments, Dependents dependents) {
+    this.checks = checks;
+    this.moments = moments;
+    this.dependents = dependents;
+  }
+
+  /** Fixes the strand's moment for its forks to read. Null means that it has to wait. */
+  public @Nullable Moment share(Strand strand) {
+    if (!checks.finish(strand, checks.mayGoOn(strand))) {
+      return null;
+    }
+    moments.prepare(strand);
+    return moments.pin(strand).origin;
+  }
+
+  /** Begins a task. Returns whether it is now in {@code shared}, which may be over. */
+  public boolean begin(Strand task, @Nullable Moment shared) {
+    dependents.addTask(task);
+    Viewpoint view = task.viewpoint();
+    if (view.isInMoment()) {
+      return false; // The thread is helping out while it waits, and keeps its own moment.
+    }
+    task.restartMoment();
+    if (shared == null || !shared.strand.viewpoint().isIn(shared)) {
+      return false;
+    }
+    view.join(shared.strand.viewpoint(), shared.stamp);
+    moments.pin(task).origin = shared;
+    task.inherited.copy(shared.strand.inherited);
+    return true;
+  }
+
+  public void tick() {
+    dependents.removeTasks(task -> !task.isTask() && forgets(task));
+  }
+
+  private static boolean forgets(Strand task) {
+    boolean needless = !task.viewpoint().isInMoment();
+    if (needless) {
+      task.inherited.clear();
+    }
+    return needless;
+  }
+}

@@ -1,0 +1,91 @@
+package io.oneheap.node.threads;
+
+import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.OutcomeUnknownException;
+import io.oneheap.node.moments.MomentLostException;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Whether an unexpected throw, such as an {@link OutOfMemoryError}, has cut the node's own work
+ * short. Its state cannot be trusted then, so it sends nothing more and every call fails. The
+ * stripe frees its locks when the lease expires. Thread-safe.
+ */
+final class Breakdown {
+  /** Kept here, since a broken core may have lost track of them. */
+  private final Set<Thread> sleepers = ConcurrentHashMap.newKeySet();
+
+  private volatile @Nullable Throwable cause;
+
+  /** Ignores what the core throws on purpose. It needs no memory. */
+  void note(Throwable thrown) {
+    boolean intended =
+        !(thrown instanceof Error)
+            && (thrown instanceof HeapException
+                || thrown instanceof MomentLostException
+                || thrown instanceof IllegalMonitorStateException);
+    if (!intended) {
+      cause(thrown);
+    }
+  }
+
+  void cause(Throwable thrown) {
+    if (cause == null) {
+      cause = thrown;
+    }
+  }
+
+  boolean hasHappened() {
+    return cause != null;
+  }
+
+  /** Refuses a call that has done nothing yet. */
+  void refuseCall() {
+    if (hasHappened()) {
+      throw caused(
+          new HeapUnavailableException(
+              describe() + " The thread's changes since its last release are dropped."));
+    }
+  }
+
+  /** Ends a call that has begun, and so may have sent something. */
+  void endCall() {
+    if (hasHappened()) {
+      throw caused(
+          new OutcomeUnknownException(
+              describe() + " The thread's last changes may or may not be saved."));
+    }
+  }
+
+  /** Runs {@code park}, which a breakdown ends. */
+  void sleep(Runnable park) {
+    sleepers.add(Thread.currentThread());
+    try {
+      if (!hasHappened()) {
+        park.run();
+      }
+    } finally {
+      sleepers.remove(Thread.currentThread());
+    }
+  }
+
+  /** Tells the sleeping threads and the operator. */
+  void announce() {
+    sleepers.forEach(Carriers::unpark);
+    CoreRunner.LOG.log(System.Logger.Level.ERROR, describe(), cause);
+  }
+
+  private HeapException caused(HeapException failure) {
+    failure.initCause(cause);
+    return failure;
+  }
+
+  private String describe() {
+    return "This node has left the heap, because "
+        + cause
+        + " cut its work short. Other nodes get its locks when its lease expires. Restart this"
+        + " process.";
+  }
+}

@@ -1,0 +1,433 @@
+package io.oneheap.node.threads;
+
+import static java.util.Objects.requireNonNullElse;
+
+import io.oneheap.node.core.Environment;
+import io.oneheap.node.core.NodeCore;
+import io.oneheap.node.core.NodeSettings;
+import io.oneheap.node.garbage.JvmCollector;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Connection;
+import io.oneheap.transport.SocketNetwork;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Predicate;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Runs a node's core for many threads. Callers run it themselves, under one mutex, so work on
+ * cached data never changes thread. One network thread runs it for frames and timers, and does the
+ * writing: whatever callers add while it is busy leaves in one frame. On a quiet node, a caller
+ * that is about to sleep writes for itself, which saves waking that thread.
+ *
+ * <p>A caller first makes sure of {@link StackRoom}. Any unexpected throw after that is a {@link
+ * Breakdown}.
+ */
+final class CoreRunner {
+  private static final int SPINS = 200;
+  private static final int YIELDS = 20;
+  private static final long POLL_NANOS = 1_000_000;
+  private static final long GATHER_NANOS = 1_000_000;
+  private static final long QUIET_NANOS = 1_000_000;
+  static final System.Logger LOG = System.getLogger(CoreRunner.class.getName());
+
+  private final ReentrantLock mutex = new ReentrantLock();
+  private final Breakdown breakdown = new Breakdown();
+  private final SocketNetwork sockets;
+  private final NodeCore core;
+
+  // Filled in order under the mutex, and emptied outside it.
+  private final Queue<Runnable> sends = new ConcurrentLinkedQueue<>();
+  private final AtomicBoolean sending = new AtomicBoolean();
+
+  private volatile boolean tickScheduled;
+  private volatile boolean closed;
+
+  // Guarded by the mutex.
+  private List<Thread> woken = new ArrayList<>();
+  private long sentAtNanos = System.nanoTime();
+  private boolean flushScheduled;
+  private boolean lateFlushScheduled;
+
+  CoreRunner(NodeSettings settings) {
+    sockets = new SocketNetwork("oneheap-node", 1, settings.security());
+    core =
+        new NodeCore(
+            settings,
+            new Environment(
+                Socket::new,
+                System::nanoTime,
+                System::currentTimeMillis,
+                new SecureRandom(),
+                new JvmCollector()));
+  }
+
+  NodeCore core() {
+    return core;
+  }
+
+  Breakdown breakdown() {
+    return breakdown;
+  }
+
+  void start() {
+    startThread("oneheap-clock", this::keepTime);
+  }
+
+  /** Starts a thread that the node cannot do without. */
+  void startThread(String name, Runnable work) {
+    Runnable watched =
+        () -> {
+          try {
+            work.run();
+          } catch (Throwable e) {
+            breakdown.cause(e);
+          }
+        };
+    Thread thread = new Thread(null, watched, name, 0, false);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  /** This is not left to the network thread, which a lack of memory can end. */
+  private void keepTime() {
+    Runnable tick =
+        () -> {
+          tickScheduled = false;
+          onLoop(core::tick);
+        };
+    while (!closed) {
+      try {
+        if (breakdown.hasHappened()) {
+          close();
+          return;
+        } else if (!tickScheduled) {
+          tickScheduled = true;
+          sockets.loop().execute(tick);
+        }
+      } catch (Throwable e) {
+        breakdown.note(e); // Closing is tried again, until there is memory for it.
+      }
+      Thread.interrupted();
+      LockSupport.parkNanos(NodeCore.TICK_NANOS);
+    }
+  }
+
+  void close() {
+    List<Thread> threads =
+        evenIfBroken(
+            () -> {
+              core.stop();
+              return takeWoken();
+            });
+    threads.forEach(Carriers::unpark);
+    if (breakdown.hasHappened()) {
+      breakdown.announce();
+    }
+    closed = true;
+    sockets.close();
+  }
+
+  Strand newStrand() {
+    Thread maker = Thread.currentThread();
+    Strand[] strand = new Strand[1];
+    strand[0] = core.newStrand(() -> woken.add(requireNonNullElse(strand[0].thread, maker)));
+    return strand[0];
+  }
+
+  <T extends @Nullable Object> T call(Supplier<T> action) {
+    StackRoom.forCore();
+    breakdown.refuseCall();
+    try {
+      return inMutex(action, false);
+    } catch (Throwable e) {
+      breakdown.note(e);
+      throw e;
+    }
+  }
+
+  void run(Runnable action) {
+    call(
+        () -> {
+          action.run();
+          return action;
+        });
+  }
+
+  /** Makes a call that relies on nothing in the core being whole. */
+  <T> T evenIfBroken(Supplier<T> action) {
+    StackRoom.forCore();
+    lock();
+    try {
+      return action.get();
+    } finally {
+      mutex.unlock();
+    }
+  }
+
+  /** Repeats a call, after each wake-up, until it gives a result. */
+  <T> T block(Supplier<@Nullable T> attempt) {
+    StackRoom.forCore();
+    return repeat(attempt, () -> false);
+  }
+
+  void blockUntil(BooleanSupplier attempt) {
+    block(() -> attempt.getAsBoolean() ? attempt : null);
+  }
+
+  /** Takes a lock. It sleeps only if {@code wokenSoon}, which may spin, saw no wake-up. */
+  void blockUntil(BooleanSupplier attempt, BooleanSupplier wokenSoon) {
+    StackRoom.forLock();
+    repeat(() -> attempt.getAsBoolean() ? attempt : null, wokenSoon);
+  }
+
+  /** Leaves a lock, in the room that taking it made sure of. */
+  void leave(BooleanSupplier attempt) {
+    repeat(() -> attempt.getAsBoolean() ? attempt : null, () -> false);
+  }
+
+  private <T> T repeat(Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon) {
+    breakdown.refuseCall();
+    boolean interrupted = false;
+    try {
+      T result;
+      while ((result = inMutex(attempt, true)) == null) {
+        if (wokenSoon.getAsBoolean()) {
+          continue;
+        }
+        breakdown.sleep(() -> Carriers.park(this));
+        interrupted |= Thread.interrupted();
+      }
+      return result;
+    } catch (Throwable e) {
+      breakdown.note(e);
+      throw e;
+    } finally {
+      if (interrupted) {
+        Thread.currentThread().interrupt();
+      }
+    }
+  }
+
+  /** Like {@link #blockUntil}, but an interrupt or the time limit runs {@code cancel} instead. */
+  boolean blockUntil(BooleanSupplier attempt, long limitNanos, Runnable cancel)
+      throws InterruptedException {
+    StackRoom.forLock();
+    breakdown.refuseCall();
+    long start = System.nanoTime();
+    try {
+      while (!inMutex(attempt::getAsBoolean, false)) {
+        long leftNanos = limitNanos - (System.nanoTime() - start);
+        if (leftNanos <= 0) {
+          run(cancel);
+          return false;
+        }
+        breakdown.sleep(() -> Carriers.parkNanos(this, leftNanos));
+        if (Thread.interrupted()) {
+          run(cancel);
+          throw new InterruptedException();
+        }
+      }
+      return true;
+    } catch (RuntimeException | Error e) {
+      breakdown.note(e);
+      throw e;
+    }
+  }
+
+  private <T extends @Nullable Object> T inMutex(Supplier<T> action, boolean sleepsOnNull) {
+    boolean sleeps = false;
+    lock();
+    try {
+      breakdown.endCall();
+      T result = action.get();
+      sleeps = sleepsOnNull && result == null;
+      return result;
+    } catch (Throwable e) {
+      breakdown.note(e); // Before another thread gets in.
+      throw e;
+    } finally {
+      unlock(sleeps);
+    }
+  }
+
+  /** Polls for a state of the whole node, such as having joined. */
+  boolean await(Predicate<NodeCore> condition, Duration limit) {
+    long start = System.nanoTime();
+    while (!call(() -> condition.test(core))) {
+      if (System.nanoTime() - start > limit.toNanos()) {
+        return false;
+      }
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+    return true;
+  }
+
+  /**
+   * Wakes threads only after letting go, since the first thing that each does is take the mutex.
+   */
+  private void unlock(boolean sleeps) {
+    boolean schedule;
+    boolean scheduleLate;
+    boolean here;
+    List<Thread> threads;
+    try {
+      boolean due = !flushScheduled && core.isUnflushed() && !core.isStopped();
+      schedule = due && !core.isGathering();
+      scheduleLate = due && !schedule && !lateFlushScheduled;
+      flushScheduled |= schedule;
+      lateFlushScheduled |= scheduleLate;
+      here = schedule && sleeps && System.nanoTime() - sentAtNanos > QUIET_NANOS;
+      threads = takeWoken();
+    } finally {
+      mutex.unlock();
+    }
+    if (here) {
+      flush();
+      // That may have parked for the mutex, and used up a wake-up. So the caller looks again.
+      Carriers.unpark(Thread.currentThread());
+    } else if (schedule) {
+      sockets.loop().execute(this::flush);
+    }
+    threads.forEach(Carriers::unpark);
+    if (scheduleLate) {
+      flushLate();
+    }
+  }
+
+  @SuppressWarnings("FutureReturnValueIgnored") // onLoop notes failures.
+  private void flushLate() {
+    sockets
+        .loop()
+        .schedule(
+            () -> onLoop(() -> lateFlushScheduled = false), GATHER_NANOS, TimeUnit.NANOSECONDS);
+  }
+
+  private void flush() {
+    onLoop(() -> flushScheduled = false);
+  }
+
+  /** Nothing is thrown on purpose here, so whatever is thrown is a breakdown. */
+  private void onLoop(Runnable event) {
+    try {
+      List<Thread> threads = List.of();
+      lock();
+      try {
+        if (!breakdown.hasHappened()) {
+          event.run();
+          core.flush();
+          threads = takeWoken();
+        }
+      } catch (Throwable e) {
+        breakdown.cause(e); // Before another thread gets in.
+      } finally {
+        mutex.unlock();
+      }
+      send();
+      threads.forEach(Carriers::unpark);
+    } catch (Throwable e) {
+      breakdown.cause(e);
+    }
+  }
+
+  /** One thread sends at a time, which keeps the frames in order. */
+  private void send() {
+    while (!sends.isEmpty() && !breakdown.hasHappened() && sending.compareAndSet(false, true)) {
+      try {
+        for (Runnable frame; (frame = sends.poll()) != null; ) {
+          frame.run();
+        }
+      } catch (Throwable e) {
+        breakdown.note(e); // No later frame may follow one that was lost.
+        throw e;
+      } finally {
+        sending.set(false);
+      }
+    }
+  }
+
+  /**
+   * The mutex is held for a microsecond or two, and sleeping for it costs tens. A longer wait
+   * mostly means that its holder has no processor.
+   */
+  private void lock() {
+    for (int spins = 0; spins < SPINS + YIELDS; spins++) {
+      if (!mutex.isLocked() && mutex.tryLock()) {
+        return;
+      } else if (spins < SPINS) {
+        Thread.onSpinWait();
+      } else {
+        Carriers.giveWay();
+      }
+    }
+    Carriers.lock(mutex);
+  }
+
+  private List<Thread> takeWoken() {
+    if (woken.isEmpty()) {
+      return List.of();
+    }
+    List<Thread> threads = woken;
+    woken = new ArrayList<>();
+    return threads;
+  }
+
+  /** A socket as the core sees it. Its writes wait until the mutex is free. */
+  private final class Socket implements Connection {
+    private final Connection real;
+
+    Socket(Address address, Listener listener) {
+      real =
+          sockets.dial(
+              address,
+              new Listener() {
+                @Override
+                public void opened(Connection connection) {
+                  onLoop(() -> listener.opened(Socket.this));
+                }
+
+                @Override
+                public void received(Connection connection, byte[] frame) {
+                  onLoop(() -> listener.received(Socket.this, frame));
+                }
+
+                @Override
+                public void closed(Connection connection) {
+                  onLoop(() -> listener.closed(Socket.this));
+                }
+              });
+    }
+
+    @Override
+    public void send(byte[] frame) {
+      sentAtNanos = System.nanoTime();
+      sends.add(() -> real.send(frame));
+    }
+
+    @Override
+    public long queuedBytes() {
+      return real.queuedBytes();
+    }
+
+    @Override
+    public @Nullable Failure failure() {
+      return real.failure();
+    }
+
+    @Override
+    public void close() {
+      real.close();
+    }
+  }
+}

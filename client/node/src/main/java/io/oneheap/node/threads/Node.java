@@ -1,0 +1,483 @@
+package io.oneheap.node.threads;
+
+import io.oneheap.HeapException;
+import io.oneheap.HeapSetupException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.NodeStatistics;
+import io.oneheap.node.conflicts.Names;
+import io.oneheap.node.core.NodeCore;
+import io.oneheap.node.core.NodeSettings;
+import io.oneheap.node.delegation.Run;
+import io.oneheap.node.locks.HotLocks;
+import io.oneheap.node.locks.PartlySaved;
+import io.oneheap.node.moments.Page;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Parents;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A {@link NodeCore} for real threads: the same calls, but they block. Like {@code synchronized},
+ * they ignore interrupts and leave the flag set. Thread-safe.
+ */
+public final class Node implements AutoCloseable {
+  private static final Duration LEAVE_LIMIT = Duration.ofSeconds(2);
+  private static final int SNAPSHOT_ATTEMPTS = 5;
+  private static final int MAX_WARMED = 16;
+
+  private final CoreRunner runner;
+  private final NodeCore core;
+  private final IdBlocks ids = new IdBlocks(this);
+  private final Tasks tasks;
+
+  @SuppressWarnings("ThreadLocalUsage") // A process has one node, apart from tests.
+  private final ThreadLocal<Strand> strands =
+      ThreadLocal.withInitial(() -> tasks().forStartedThread(newStrand()));
+
+  private Node(NodeSettings settings) {
+    runner = new CoreRunner(settings);
+    core = runner.core();
+    tasks = new Tasks(runner, this::strand);
+  }
+
+  /** Joins the heap, or throws {@link HeapSetupException} if no server serves it in time. */
+  public static Node connect(NodeSettings settings) {
+    Node node = new Node(settings);
+    node.runner.start();
+    if (!node.runner.await(NodeCore::hasLease, settings.connectLimit())) {
+      String servers = node.runner.call(node.core::describeServers);
+      node.runner.close();
+      throw new HeapSetupException(
+          "No OneHeap server served this node within "
+              + settings.connectLimit().toMillis()
+              + " ms ("
+              + servers
+              + "). Start a cluster with `oneheap up`, or name a running one with"
+              + " -Doneheap.servers=host:port.");
+    }
+    Inspector.start(node.runner);
+    return node;
+  }
+
+  /** Returns the current thread's strand. */
+  public Strand strand() {
+    return strands.get();
+  }
+
+  /** Returns another strand for the current thread, whose work is apart from the thread's own. */
+  public Strand newStrand() {
+    Strand strand = runner.newStrand();
+    strand.thread = Thread.currentThread();
+    return strand;
+  }
+
+  public Tasks tasks() {
+    return tasks;
+  }
+
+  public Handle handle(long id) {
+    return runner.call(() -> core.handle(id));
+  }
+
+  /** See {@link NodeCore#guardOf}. */
+  public Handle guardOf(Handle object) {
+    return runner.call(() -> core.guardOf(object));
+  }
+
+  /** Returns the handle that a slot refers to. */
+  public Handle resolve(Slots slots, int slot) {
+    return (Handle) Objects.requireNonNull(slots.get(slot));
+  }
+
+  /**
+   * Throws if a map has been collected. Call it after reading the map's buckets, which would seem
+   * to be merely empty.
+   */
+  public void requireUncollected(Strand strand, Handle map) {
+    if (Ids.isMortal(map.id())) {
+      read(strand, map);
+    }
+  }
+
+  /** Returns an id for a new object. Rarely, it waits for the stripe. */
+  public long newId(int partition) {
+    return ids.next(partition);
+  }
+
+  /** Starts a new object. It takes two steps, so that images can refer to one another. */
+  public Handle create(long id, int type) {
+    return Handle.create(id, type);
+  }
+
+  /** Gives a new object its image. The first batch that refers to the object will create it. */
+  public void define(Handle handle, Slots image) {
+    handle.define(image);
+  }
+
+  /** Returns one version of the object as this strand sees it. */
+  public Slots read(Strand strand, Handle handle) {
+    Slots clean = strand.viewpoint().clean(handle);
+    return clean != null ? clean : runner.block(() -> core.read(strand, handle));
+  }
+
+  /** Returns one slot of {@link #read}. A task then relies on no draft of the other slots. */
+  public @Nullable Object readSlot(Strand strand, Handle handle, int slot) {
+    Slots clean = strand.viewpoint().clean(handle);
+    return (clean != null ? clean : runner.block(() -> core.read(strand, handle, slot))).get(slot);
+  }
+
+  /**
+   * Returns an object's latest version, as read under its own read lock. A snapshot or a rendering
+   * reads its moment instead.
+   */
+  public Slots readLocked(Strand strand, long id) {
+    if (strand.viewpoint().isFixed()) {
+      return read(strand, handle(id));
+    }
+    Slots quiet = core.readIfQuiet(strand, id, null);
+    return quiet != null ? quiet : readLocked(strand, () -> core.handle(id), lock -> lock);
+  }
+
+  /** Does {@link #readLocked} under an object's guard. */
+  public Slots readGuarded(Strand strand, Handle object) {
+    if (strand.viewpoint().isFixed()) {
+      return read(strand, object);
+    }
+    Slots quiet = core.readIfQuiet(strand, Ids.guard(object.id()), object);
+    return quiet != null ? quiet : readLocked(strand, () -> core.guardOf(object), lock -> object);
+  }
+
+  private Slots readLocked(Strand strand, Supplier<Handle> locks, UnaryOperator<Handle> objects) {
+    Slots version =
+        runner.call(
+            () -> {
+              Handle lock = locks.get();
+              return core.tryReadLocked(strand, lock, objects.apply(lock));
+            });
+    if (version != null) {
+      return version;
+    }
+    Handle lock = runner.call(locks);
+    if (strand.isTask() && runner.call(() -> strand.parents.keep(lock))) {
+      // An atomic body keeps the lock until it ends, and may be waiting for this task.
+      return read(strand, objects.apply(lock));
+    }
+    acquire(strand, lock, Mode.READ);
+    try {
+      return runner.block(() -> core.read(strand, objects.apply(lock), Parents.NO_SLOT));
+    } finally {
+      release(strand, lock);
+    }
+  }
+
+  /** Asks for copies without waiting for them. */
+  public void prefetch(List<Handle> handles) {
+    Strand strand = strand();
+    runner.run(() -> core.prefetch(strand, handles));
+  }
+
+  /** Drafts a write. The value is a slot's value, with a handle for a reference. */
+  public void set(Strand strand, Handle handle, int slot, @Nullable Object value) {
+    StackRoom.forStep();
+    try {
+      if (!strand.setAgain(handle, slot, value)) {
+        runner.blockUntil(() -> core.set(strand, handle, slot, value));
+      }
+    } catch (OutOfMemoryError e) {
+      throw breakDown(e); // This may be one write of several that belong together.
+    }
+  }
+
+  /** Drafts replacing {@code removed} slots with {@code inserted} nulls or zeros. */
+  public void splice(Strand strand, Handle handle, int index, int removed, int inserted) {
+    try {
+      runner.blockUntil(() -> core.splice(strand, handle, index, removed, inserted));
+    } catch (OutOfMemoryError e) {
+      throw breakDown(e);
+    }
+  }
+
+  /** Takes a lock, or re-enters it. */
+  public void acquire(Strand strand, Handle handle, Mode mode) {
+    runner.blockUntil(() -> core.acquire(strand, handle, mode), strand.waiter::standBy);
+  }
+
+  /**
+   * Starts loading what an object refers to into the processor's cache. A thread that goes on to
+   * read those objects would wait for memory several times for each, and this overlaps the waits.
+   */
+  public void warm(Strand strand, Handle handle) {
+    Slots clean = handle.clean();
+    if (clean != null) {
+      int sum = 0;
+      List<Handle> references = clean.references();
+      for (int i = 0; i < Math.min(references.size(), MAX_WARMED); i++) {
+        sum += references.get(i).touch();
+      }
+      strand.touched = sum;
+    }
+  }
+
+  /** Takes a lock unless the time passes or the thread is interrupted; then it holds nothing. */
+  public boolean acquire(Strand strand, Handle handle, Mode mode, long limitNanos)
+      throws InterruptedException {
+    return runner.blockUntil(
+        () -> core.acquire(strand, handle, mode), limitNanos, () -> core.cancel(strand, handle));
+  }
+
+  /** See {@link NodeCore#acquireUnlessUsed}. */
+  public boolean acquireUnlessUsed(Strand strand, Handle handle, Mode mode) {
+    StackRoom.forLock();
+    return runner.block(() -> core.acquireUnlessUsed(strand, handle, mode));
+  }
+
+  /**
+   * Sleeps until {@code seen} may no longer be the object's saved version, or returns false when
+   * the time has passed. It writes nothing, and may return early: read again to find out.
+   */
+  public boolean awaitChange(Strand strand, Handle handle, Slots seen, long limitNanos)
+      throws InterruptedException {
+    return runner.blockUntil(
+        () -> core.awaitChange(strand, handle, seen),
+        limitNanos,
+        () -> core.cancel(strand, handle));
+  }
+
+  /**
+   * Runs {@code body} under all the locks, and publishes its writes as one batch or, if it throws,
+   * drops them. The locks are taken in one order on every node.
+   */
+  public <T extends @Nullable Object> T atomically(
+      Strand strand, List<Handle> locks, Supplier<T> body) {
+    StackRoom.forOperation();
+    List<Handle> sorted = locks.stream().sorted(Comparator.comparingLong(Handle::id)).toList();
+    int held = 0;
+    boolean begun = false;
+    boolean completed = false;
+    try {
+      for (; held < sorted.size(); held++) {
+        acquire(strand, sorted.get(held), Mode.WRITE);
+      }
+      runner.run(() -> core.beginAtomic(strand));
+      begun = true;
+      T result = body.get();
+      completed = true;
+      return result;
+    } finally {
+      endAtomically(strand, sorted, held, begun, completed);
+    }
+  }
+
+  private void endAtomically(
+      Strand strand, List<Handle> locks, int held, boolean begun, boolean keep) {
+    try {
+      List<Handle> all = new ArrayList<>(locks.subList(0, held));
+      if (begun) {
+        all.addAll(runner.call(() -> core.endAtomic(strand, keep)));
+      }
+      releaseAll(strand, all);
+    } catch (Error e) {
+      throw breakDown(e);
+    }
+  }
+
+  /** Runs {@code body} on one saved state of the heap. If that state is lost, it runs again. */
+  public <T extends @Nullable Object> T snapshot(Strand strand, Supplier<T> body) {
+    if (strand.isInSnapshot()) {
+      return body.get();
+    }
+    StackRoom.forLock();
+    for (int attempt = 0; attempt < SNAPSHOT_ATTEMPTS; attempt++) {
+      runner.blockUntil(() -> core.openMoment(strand));
+      T result;
+      try {
+        result = body.get();
+      } catch (Throwable e) {
+        // The body may have wrapped the signal to start again, or failed because of it.
+        if (endSnapshot(strand)) {
+          throw e;
+        }
+        continue;
+      }
+      if (endSnapshot(strand)) {
+        return result;
+      }
+    }
+    throw new HeapUnavailableException(
+        "A snapshot had to start again "
+            + SNAPSHOT_ATTEMPTS
+            + " times, because more changed meanwhile than the servers keep."
+            + " Read less in one snapshot.");
+  }
+
+  private boolean endSnapshot(Strand strand) {
+    try {
+      return runner.call(() -> core.closeMoment(strand));
+    } catch (Error e) {
+      throw breakDown(e);
+    }
+  }
+
+  /**
+   * Leaves the heap, because an error has cut short work that cannot be taken up again, such as a
+   * release. It needs no memory.
+   */
+  public Error breakDown(Error cause) {
+    runner.breakdown().cause(cause);
+    return cause;
+  }
+
+  /** Throws if an error has made this node leave the heap. */
+  public void requireUnbroken() {
+    runner.breakdown().refuseCall();
+  }
+
+  /**
+   * Releases every lock, whatever is thrown. The outcome is that of the release that publishes: a
+   * lease that is lost after it must not make saved work look dropped.
+   */
+  public void releaseAll(Strand strand, List<Handle> locks) {
+    releaseFirst(strand, locks, locks.size());
+  }
+
+  /** Does {@link #releaseAll} for the start of a list. A sublist or iterator would need memory. */
+  public void releaseFirst(Strand strand, List<Handle> locks, int count) {
+    RuntimeException failure = null;
+    boolean saved = false;
+    for (int i = 0; i < count; i++) {
+      Handle lock = locks.get(i);
+      if (saved) {
+        releaseSpent(strand, lock);
+        continue;
+      }
+      try {
+        int holds = strand.holds.count();
+        release(strand, lock);
+        saved = strand.holds.count() < holds && !strand.hasDrafts();
+      } catch (RuntimeException e) {
+        failure = failure == null ? e : failure;
+      }
+    }
+    if (failure != null) {
+      throw failure;
+    }
+  }
+
+  /**
+   * Releases a lock whose work has had its outcome from another release. A lease that is lost in
+   * between fails only the locks that the strand still holds.
+   */
+  @SuppressWarnings("EmptyCatch")
+  public void releaseSpent(Strand strand, Handle handle) {
+    try {
+      release(strand, handle);
+    } catch (HeapException lost) {
+      // Throwing would make saved work look dropped.
+    }
+  }
+
+  /** Takes a lock only if its grant is here and no thread is in the way. */
+  public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
+    return runner.call(() -> core.tryAcquire(strand, handle, mode));
+  }
+
+  /** Asks for a grant without waiting for it. */
+  public void request(Handle handle, Mode mode) {
+    runner.run(() -> core.request(handle, mode));
+  }
+
+  /** See {@link NodeCore#release}. */
+  public void release(Strand strand, Handle handle) {
+    try {
+      PartlySaved.locate(strand, handle);
+      runner.leave(() -> core.release(strand, handle));
+    } catch (Error e) {
+      throw breakDown(e);
+    }
+  }
+
+  /** See {@link NodeCore#downgrade}. */
+  public void downgrade(Strand strand, Handle handle) {
+    try {
+      runner.leave(() -> core.downgrade(strand, handle));
+    } catch (Error e) {
+      throw breakDown(e);
+    }
+  }
+
+  /** See {@link NodeCore#releaseUnchanged}. */
+  public void releaseUnchanged(Strand strand, Handle handle) {
+    try {
+      runner.leave(() -> core.releaseUnchanged(strand, handle));
+    } catch (Error e) {
+      throw breakDown(e);
+    }
+  }
+
+  /** See {@link NodeCore#call}. */
+  public @Nullable Object[] delegate(Handle lock, @Nullable Object[] arguments) {
+    Strand strand = strand();
+    return runner.block(() -> core.call(strand, lock, arguments));
+  }
+
+  /** Has threads of the node's own pass each run of delegated calls to {@code bodies}. */
+  public void serveCalls(Consumer<Run> bodies) {
+    new Workers(runner, strands::set, bodies).hire();
+  }
+
+  /** Says what errors call slots and locks. */
+  public void names(Names names) {
+    runner.run(() -> core.names(names));
+  }
+
+  public HotLocks hotLocks() {
+    return core.hotLocks();
+  }
+
+  /** Returns up to {@code limit} of a concurrent map's buckets with ids above {@code after}. */
+  public Page scan(Handle map, long after, int limit) {
+    Strand strand = strand();
+    Page page = runner.block(() -> core.scan(strand, map, after, limit));
+    requireUncollected(strand, map);
+    return page;
+  }
+
+  /** See {@link NodeCore#draftedBuckets}. */
+  public List<Handle> draftedBuckets(Strand strand) {
+    return runner.call(() -> core.draftedBuckets(strand));
+  }
+
+  /** See {@link NodeCore#fail}. */
+  public HeapException fail(Strand strand, HeapException cause) {
+    return runner.call(() -> core.fail(strand, cause));
+  }
+
+  public long fencingToken(Strand strand, Handle handle) {
+    return runner.call(() -> core.fencingToken(strand, handle));
+  }
+
+  public NodeStatistics statistics() {
+    return runner.evenIfBroken(core::statistics);
+  }
+
+  /** Leaves the heap, which frees this node's locks at once. It waits two seconds at most. */
+  @Override
+  public void close() {
+    if (!runner.breakdown().hasHappened()) {
+      runner.run(core::leave);
+      runner.await(NodeCore::isStopped, LEAVE_LIMIT);
+      runner.close();
+    }
+  }
+}

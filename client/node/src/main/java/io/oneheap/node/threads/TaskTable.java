@@ -1,0 +1,50 @@
+package io.oneheap.node.threads;
+
+import java.lang.ref.Reference;
+import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BinaryOperator;
+import org.jspecify.annotations.Nullable;
+
+/** Maps tasks by identity, and does not keep them alive. Thread-safe, and reads never block. */
+final class TaskTable<V> {
+  private final Map<Key, V> entries = new ConcurrentHashMap<>();
+  private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
+
+  void merge(Object task, V value, BinaryOperator<V> merger) {
+    for (Reference<?> gone; (gone = collected.poll()) != null; ) {
+      entries.remove(gone);
+    }
+    entries.merge(new Key(task, collected), value, merger);
+  }
+
+  @Nullable V get(Object task) {
+    return entries.isEmpty() ? null : entries.get(new Key(task, null));
+  }
+
+  @Nullable V remove(Object task) {
+    return get(task) == null ? null : entries.remove(new Key(task, null));
+  }
+
+  private static final class Key extends WeakReference<Object> {
+    private final int hash;
+
+    Key(Object task, @Nullable ReferenceQueue<Object> queue) {
+      super(task, queue);
+      hash = System.identityHashCode(task);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      Object task = get();
+      return this == other || (task != null && other instanceof Key key && key.refersTo(task));
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
+}

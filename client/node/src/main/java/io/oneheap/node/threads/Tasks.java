@@ -1,0 +1,130 @@
+package io.oneheap.node.threads;
+
+import io.oneheap.node.state.Dependencies;
+import io.oneheap.node.strand.Moment;
+import io.oneheap.node.strand.Parent;
+import io.oneheap.node.strand.Parents;
+import io.oneheap.node.strand.Parents.Link;
+import io.oneheap.node.strand.Strand;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Carries {@link Parents}, and a fork's moment, from the thread that hands a task over to the
+ * thread that runs it. Thread-safe. A task that inherits nothing takes no lock here, which matters
+ * because the carriers of virtual threads run such tasks.
+ */
+public final class Tasks {
+  private final TaskTable<List<Link>> handedOver = new TaskTable<>();
+  private final TaskTable<Moment> forked = new TaskTable<>();
+  private final AtomicInteger openParents = new AtomicInteger();
+  private final CoreRunner runner;
+  private final Supplier<Strand> current;
+
+  Tasks(CoreRunner runner, Supplier<Strand> current) {
+    this.runner = runner;
+    this.current = current;
+  }
+
+  /** Lets a task, or a thread that is about to start, inherit from the current thread. */
+  public void handOver(Object task) {
+    handOver(current.get(), task);
+  }
+
+  /** Does {@link #handOver} for a part of the thread's own work, which also reads its moment. */
+  public void fork(Object task) {
+    Strand strand = current.get();
+    handOver(strand, task);
+    if (strand.viewpoint().isInMoment()) {
+      Moment moment = runner.block(() -> runner.core().taskMoments().share(strand));
+      forked.merge(task, moment, (earlier, later) -> later);
+    }
+  }
+
+  private void handOver(Strand strand, Object task) {
+    if (strand.holds.count() > 0 || strand.isTask()) {
+      List<Link> own = strand.holds.count() == 0 ? List.of() : List.of(new Link(asParent(strand)));
+      handedOver.merge(task, Parents.union(strand.parents.links(), own), Parents::union);
+    }
+  }
+
+  private Parent asParent(Strand strand) {
+    if (strand.asParent == null) {
+      Parent parent = new Parent(strand, openParents::decrementAndGet);
+      openParents.incrementAndGet();
+      strand.asParent = parent;
+    }
+    return strand.asParent;
+  }
+
+  /** Gives a thread's new strand what the thread inherited when it was started. */
+  Strand forStartedThread(Strand strand) {
+    inherit(strand, linksOf(Thread.currentThread()), null);
+    return strand;
+  }
+
+  /** Runs a task on a pool's thread, which keeps nothing from whoever happened to start it. */
+  public void runInPool(Runnable task) {
+    if (openParents.get() == 0) {
+      task.run();
+      return;
+    }
+    Strand strand = current.get();
+    resume(strand, List.of());
+    inherit(strand, linksOf(task), null);
+    try {
+      task.run();
+    } finally {
+      resume(strand, List.of());
+    }
+  }
+
+  /**
+   * Adds what a task has inherited to what the current thread has, which may be running it as part
+   * of another. Returns what to run when the task ends, if anything.
+   */
+  public @Nullable Runnable begin(Object task) {
+    List<Link> links = linksOf(task);
+    Moment moment = forked.remove(task);
+    if (links.isEmpty() && moment == null) {
+      return null;
+    }
+    StackRoom.forLock();
+    Strand strand = current.get();
+    List<Link> outer = strand.parents.links();
+    Runnable end = () -> resume(strand, outer);
+    Runnable endWithMoment =
+        () -> {
+          strand.viewpoint().leave();
+          end.run();
+        };
+    return inherit(strand, Parents.union(outer, links), moment) ? endWithMoment : end;
+  }
+
+  /** Returns whether the strand has entered the moment. */
+  private boolean inherit(Strand strand, List<Link> links, @Nullable Moment moment) {
+    strand.parents.links(links);
+    // If this threw, nobody would complete the task's future.
+    return (moment != null || strand.isTask())
+        && runner.evenIfBroken(() -> runner.core().taskMoments().begin(strand, moment));
+  }
+
+  private static void resume(Strand strand, List<Link> links) {
+    strand.parents.links(links);
+    if (strand.holds.count() == 0 && !strand.isTask()) {
+      strand.dependencies = Dependencies.NONE;
+    }
+  }
+
+  private List<Link> linksOf(Object task) {
+    List<Link> links = openParents.get() == 0 ? null : handedOver.get(task);
+    return links == null ? List.of() : Parents.union(links, List.of());
+  }
+
+  /** Returns whether the current thread runs a task for a thread that holds a shared write lock. */
+  public boolean helpsWriter() {
+    return current.get().parents.any(Strand::holdsWriteLock);
+  }
+}
