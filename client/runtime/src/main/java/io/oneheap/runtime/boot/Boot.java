@@ -1,8 +1,8 @@
 package io.oneheap.runtime.boot;
 
 import io.oneheap.Heap;
-import io.oneheap.node.Node;
-import io.oneheap.node.NodeSettings;
+import io.oneheap.node.core.NodeSettings;
+import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.arrays.ArrayKind;
 import io.oneheap.runtime.atomics.AtomicCatalog;
 import io.oneheap.runtime.calls.CallMoments;

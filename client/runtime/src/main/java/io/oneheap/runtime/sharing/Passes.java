@@ -1,8 +1,8 @@
 package io.oneheap.runtime.sharing;
 
-import io.oneheap.node.Handle;
-import io.oneheap.node.Node;
-import io.oneheap.node.Slots;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;

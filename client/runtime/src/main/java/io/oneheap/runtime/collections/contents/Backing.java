@@ -1,6 +1,6 @@
 package io.oneheap.runtime.collections.contents;
 
-import io.oneheap.node.Handle;
+import io.oneheap.node.state.Handle;
 import org.jspecify.annotations.Nullable;
 
 /** What a shared {@link Shell} forwards to. It has a public method for each of the shell's. */
