@@ -2,8 +2,6 @@ package io.oneheap.runtime.jvm;
 
 import io.oneheap.HeapSetupException;
 import io.oneheap.UnshareableException;
-import io.oneheap.node.core.NodeSettings;
-import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.spi.Catalog;
 import io.oneheap.runtime.spi.Rewriter;
 import java.lang.invoke.MethodHandles.Lookup;

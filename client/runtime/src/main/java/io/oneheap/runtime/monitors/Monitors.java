@@ -1,7 +1,6 @@
 package io.oneheap.runtime.monitors;
 
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Carriers;
 import io.oneheap.node.threads.Node;
