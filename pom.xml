@@ -25,7 +25,9 @@
     <module>client/agent</module>
     <module>server/store</module>
     <module>server/replication</module>
+    <module>server/stripe</module>
     <module>server/process</module>
+    <module>tools/admin</module>
     <module>tools/cluster</module>
     <module>tools/cli</module>
     <module>integrations/micrometer</module>

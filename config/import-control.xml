@@ -4,12 +4,16 @@
 <!-- The layers inside each large module, lowest first. A package may not import one above it.
      Maven already keeps the modules themselves in order. -->
 <import-control pkg="io.oneheap" strategyOnMismatch="allowed">
-  <!-- net, protocol < message -->
+  <!-- net, protocol < message, operator -->
   <subpackage name="protocol">
     <disallow pkg="io.oneheap.protocol.message"/>
     <disallow pkg="io.oneheap.protocol.net"/>
+    <disallow pkg="io.oneheap.protocol.operator"/>
     <subpackage name="net">
       <disallow pkg="io.oneheap.protocol"/>
+    </subpackage>
+    <subpackage name="operator">
+      <allow pkg="io.oneheap.protocol"/>
     </subpackage>
     <subpackage name="message">
       <allow pkg="io.oneheap.protocol"/>
@@ -152,6 +156,52 @@
     </subpackage>
     <subpackage name="boot">
       <allow pkg="io.oneheap.runtime"/>
+    </subpackage>
+  </subpackage>
+  <!-- settings, metrics, log < member, commit < copies < locks
+       < delegation, moments, garbage < session < core -->
+  <subpackage name="stripe">
+    <subpackage name="settings">
+      <disallow regex="true" pkg=".*\.stripe\.(metrics|log|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
+    </subpackage>
+    <subpackage name="metrics">
+      <disallow regex="true" pkg=".*\.stripe\.(settings|log|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
+    </subpackage>
+    <subpackage name="log">
+      <disallow regex="true" pkg=".*\.stripe\.(settings|metrics|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
+    </subpackage>
+    <subpackage name="member">
+      <disallow regex="true" pkg=".*\.stripe\.(commit|copies|locks|delegation|moments|garbage|session|core)"/>
+    </subpackage>
+    <subpackage name="commit">
+      <disallow regex="true" pkg=".*\.stripe\.(member|copies|locks|delegation|moments|garbage|session|core)"/>
+    </subpackage>
+    <subpackage name="copies">
+      <disallow regex="true" pkg=".*\.stripe\.(locks|delegation|moments|garbage|session|core)"/>
+    </subpackage>
+    <subpackage name="locks">
+      <disallow regex="true" pkg=".*\.stripe\.(delegation|moments|garbage|session|core)"/>
+    </subpackage>
+    <subpackage name="delegation">
+      <disallow regex="true" pkg=".*\.stripe\.(moments|garbage|session|core)"/>
+    </subpackage>
+    <subpackage name="moments">
+      <disallow regex="true" pkg=".*\.stripe\.(delegation|garbage|session|core)"/>
+    </subpackage>
+    <subpackage name="garbage">
+      <disallow regex="true" pkg=".*\.stripe\.(delegation|moments|session|core)"/>
+    </subpackage>
+    <subpackage name="session">
+      <disallow pkg="io.oneheap.stripe.core"/>
+    </subpackage>
+  </subpackage>
+  <!-- client < inspect < console -->
+  <subpackage name="admin">
+    <subpackage name="client">
+      <disallow regex="true" pkg=".*\.admin\.(inspect|console)"/>
+    </subpackage>
+    <subpackage name="inspect">
+      <disallow pkg="io.oneheap.admin.console"/>
     </subpackage>
   </subpackage>
 </import-control>

@@ -9,17 +9,17 @@
   </parent>
 
   <artifactId>oneheap-server</artifactId>
-  <description>A stripe's core (batches, locks, leases, copies) and the process around it.</description>
+  <description>The server process, which runs a stripe's core on real sockets and a real disk.</description>
 
   <dependencies>
     <dependency>
       <groupId>io.oneheap</groupId>
-      <artifactId>oneheap-store</artifactId>
+      <artifactId>oneheap-stripe</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
       <groupId>io.oneheap</groupId>
-      <artifactId>oneheap-replication</artifactId>
+      <artifactId>oneheap-admin</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -28,21 +28,8 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
-      <groupId>it.unimi.dsi</groupId>
-      <artifactId>fastutil-core</artifactId>
-    </dependency>
-    <dependency>
       <groupId>info.picocli</groupId>
       <artifactId>picocli</artifactId>
-    </dependency>
-    <dependency>
-      <groupId>io.prometheus</groupId>
-      <artifactId>prometheus-metrics-exposition-textformats</artifactId>
-      <version>1.10.0</version>
-    </dependency>
-    <dependency>
-      <groupId>com.google.code.gson</groupId>
-      <artifactId>gson</artifactId>
     </dependency>
     <dependency>
       <groupId>org.slf4j</groupId>

@@ -14,6 +14,11 @@
   <dependencies>
     <dependency>
       <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-server</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.oneheap</groupId>
       <artifactId>oneheap-bench</artifactId>
       <version>${project.version}</version>
     </dependency>

@@ -14,8 +14,15 @@
   <dependencies>
     <dependency>
       <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-admin</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <!-- Only the processes that this starts run the server. -->
+    <dependency>
+      <groupId>io.oneheap</groupId>
       <artifactId>oneheap-server</artifactId>
       <version>${project.version}</version>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.bouncycastle</groupId>

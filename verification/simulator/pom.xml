@@ -14,20 +14,17 @@
   <dependencies>
     <dependency>
       <groupId>io.oneheap</groupId>
-      <artifactId>oneheap-server</artifactId>
+      <artifactId>oneheap-stripe</artifactId>
       <version>${project.version}</version>
-      <exclusions>
-        <!-- The servers' log goes into the trace. -->
-        <exclusion>
-          <groupId>org.slf4j</groupId>
-          <artifactId>slf4j-simple</artifactId>
-        </exclusion>
-      </exclusions>
     </dependency>
     <dependency>
       <groupId>io.oneheap</groupId>
       <artifactId>oneheap-node</artifactId>
       <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>info.picocli</groupId>
+      <artifactId>picocli</artifactId>
     </dependency>
     <dependency>
       <groupId>org.ow2.asm</groupId>

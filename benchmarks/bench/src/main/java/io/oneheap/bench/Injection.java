@@ -3,7 +3,7 @@ package io.oneheap.bench;
 import io.oneheap.bench.rig.Rig;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.cluster.NodeProcess;
-import io.oneheap.server.ServerStatus;
+import io.oneheap.protocol.operator.ServerStatus;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,12 +1,15 @@
 package io.oneheap.server;
 
 import com.sun.management.OperatingSystemMXBean;
+import io.oneheap.admin.client.StripeServers;
+import io.oneheap.admin.console.HttpEndpoint;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.disk.Disk;
 import io.oneheap.replication.disk.FileDisk;
-import io.oneheap.server.watch.HttpEndpoint;
-import io.oneheap.server.watch.Stripe;
+import io.oneheap.stripe.core.Host;
+import io.oneheap.stripe.core.ServerCore;
+import io.oneheap.stripe.settings.ServerSettings;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -41,7 +44,7 @@ final class Server {
    */
   void run(ServerSettings settings, Path directory, Address listen, List<Address> dial)
       throws IOException {
-    try (Loop loop = new Loop(security);
+    try (CoreLoop loop = new CoreLoop(security);
         FileDisk disk = FileDisk.open(directory, loop)) {
       Network peers =
           (peer, listener) -> loop.dialPeer(dial.get(settings.servers().indexOf(peer)), listener);
@@ -50,7 +53,7 @@ final class Server {
       announce(settings, directory, listen);
       List<Address> reached = new ArrayList<>(dial);
       reached.set(settings.self(), listen);
-      Stripe stripe = new Stripe(reached, settings.self(), security);
+      StripeServers stripe = new StripeServers(reached, settings.self(), security);
       try (HttpEndpoint unused = http == null ? null : new HttpEndpoint(http, stripe)) {
         loop.run(core, () -> stopping);
       }
@@ -66,7 +69,7 @@ final class Server {
         System::nanoTime,
         InstantSource.system(),
         new SecureRandom(),
-        new Arena(),
+        new DirectMemory(),
         ProcessHandle.current().pid(),
         process::getProcessCpuTime);
   }

@@ -2,7 +2,9 @@ package io.oneheap.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.admin.client.StatusClient;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.disk.FileDirectory;
 import io.oneheap.replication.storage.DataDirectory;
 import io.oneheap.transport.Security;

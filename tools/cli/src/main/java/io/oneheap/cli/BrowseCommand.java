@@ -2,10 +2,10 @@ package io.oneheap.cli;
 
 import static java.util.stream.Collectors.joining;
 
-import io.oneheap.server.OperatorLink;
-import io.oneheap.server.watch.Browser;
-import io.oneheap.server.watch.Browser.Contents;
-import io.oneheap.server.watch.Browser.Entry;
+import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.inspect.Browser;
+import io.oneheap.admin.inspect.Browser.Contents;
+import io.oneheap.admin.inspect.Browser.Entry;
 import java.io.IOException;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;

@@ -1,9 +1,10 @@
 package io.oneheap.cli;
 
+import io.oneheap.admin.client.OperatorLink;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.operator.Request;
 import io.oneheap.replication.backup.Backup;
 import io.oneheap.replication.backup.Export.Piece;
-import io.oneheap.server.OrderLink;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -38,7 +39,7 @@ final class Download {
   void from(RunningStripe stripe) {
     Instant begun = Instant.now();
     RunningStripe.Server active = stripe.active();
-    long position = stripe.order(active, OrderLink::mark);
+    long position = stripe.order(active, link -> link.order(Request.mark()));
     RunningStripe.Server source =
         stripe.servers().stream()
             .filter(server -> server.status().isInStep() && !server.status().isActive())
@@ -101,24 +102,24 @@ final class Download {
 
   /** A server's pieces, less those that bring no news. */
   private static final class Pieces {
-    private final OrderLink link;
+    private final OperatorLink link;
     private final long heap;
     private final long position;
     private int restarts;
     Piece current;
 
-    Pieces(OrderLink link, long heap, long position) throws IOException {
+    Pieces(OperatorLink link, long heap, long position) throws IOException {
       this.link = link;
       this.heap = heap;
       this.position = position;
-      this.current = link.export(heap, position);
+      this.current = link.order(Request.export(heap, position).map(Piece::read));
     }
 
     void advance() throws IOException {
       long before = current.writtenBytes();
       long deadlineNanos = System.nanoTime() + STALL_LIMIT.toNanos();
       while (System.nanoTime() - deadlineNanos < 0) {
-        current = link.export(heap, position);
+        current = link.order(Request.export(heap, position).map(Piece::read));
         if (current.part() == null
             && current.writtenBytes() < before
             && ++restarts > MAX_RESTARTS) {

@@ -2,8 +2,9 @@ package io.oneheap.cli;
 
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterException;
+import io.oneheap.protocol.operator.Request;
 import io.oneheap.server.ClusterOptions;
-import io.oneheap.server.ServerSettings;
+import io.oneheap.stripe.settings.ServerSettings;
 import java.time.Duration;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -35,7 +36,7 @@ final class EvictCommand extends Subcommand {
   boolean run() {
     RunningStripe stripe = new RunningStripe(cluster);
     // By id from here on, since the node may come back under its name.
-    String id = stripe.order(stripe.active(), link -> link.evict(node)).id();
+    String id = stripe.order(stripe.active(), link -> link.order(Request.evict(node))).id();
     if (!Await.within(LIMIT, () -> hasExpired(stripe, id))) {
       throw new ClusterException("Node " + id + " has not expired. See `oneheap status`.");
     }
@@ -51,7 +52,7 @@ final class EvictCommand extends Subcommand {
   private static boolean hasExpired(RunningStripe stripe, String id) {
     return stripe
         .findActive()
-        .map(active -> stripe.order(active, link -> link.evict(id)).expired())
+        .map(active -> stripe.order(active, link -> link.order(Request.evict(id))).expired())
         .orElse(false);
   }
 }

@@ -1,10 +1,10 @@
 package io.oneheap.cli;
 
-import io.oneheap.server.OperatorLink;
-import io.oneheap.server.Operators;
-import io.oneheap.server.Vitals;
-import io.oneheap.server.watch.Browser;
-import io.oneheap.server.watch.HotLock;
+import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.inspect.Browser;
+import io.oneheap.admin.inspect.HotLock;
+import io.oneheap.protocol.operator.Request;
+import io.oneheap.protocol.operator.Vitals;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
@@ -20,7 +20,7 @@ import picocli.CommandLine.Command;
 final class HotLocksCommand extends LookCommand {
   @Override
   boolean look(OperatorLink link) throws IOException {
-    Vitals vitals = link.ask(new byte[] {Operators.VITALS}, Vitals::read);
+    Vitals vitals = link.ask(Request.vitals());
     List<HotLock> locks = HotLock.of(vitals, new Browser(link), askNodes(false).all());
     if (json) {
       showJson(Map.of("locks", locks));

@@ -1,13 +1,13 @@
 package io.oneheap.cli;
 
-import io.oneheap.server.OperatorLink;
-import io.oneheap.server.watch.Browser;
-import io.oneheap.server.watch.LockSurvey;
-import io.oneheap.server.watch.LockSurvey.Lock;
-import io.oneheap.server.watch.LockSurvey.NodeName;
-import io.oneheap.server.watch.LockSurvey.State;
-import io.oneheap.server.watch.LockSurvey.User;
-import io.oneheap.server.watch.LockSurvey.Wait;
+import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.inspect.Browser;
+import io.oneheap.admin.inspect.LockSurvey;
+import io.oneheap.admin.inspect.LockSurvey.Lock;
+import io.oneheap.admin.inspect.LockSurvey.NodeName;
+import io.oneheap.admin.inspect.LockSurvey.State;
+import io.oneheap.admin.inspect.LockSurvey.User;
+import io.oneheap.admin.inspect.LockSurvey.Wait;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

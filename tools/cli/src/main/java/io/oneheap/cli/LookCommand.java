@@ -2,13 +2,13 @@ package io.oneheap.cli;
 
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.inspect.Browser;
+import io.oneheap.admin.inspect.Nodes;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
 import io.oneheap.server.ClusterOptions;
-import io.oneheap.server.OperatorLink;
-import io.oneheap.server.watch.Browser;
-import io.oneheap.server.watch.Nodes;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.time.Duration;

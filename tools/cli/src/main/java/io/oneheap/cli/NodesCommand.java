@@ -1,8 +1,8 @@
 package io.oneheap.cli;
 
+import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.inspect.Nodes;
 import io.oneheap.protocol.NodeReport;
-import io.oneheap.server.OperatorLink;
-import io.oneheap.server.watch.Nodes;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;

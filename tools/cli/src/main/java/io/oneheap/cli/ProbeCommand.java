@@ -1,9 +1,9 @@
 package io.oneheap.cli;
 
+import io.oneheap.admin.client.Probe;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
 import io.oneheap.server.ClusterOptions;
-import io.oneheap.server.watch.Probe;
 import java.util.Arrays;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;

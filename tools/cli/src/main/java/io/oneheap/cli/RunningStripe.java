@@ -1,12 +1,13 @@
 package io.oneheap.cli;
 
+import io.oneheap.admin.client.OperatorLink;
 import io.oneheap.cli.StripeSurvey.Answer;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
+import io.oneheap.protocol.operator.RefusedException;
+import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.server.ClusterOptions;
-import io.oneheap.server.OrderLink;
-import io.oneheap.server.ServerStatus;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.util.Comparator;
@@ -22,7 +23,7 @@ final class RunningStripe {
   /** What a command does over one connection. */
   @FunctionalInterface
   interface Errand<T> {
-    T run(OrderLink link) throws IOException;
+    T run(OperatorLink link) throws IOException;
   }
 
   private final List<Address> seeds;
@@ -48,9 +49,10 @@ final class RunningStripe {
   }
 
   <T> T order(Server server, Errand<T> errand) {
-    try (OrderLink link = OrderLink.open(server.address(), security)) {
+    try (OperatorLink link =
+        OperatorLink.open(server.address(), security, OperatorLink.ORDER_LIMIT)) {
       return errand.run(link);
-    } catch (OrderLink.RefusedException e) {
+    } catch (RefusedException e) {
       throw new ClusterException(server.address() + " refused: " + e.getMessage());
     } catch (IOException e) {
       throw new ClusterException("Lost " + server.address() + " before it was done", e);

@@ -1,8 +1,8 @@
 package io.oneheap.cli;
 
+import io.oneheap.admin.client.StatusClient;
 import io.oneheap.protocol.net.Address;
-import io.oneheap.server.ServerStatus;
-import io.oneheap.server.StatusClient;
+import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.time.Duration;

@@ -1,10 +1,11 @@
 package io.oneheap.cli;
 
+import io.oneheap.admin.client.OperatorLink;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.operator.Request;
 import io.oneheap.server.ClusterOptions;
-import io.oneheap.server.OrderLink;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -49,10 +50,12 @@ final class SwitchoverCommand extends Subcommand {
 
   private RunningStripe.Server handOver(
       RunningStripe stripe, RunningStripe.Server old, List<Address> all) {
-    int successor = stripe.order(old, link -> link.switchOver(to == null ? -1 : all.indexOf(to)));
+    int successor =
+        stripe.order(
+            old, link -> link.order(Request.switchOver(to == null ? -1 : all.indexOf(to))));
     RunningStripe.Server next =
         Await.value(
-                OrderLink.LIMIT,
+                OperatorLink.ORDER_LIMIT,
                 () -> stripe.findActive().filter(now -> now.status().view() > old.status().view()))
             .orElseThrow(
                 () -> new ClusterException("No server took over. `oneheap status` shows why."));

@@ -78,14 +78,14 @@ public record Jvm(Path javaHome, List<String> options, @Nullable String cpus) {
    * The child gets a session of its own, so that Ctrl-C reaches only its parent, which decides what
    * ends. Both wrappers replace themselves, so the child's pid is the JVM's.
    */
-  ProcessBuilder launcher(String classPath, Class<?> main, List<String> arguments) {
+  ProcessBuilder launcher(String classPath, String main, List<String> arguments) {
     List<String> command = new ArrayList<>(List.of("setsid"));
     if (cpus != null) {
       command.addAll(List.of("taskset", "--cpu-list", cpus));
     }
     command.add(java().toString());
     command.addAll(options);
-    command.addAll(List.of("-cp", classPath, main.getName()));
+    command.addAll(List.of("-cp", classPath, main));
     command.addAll(arguments);
     return new ProcessBuilder(command);
   }

@@ -3,11 +3,12 @@ package io.oneheap.cluster;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import io.oneheap.admin.client.OperatorLink;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.operator.Request;
+import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.backup.BackupFile;
 import io.oneheap.replication.storage.Survivor;
-import io.oneheap.server.OrderLink;
-import io.oneheap.server.ServerStatus;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -34,7 +35,7 @@ public final class LocalCluster implements AutoCloseable {
   private final LocalSecurity security;
   private final List<LocalServer> servers;
 
-  private LocalCluster(Path directory, Layout layout, ClusterSpec spec) {
+  private LocalCluster(Path directory, ClusterProperties layout, ClusterSpec spec) {
     List<Address> addresses = layout.addresses();
     this.directory = directory;
     this.advertised = Objects.requireNonNullElse(spec.advertised(), addresses);
@@ -47,7 +48,7 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Returns whether a cluster was ever started in this directory. */
   public static boolean existsIn(Path directory) {
-    return Layout.existsIn(directory);
+    return ClusterProperties.existsIn(directory);
   }
 
   /** Returns the cluster that a directory holds, and starts nothing. */
@@ -56,7 +57,7 @@ public final class LocalCluster implements AutoCloseable {
       throw new ClusterException(directory + " holds no cluster.");
     }
     try {
-      Layout layout = Layout.read(directory).matching(spec, directory);
+      ClusterProperties layout = ClusterProperties.read(directory).matching(spec, directory);
       return new LocalCluster(directory.toRealPath(), layout, spec);
     } catch (IOException e) {
       throw new ClusterException("Could not open " + directory, e);
@@ -92,7 +93,7 @@ public final class LocalCluster implements AutoCloseable {
   /** Makes a new cluster's directory, with a heap from a backup, and starts nothing. */
   public static void restore(
       Path directory, ClusterSpec spec, Path backup, BackupFile.Gauge gauge) {
-    Layout layout = Layout.choose(spec);
+    ClusterProperties layout = ClusterProperties.choose(spec);
     List<LocalServer> servers = new LocalCluster(directory, layout, spec).servers;
     if (existsIn(directory)
         || servers.stream().skip(1).anyMatch(server -> Files.exists(server.directory()))) {
@@ -108,7 +109,7 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   private static LocalCluster create(Path directory, ClusterSpec spec) throws IOException {
-    Layout layout = Layout.choose(spec);
+    ClusterProperties layout = ClusterProperties.choose(spec);
     LocalCluster cluster = new LocalCluster(directory, layout, spec);
     for (LocalServer server : cluster.servers) {
       server.requireFreePort();
@@ -173,8 +174,9 @@ public final class LocalCluster implements AutoCloseable {
 
   /** Has the active begin to hand over to a mirror, without waiting for that to serve. */
   public void switchOver() {
-    try (OrderLink link = OrderLink.open(active().address(), security())) {
-      link.switchOver(-1);
+    try (OperatorLink link =
+        OperatorLink.open(active().address(), security(), OperatorLink.ORDER_LIMIT)) {
+      link.order(Request.switchOver(-1));
     } catch (IOException e) {
       throw new ClusterException("Could not begin a switchover", e);
     }

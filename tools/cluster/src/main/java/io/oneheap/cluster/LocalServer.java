@@ -1,9 +1,8 @@
 package io.oneheap.cluster;
 
+import io.oneheap.admin.client.StatusClient;
 import io.oneheap.protocol.net.Address;
-import io.oneheap.server.ServerMain;
-import io.oneheap.server.ServerStatus;
-import io.oneheap.server.StatusClient;
+import io.oneheap.protocol.operator.ServerStatus;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -77,7 +76,7 @@ public final class LocalServer {
       return;
     }
     requireFreePort();
-    Class<?> main = spec.detached() ? ServerMain.class : TetheredServer.class;
+    String main = spec.detached() ? TetheredServer.SERVER_MAIN : TetheredServer.class.getName();
     ProcessBuilder launcher =
         spec.jvm()
             .withDefaults(JVM_OPTIONS)

@@ -59,7 +59,8 @@ public final class NodeProcess implements AutoCloseable {
   private static NodeProcess launch(
       Jvm jvm, String classPath, Path log, Class<?> main, String... arguments) {
     ProcessBuilder launcher =
-        jvm.launcher(classPath, main, List.of(arguments)).redirectError(Processes.appendTo(log));
+        jvm.launcher(classPath, main.getName(), List.of(arguments))
+            .redirectError(Processes.appendTo(log));
     NodeProcess node = new NodeProcess(Processes.startTethered(launcher), log);
     Thread reader = new Thread(node::readReplies, "replies-" + node.pid());
     reader.setDaemon(true);

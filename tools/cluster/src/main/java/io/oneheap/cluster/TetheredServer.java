@@ -1,13 +1,14 @@
 package io.oneheap.cluster;
 
-import io.oneheap.server.ServerMain;
-
 /** A server that ends when the process that started it does, however that ends. */
 final class TetheredServer {
+  /** The server is on the class path only at run time. */
+  static final String SERVER_MAIN = "io.oneheap.server.ServerMain";
+
   private TetheredServer() {}
 
-  public static void main(String[] args) {
+  public static void main(String[] args) throws ReflectiveOperationException {
     CommandChannel.open();
-    ServerMain.main(args);
+    Class.forName(SERVER_MAIN).getMethod("main", String[].class).invoke(null, (Object) args);
   }
 }

@@ -1,6 +1,6 @@
 package io.oneheap.simulator;
 
-import io.oneheap.server.ServerStatus;
+import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.World;
 import java.util.ArrayList;

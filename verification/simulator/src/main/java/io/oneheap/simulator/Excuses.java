@@ -5,8 +5,8 @@ import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
-import io.oneheap.server.ServerSettings;
 import io.oneheap.simulator.world.World;
+import io.oneheap.stripe.settings.ServerSettings;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

@@ -1,10 +1,10 @@
 package io.oneheap.simulator;
 
 import io.oneheap.replication.disk.Disk;
-import io.oneheap.server.ServerSettings;
 import io.oneheap.simulator.world.FakeDirectory;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.World;
+import io.oneheap.stripe.settings.ServerSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -3,16 +3,16 @@ package io.oneheap.simulator;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Connection;
-import io.oneheap.server.Orders;
+import io.oneheap.protocol.operator.Request;
 import io.oneheap.simulator.world.FakeProcess;
 
 /** Gives the active one order over the network, and notes whether it was accepted. */
 final class Operator implements Connection.Listener {
   private final Simulation simulation;
   private final String what;
-  private final byte[] order;
+  private final Request<?> order;
 
-  private Operator(Simulation simulation, String what, byte[] order) {
+  private Operator(Simulation simulation, String what, Request<?> order) {
     this.simulation = simulation;
     this.what = what;
     this.order = order;
@@ -20,13 +20,13 @@ final class Operator implements Connection.Listener {
 
   /** Orders a switchover to a server, or to any for -1. */
   static void switchOver(Simulation simulation, int successor) {
-    new Operator(simulation, "switchover", Orders.switchOver(successor)).dial();
+    new Operator(simulation, "switchover", Request.switchOver(successor)).dial();
   }
 
   /** The order is the cause of the node's expiry, and of whatever its threads then get. */
   static void evict(Simulation simulation, SimulatedNode node) {
     simulation.excuses.excuseExpiry(node);
-    new Operator(simulation, "eviction", Orders.evict(node.host())).dial();
+    new Operator(simulation, "eviction", Request.evict(node.host())).dial();
   }
 
   private void dial() {
@@ -37,7 +37,7 @@ final class Operator implements Connection.Listener {
   @Override
   public void opened(Connection connection) {
     connection.send(Greeting.OPERATOR.frame());
-    connection.send(order);
+    connection.send(order.frame());
   }
 
   @Override

@@ -1,7 +1,7 @@
 package io.oneheap.simulator;
 
-import io.oneheap.server.GarbageSettings;
 import io.oneheap.simulator.world.World;
+import io.oneheap.stripe.settings.GarbageSettings;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;

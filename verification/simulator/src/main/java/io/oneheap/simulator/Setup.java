@@ -1,8 +1,8 @@
 package io.oneheap.simulator;
 
 import io.oneheap.replication.base.ReplicaSettings;
-import io.oneheap.server.GarbageSettings;
 import io.oneheap.simulator.world.World;
+import io.oneheap.stripe.settings.GarbageSettings;
 
 /**
  * The sizes and settings of one simulation.

@@ -1,15 +1,15 @@
 package io.oneheap.simulator;
 
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.storage.DataDirectory;
-import io.oneheap.server.Host;
-import io.oneheap.server.ServerCore;
-import io.oneheap.server.ServerSettings;
-import io.oneheap.server.ServerStatus;
 import io.oneheap.simulator.world.FakeDisk;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.World;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.core.Host;
+import io.oneheap.stripe.core.ServerCore;
+import io.oneheap.stripe.settings.ServerSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

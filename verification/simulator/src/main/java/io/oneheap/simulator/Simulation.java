@@ -1,10 +1,10 @@
 package io.oneheap.simulator;
 
 import io.oneheap.protocol.net.Address;
-import io.oneheap.server.ServerSettings;
 import io.oneheap.simulator.world.FakeNetwork;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.World;
+import io.oneheap.stripe.settings.ServerSettings;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

@@ -11,7 +11,8 @@ class DelegationSabotageTest {
   @Test
   void withoutRefusingASecondAnswerACallTakesEffectTwice() throws Exception {
     assertBreaks(
-        Promise.CALLED_ONCE, new Sabotage.Cut("server.SavedState", "outcomeOf", "admits", true));
+        Promise.CALLED_ONCE,
+        new Sabotage.Cut("stripe.commit.SavedState", "outcomeOf", "admits", true));
   }
 
   @Test

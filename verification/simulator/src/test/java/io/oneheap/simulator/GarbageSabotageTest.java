@@ -11,12 +11,16 @@ class GarbageSabotageTest {
   @Test
   void withoutReportsAHeldObjectIsCollected() throws Exception {
     assertBreaks(
-        Promise.KEEPS_LIVE_OBJECTS, "server.Reports", "takePiece", "keepHeld", Sabotage.NOTHING);
+        Promise.KEEPS_LIVE_OBJECTS,
+        "stripe.garbage.HeldIdReports",
+        "takePiece",
+        "keepHeld",
+        Sabotage.NOTHING);
   }
 
   @Test
   void withoutTheCheckOfOldReferencesAMomentReachesCollectedObjects() throws Exception {
-    assertBreaks(Promise.KEEPS_LIVE_OBJECTS, "server.Moments", "at", "isMortal", false);
+    assertBreaks(Promise.KEEPS_LIVE_OBJECTS, "stripe.moments.PastReader", "at", "isMortal", false);
   }
 
   @Test

@@ -7,8 +7,8 @@ import io.oneheap.BatchRefusedException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.protocol.Mode;
-import io.oneheap.server.ServerSettings;
 import io.oneheap.simulator.world.FakeProcess;
+import io.oneheap.stripe.settings.ServerSettings;
 import org.junit.jupiter.api.Test;
 
 /** When a grant may leave a node, and what becomes of a node whose lease lapses or expires. */

@@ -10,7 +10,9 @@ class LostUpdateSabotageTest {
 
   @Test
   void withoutTheStripesCheckOneNodeOverwritesAnother() throws Exception {
-    assertBreaks(Promise.NO_LOST_UPDATE, new Sabotage.Cut("server.Trail", "add", "stillHas", true));
+    assertBreaks(
+        Promise.NO_LOST_UPDATE,
+        new Sabotage.Cut("stripe.commit.UnconfirmedBatches", "add", "stillHas", true));
   }
 
   @Test
@@ -31,7 +33,7 @@ class LostUpdateSabotageTest {
   void withoutComparingSlotsTwoLocksOnOneObjectCauseARefusal() throws Exception {
     assertBreaks(
         Promise.NO_FAILURE_WITHOUT_CAUSE,
-        new Sabotage.Cut("server.Trail", "add", "stillHas", false));
+        new Sabotage.Cut("stripe.commit.UnconfirmedBatches", "add", "stillHas", false));
   }
 
   private static void assertBreaks(Promise promise, Sabotage.Cut... cuts) throws Exception {

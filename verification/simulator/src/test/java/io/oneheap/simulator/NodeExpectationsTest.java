@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.protocol.Limits;
-import io.oneheap.server.ServerSettings;
+import io.oneheap.stripe.settings.ServerSettings;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;

@@ -14,11 +14,11 @@ class SabotageTest {
   void withoutDeduplicationABatchIsAppliedTwice() throws Exception {
     assertBreaks(
         Promise.APPLIED_ONCE,
-        new Sabotage.Cut("server.Active", "batch", "hasLogged", false),
+        new Sabotage.Cut("stripe.commit.BatchLogger", "batch", "hasLogged", false),
         // The server's own checks would otherwise stop it before the simulator's could.
-        new Sabotage.Cut("server.Active", "batch", "logging", Sabotage.NOTHING),
-        new Sabotage.Cut("server.Locks", "giveBack", "hasLogged", true),
-        new Sabotage.Cut("server.SavedState", "batch", "check", Sabotage.NOTHING));
+        new Sabotage.Cut("stripe.commit.BatchLogger", "batch", "logging", Sabotage.NOTHING),
+        new Sabotage.Cut("stripe.locks.LockTable", "giveBack", "hasLogged", true),
+        new Sabotage.Cut("stripe.commit.SavedState", "batch", "check", Sabotage.NOTHING));
   }
 
   @Test
@@ -46,7 +46,8 @@ class SabotageTest {
   @Test
   void withoutTheWaitForMissingNodesALockIsGrantedTwice() throws Exception {
     assertBreaks(
-        Promise.ONE_WRITER, new Sabotage.Cut("server.Locks", "mayGrant", "contains", true));
+        Promise.ONE_WRITER,
+        new Sabotage.Cut("stripe.locks.LockTable", "mayGrant", "contains", true));
   }
 
   @Test
@@ -87,12 +88,13 @@ class SabotageTest {
   void withoutTheDependencyCheckARefusedBatchTakesEffectThroughTheNext() throws Exception {
     assertBreaks(
         Promise.HONEST_FAILURES,
-        new Sabotage.Cut("server.SavedState", "outcomeOf", "hasRefusedAny", false));
+        new Sabotage.Cut("stripe.commit.SavedState", "outcomeOf", "hasRefusedAny", false));
   }
 
   @Test
   void withoutReclaimingAnExpiredNodeStaysInMemory() throws Exception {
-    assertBreaks(Promise.DRAINS, new Sabotage.Cut("server.Locks", "reclaim", "add", true));
+    assertBreaks(
+        Promise.DRAINS, new Sabotage.Cut("stripe.locks.LockTable", "reclaim", "add", true));
   }
 
   @Test
@@ -104,7 +106,8 @@ class SabotageTest {
 
   @Test
   void aCutThatMatchesNothingIsAnError() {
-    assertThatThrownBy(() -> new Sabotage(new Sabotage.Cut("server.Active", "gone", "tick", true)))
+    assertThatThrownBy(
+            () -> new Sabotage(new Sabotage.Cut("stripe.session.ActiveView", "gone", "tick", true)))
         .hasMessageContaining("The product has changed");
   }
 

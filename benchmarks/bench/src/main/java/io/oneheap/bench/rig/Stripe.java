@@ -1,11 +1,11 @@
 package io.oneheap.bench.rig;
 
+import io.oneheap.admin.client.StatusClient;
 import io.oneheap.bench.servers.Servers;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.net.Address;
-import io.oneheap.server.ServerStatus;
-import io.oneheap.server.StatusClient;
+import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.time.Duration;

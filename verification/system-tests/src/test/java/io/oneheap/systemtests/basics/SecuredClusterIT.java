@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.admin.client.StatusClient;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.CredentialFiles;
 import io.oneheap.cluster.NodeSpec;
@@ -11,7 +12,6 @@ import io.oneheap.cluster.Ports;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
-import io.oneheap.server.StatusClient;
 import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.Program.Outcome;
 import io.oneheap.transport.Security;

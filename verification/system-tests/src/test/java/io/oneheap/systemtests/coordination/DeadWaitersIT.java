@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.Heap;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
-import io.oneheap.server.ServerStatus;
+import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.concurrent.locks.Lock;
 import org.junit.jupiter.api.Test;

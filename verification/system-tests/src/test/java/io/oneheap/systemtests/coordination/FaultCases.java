@@ -11,7 +11,7 @@ import io.oneheap.LeaseExpiredException;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
-import io.oneheap.server.ServerStatus;
+import io.oneheap.protocol.operator.ServerStatus;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;

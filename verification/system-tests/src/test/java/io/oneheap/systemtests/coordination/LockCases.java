@@ -14,7 +14,7 @@ import io.oneheap.Heap;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
-import io.oneheap.server.ServerStatus;
+import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.systemtests.coordination.Scene.Started;
 import java.io.Serializable;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.TestNode;
-import io.oneheap.server.ServerStatus;
+import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.nio.file.Path;
 import java.time.Duration;

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.admin.client.OperatorLink;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.LocalCluster;
@@ -13,7 +14,7 @@ import io.oneheap.cluster.NodeSpec;
 import io.oneheap.cluster.Ports;
 import io.oneheap.junit.TestNode;
 import io.oneheap.protocol.net.Party;
-import io.oneheap.server.OrderLink;
+import io.oneheap.protocol.operator.Request;
 import io.oneheap.settings.Configuration;
 import io.oneheap.settings.Configuration.Flag;
 import io.oneheap.settings.Setting;
@@ -179,8 +180,9 @@ class OperationsIT {
   private void evictAsAServer(String node) throws IOException {
     var file = new Flag("--config", Setting.CONFIG, cluster.servers().file().toString());
     Security server = Security.of(Configuration.load(file), Party.SERVER);
-    try (OrderLink link = OrderLink.open(cluster.servers().active().address(), server)) {
-      link.evict(node);
+    try (OperatorLink link =
+        OperatorLink.open(cluster.servers().active().address(), server, OperatorLink.ORDER_LIMIT)) {
+      link.order(Request.evict(node));
     }
   }
 

@@ -3,6 +3,7 @@ package io.oneheap.systemtests.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.admin.client.StatusClient;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.CredentialFiles;
 import io.oneheap.cluster.LocalCluster;
@@ -10,7 +11,6 @@ import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.TestNode;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
-import io.oneheap.server.StatusClient;
 import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.transport.Security;

@@ -8,7 +8,7 @@ import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.TestNode;
-import io.oneheap.server.ServerStatus;
+import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;

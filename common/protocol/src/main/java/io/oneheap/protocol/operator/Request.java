@@ -1,0 +1,123 @@
+package io.oneheap.protocol.operator;
+
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Output;
+import java.util.List;
+import java.util.function.Function;
+
+/**
+ * One of the messages in {@link ToServer}, ready to send, with the reader of its result.
+ *
+ * @param <T> the result
+ */
+public final class Request<T> {
+  private static final int STATUS = 1;
+  private static final int VITALS = 50;
+  private static final int OBJECT = 51;
+  private static final int TYPE = 52;
+  private static final int BUCKETS = 53;
+  private static final int NODES = 54;
+  private static final int GRANTEES = 55;
+  private static final int MARK = 60;
+  private static final int EXPORT = 61;
+  private static final int SWITCH_OVER = 62;
+  private static final int EVICT = 63;
+
+  private final Output message;
+  private final Function<Input, T> reader;
+
+  private Request(Output message, Function<Input, T> reader) {
+    this.message = message;
+    this.reader = reader;
+  }
+
+  public static Request<ServerStatus> status() {
+    return new Request<>(begin(STATUS), ServerStatus::read);
+  }
+
+  public static Request<Vitals> vitals() {
+    return new Request<>(begin(VITALS), Vitals::read);
+  }
+
+  public static Request<Reply.Saved> object(long id) {
+    return new Request<>(begin(OBJECT).writeVar(id), Reply.Saved::read);
+  }
+
+  public static Request<Long> type(long id) {
+    return new Request<>(begin(TYPE).writeVar(id), Input::readVar);
+  }
+
+  public static Request<Reply.Buckets> buckets(long map, long afterBucket, int limit) {
+    return new Request<>(
+        begin(BUCKETS).writeVar(map).writeVar(afterBucket).writeVar(limit), Reply.Buckets::read);
+  }
+
+  public static Request<List<Reply.Node>> nodes(boolean withThreads) {
+    return new Request<>(
+        begin(NODES).writeBoolean(withThreads), in -> Reply.readList(in, Reply.Node::read));
+  }
+
+  public static Request<List<Reply.Grantee>> grantees(long lock) {
+    return new Request<>(
+        begin(GRANTEES).writeVar(lock), in -> Reply.readList(in, Reply.Grantee::read));
+  }
+
+  public static Request<Long> mark() {
+    return new Request<>(begin(MARK), Input::readVar);
+  }
+
+  /** The result is in the replicated log's own format. */
+  public static Request<Input> export(long heap, long position) {
+    return new Request<>(begin(EXPORT).writeFixed(heap).writeVar(position), Function.identity());
+  }
+
+  /** The result is the successor's index. */
+  public static Request<Integer> switchOver(int successor) {
+    return new Request<>(begin(SWITCH_OVER).writeSigned(successor), in -> in.readInt(2));
+  }
+
+  public static Request<Reply.Eviction> evict(String nameOrId) {
+    return new Request<>(begin(EVICT).writeText(nameOrId), Reply.Eviction::read);
+  }
+
+  /**
+   * Passes a request to a server. Throws {@link MalformedException} if it is unknown or garbled.
+   */
+  public static void read(Input in, ToServer to) {
+    switch (in.readByte()) {
+      case STATUS -> to.status();
+      case VITALS -> to.vitals();
+      case OBJECT -> to.object(Ids.read(in));
+      case TYPE -> to.type(Ids.read(in));
+      case BUCKETS -> to.buckets(Ids.read(in), in.readVar(), in.readInt(Limits.IDS_PER_MESSAGE));
+      case NODES -> to.nodes(in.readBoolean());
+      case GRANTEES -> to.grantees(Ids.read(in));
+      case MARK -> to.mark();
+      case EXPORT -> to.export(in.readFixed(), in.readVar());
+      case SWITCH_OVER -> to.switchOver(in.readSigned());
+      case EVICT -> to.evict(in.readText());
+      default -> throw new MalformedException("an operator's request is unknown");
+    }
+  }
+
+  /** Returns the same request, whose result is decoded further as it is read. */
+  public <R> Request<R> map(Function<T, R> decoder) {
+    return new Request<>(message, reader.andThen(decoder));
+  }
+
+  public byte[] frame() {
+    return message.toArray();
+  }
+
+  /** Reads what {@link Reply#open} returned. */
+  public T readResult(Input result) {
+    return reader.apply(result);
+  }
+
+  private static Output begin(int tag) {
+    return new Output().writeByte(tag);
+  }
+}

@@ -1,0 +1,115 @@
+package io.oneheap.protocol.operator;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.net.Address;
+import java.util.List;
+
+/**
+ * What one server tells an operator about itself.
+ *
+ * @param role {@code active}, {@code mirror}, or a word for why it is neither, such as {@code
+ *     recovering}
+ * @param heap the heap's identity, or 0 if the server has none yet
+ * @param self this server's index in {@code servers}
+ * @param warnings what an operator should look into, such as a failing disk
+ */
+public record ServerStatus(
+    String role,
+    long pid,
+    long cpuNanos,
+    long heap,
+    long view,
+    int self,
+    List<Address> servers,
+    Log log,
+    Contents contents,
+    Counters counters,
+    List<String> warnings) {
+
+  /**
+   * How far the server's log has got.
+   *
+   * @param lastPosition the last record that it has
+   * @param savedPosition the last record that it knows to be saved, and has applied
+   * @param catchUp its progress in words while it catches up, and otherwise empty
+   */
+  public record Log(long lastPosition, long savedPosition, String catchUp) {}
+
+  /**
+   * What the server holds.
+   *
+   * @param nodes the live incarnations
+   * @param grants the locks that are lent or awaited; only an active has any
+   */
+  public record Contents(
+      long nodes, long objects, long storeBytes, long capacityBytes, long grants) {}
+
+  /** Totals since the process started. Bytes include frame headers. Only an active runs cycles. */
+  public record Counters(
+      long batches,
+      long grants,
+      long recalls,
+      long nodeBytesSent,
+      long nodeBytesReceived,
+      long peerBytesSent,
+      long peerBytesReceived,
+      long garbageCycles,
+      long freedObjects) {}
+
+  public boolean isActive() {
+    return role.equals("active");
+  }
+
+  /** Returns whether the server counts as a copy of the heap: it is the active or a mirror. */
+  public boolean isInStep() {
+    return isActive() || role.equals("mirror");
+  }
+
+  public void write(Output out) {
+    out.writeText(role).writeVar(pid).writeVar(cpuNanos);
+    out.writeFixed(heap).writeVar(view).writeVar(self);
+    Reply.writeList(out, servers, (server, to) -> to.writeText(server.toString()));
+    out.writeVar(log.lastPosition).writeVar(log.savedPosition).writeText(log.catchUp);
+    out.writeVar(contents.nodes).writeVar(contents.objects).writeVar(contents.storeBytes);
+    out.writeVar(contents.capacityBytes).writeVar(contents.grants);
+    out.writeVar(counters.batches).writeVar(counters.grants).writeVar(counters.recalls);
+    out.writeVar(counters.nodeBytesSent).writeVar(counters.nodeBytesReceived);
+    out.writeVar(counters.peerBytesSent).writeVar(counters.peerBytesReceived);
+    out.writeVar(counters.garbageCycles).writeVar(counters.freedObjects);
+    Reply.writeList(out, warnings, (warning, to) -> to.writeText(warning));
+  }
+
+  static ServerStatus read(Input in) {
+    return new ServerStatus(
+        in.readText(),
+        in.readVar(),
+        in.readVar(),
+        in.readFixed(),
+        in.readVar(),
+        in.readInt(Integer.MAX_VALUE),
+        readAddresses(in),
+        new Log(in.readVar(), in.readVar(), in.readText()),
+        new Contents(in.readVar(), in.readVar(), in.readVar(), in.readVar(), in.readVar()),
+        new Counters(
+            in.readVar(),
+            in.readVar(),
+            in.readVar(),
+            in.readVar(),
+            in.readVar(),
+            in.readVar(),
+            in.readVar(),
+            in.readVar(),
+            in.readVar()),
+        Reply.readList(in, Input::readText));
+  }
+
+  private static List<Address> readAddresses(Input in) {
+    try {
+      return Reply.readList(in, item -> Address.parse(item.readText()));
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("a server's address is malformed");
+    }
+  }
+}

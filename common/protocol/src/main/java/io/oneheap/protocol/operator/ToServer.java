@@ -1,0 +1,43 @@
+package io.oneheap.protocol.operator;
+
+/**
+ * What an operator may ask of one server. {@link Request} writes and reads these messages, and
+ * {@link Reply} their answers. Each request gets one reply, in the form that its factory reads.
+ *
+ * <p>The questions change nothing, take no lock and wait for no node. The orders, from {@link
+ * #mark} on, need an operator's credentials.
+ */
+public interface ToServer {
+  void status();
+
+  void vitals();
+
+  /** Asks for an object's type and body, as stored. Decoding them is the asker's work. */
+  void object(long id);
+
+  void type(long id);
+
+  /** Asks for a map's size and its next buckets. */
+  void buckets(long map, long afterBucket, int limit);
+
+  /** Asks the active for its nodes. Each node's report then follows as a further reply. */
+  void nodes(boolean withThreads);
+
+  /** Asks the active which nodes have a grant of a lock. */
+  void grantees(long lock);
+
+  /** Asks the active for a position that covers everything acknowledged so far, in any view. */
+  void mark();
+
+  /**
+   * Asks for the next piece of a snapshot that reaches a position. A connection carries one
+   * snapshot.
+   */
+  void export(long heap, long position);
+
+  /** Has the active begin to hand over to the server with this index, or to any for -1. */
+  void switchOver(long successor);
+
+  /** Has the active let a node's lease run out. Repeating it with the node's id does no harm. */
+  void evict(String nameOrId);
+}

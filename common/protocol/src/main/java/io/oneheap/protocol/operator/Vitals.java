@@ -1,0 +1,71 @@
+package io.oneheap.protocol.operator;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import java.util.List;
+
+/**
+ * A server's status, with what metrics and probes need beyond it. Only an active has mirrors in
+ * step, unsaved bytes and hot locks, and only it adds to the two distributions.
+ *
+ * @param catchUpDoneBytes how much of {@code catchUpTotalBytes} it has
+ * @param activations how often this process has become the active
+ * @param leaseExpiries how many nodes it has expired for their silence
+ * @param unfinishedSections how many sections their nodes left with only part of the work saved
+ * @param saves the time from logging a batch to saving it
+ * @param lockWaits the time that a node spent in a lock's queue before its grant
+ */
+public record Vitals(
+    ServerStatus status,
+    long mirrorsInStep,
+    long freeDiskBytes,
+    long catchUpDoneBytes,
+    long catchUpTotalBytes,
+    long unsavedBytes,
+    long activations,
+    long leaseExpiries,
+    long unfinishedSections,
+    Durations saves,
+    Durations lockWaits,
+    List<Queued> hotLocks) {
+
+  /** A lock that nodes have queued for: how often, and how long in all, within the last period. */
+  public record Queued(long lock, long handOffs, long waitNanos, long periodNanos) {
+    private void write(Output out) {
+      out.writeVar(lock).writeVar(handOffs).writeVar(waitNanos).writeVar(periodNanos);
+    }
+
+    private static Queued read(Input in) {
+      return new Queued(in.readVar(), in.readVar(), in.readVar(), in.readVar());
+    }
+  }
+
+  public void write(Output out) {
+    status.write(out);
+    out.writeVar(mirrorsInStep);
+    out.writeSigned(freeDiskBytes).writeVar(catchUpDoneBytes).writeVar(catchUpTotalBytes);
+    out.writeVar(unsavedBytes)
+        .writeVar(activations)
+        .writeVar(leaseExpiries)
+        .writeVar(unfinishedSections);
+    saves.write(out);
+    lockWaits.write(out);
+    Reply.writeList(out, hotLocks, Queued::write);
+  }
+
+  static Vitals read(Input in) {
+    return new Vitals(
+        ServerStatus.read(in),
+        in.readVar(),
+        in.readSigned(),
+        in.readVar(),
+        in.readVar(),
+        in.readVar(),
+        in.readVar(),
+        in.readVar(),
+        in.readVar(),
+        Durations.read(in),
+        Durations.read(in),
+        Reply.readList(in, Queued::read));
+  }
+}

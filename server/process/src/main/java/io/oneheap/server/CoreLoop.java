@@ -1,0 +1,150 @@
+package io.oneheap.server;
+
+import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Connection;
+import io.oneheap.stripe.core.ServerCore;
+import io.oneheap.transport.PolledNetwork;
+import io.oneheap.transport.Security;
+import java.util.Arrays;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Drives a {@link ServerCore} on the thread that reads its sockets. The network would log what an
+ * event throws and carry on. But the core is then broken, so this gives it no further event, and
+ * throws in its turn.
+ */
+final class CoreLoop implements Executor, AutoCloseable {
+  /** However much one poll reads, what that has caused is sent about this often. */
+  private static final long PASS_NANOS = 250_000;
+
+  private static final byte[] PEER_GREETING = Greeting.SERVER.frame();
+
+  private final PolledNetwork network;
+  private final Security security;
+  private final LinkFailures failures = new LinkFailures();
+  private final BusyHeartbeat pulse = new BusyHeartbeat();
+  private final Saturation saturation = new Saturation();
+
+  /** Null except while it runs and is sound. */
+  private @Nullable ServerCore core;
+
+  private @Nullable Throwable failure;
+  private boolean passing;
+  private long passStartNanos;
+  private long tickAtNanos = System.nanoTime();
+
+  CoreLoop(Security security) {
+    this.security = security;
+    this.network = new PolledNetwork("oneheap", security);
+  }
+
+  /** Takes an event from another thread. */
+  @Override
+  public void execute(Runnable event) {
+    network.execute(() -> deliver(event));
+  }
+
+  void listen(Address address, Connection.Listener listener) {
+    network.listen(address, new CertificateCheck(new Relay(listener, false), failures::report));
+  }
+
+  Connection dialPeer(Address address, Connection.Listener listener) {
+    return network.dial(address, new Relay(listener, true));
+  }
+
+  void run(ServerCore driven, BooleanSupplier stopping) {
+    core = driven;
+    driven.alsoWarnOf(
+        () -> Stream.concat(security.warnings().stream(), failures.recent().stream()).toList());
+    try {
+      while (!stopping.getAsBoolean()) {
+        network.poll(driven.isBehind() ? 0 : tickAtNanos - System.nanoTime());
+        if (failure != null) {
+          throw new IllegalStateException("An event left the server's state broken", failure);
+        }
+        endPass(driven);
+      }
+    } finally {
+      core = null;
+    }
+  }
+
+  @Override
+  public void close() {
+    pulse.close();
+    network.close();
+  }
+
+  private void deliver(Runnable event) {
+    ServerCore driven = core;
+    if (driven == null) {
+      return;
+    }
+    if (!passing) {
+      passing = true;
+      passStartNanos = System.nanoTime();
+    }
+    try {
+      event.run();
+      if (System.nanoTime() - passStartNanos >= PASS_NANOS) {
+        endPass(driven);
+      }
+    } catch (RuntimeException | Error e) {
+      failure = e;
+      core = null;
+    }
+  }
+
+  private void endPass(ServerCore driven) {
+    passing = false;
+    long nowNanos = System.nanoTime();
+    if (nowNanos - tickAtNanos >= 0) {
+      driven.setSaturated(saturation.test(nowNanos));
+      driven.tick();
+      tickAtNanos = nowNanos + ServerCore.TICK_NANOS;
+    }
+    driven.flush();
+    pulse.passEnded();
+  }
+
+  /** Delivers a connection's events, and notes whether it leads to another server. */
+  private final class Relay implements Connection.Listener {
+    private final Connection.Listener listener;
+    private final boolean dialled;
+
+    Relay(Connection.Listener listener, boolean dialled) {
+      this.listener = listener;
+      this.dialled = dialled;
+    }
+
+    @Override
+    public void opened(Connection connection) {
+      deliver(() -> listener.opened(connection));
+      if (dialled) {
+        pulse.add(connection);
+      }
+    }
+
+    @Override
+    public void received(Connection connection, byte[] frame) {
+      if (Arrays.equals(frame, PEER_GREETING)) {
+        pulse.add(connection);
+      }
+      deliver(() -> listener.received(connection, frame));
+    }
+
+    @Override
+    public void closed(Connection connection) {
+      pulse.remove(connection);
+      Connection.Failure failed = connection.failure();
+      if (failed != null) {
+        failures.report(failed.host(), failed.cause());
+      }
+      deliver(() -> listener.closed(connection));
+    }
+  }
+}

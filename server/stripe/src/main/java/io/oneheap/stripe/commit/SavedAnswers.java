@@ -1,0 +1,195 @@
+package io.oneheap.stripe.commit;
+
+import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.stripe.log.Records;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Arrays;
+import java.util.function.LongConsumer;
+import java.util.function.Supplier;
+
+/**
+ * What is saved about delegated calls. A call's first answer in the log is its only one, and an
+ * expired caller gets no more. So a body may run twice, but takes effect once.
+ */
+public final class SavedAnswers {
+  private static final byte[] DECLINED = {};
+
+  // The kinds of record about calls, and of entry in a snapshot.
+  private static final int DECLINE = 0;
+  private static final int CONFIRM = 1;
+  private static final int FORGET = 2;
+  private static final int ACCOUNT = 3;
+  private static final int ANSWER = 4;
+
+  /** One incarnation's part in calls. */
+  private static final class Account {
+    /** It has the answer to every call up to this number, except those in {@link #open}. */
+    long confirmed;
+
+    LongSet open = LongSet.of();
+    final Long2ObjectOpenHashMap<byte[]> unconfirmed = new Long2ObjectOpenHashMap<>();
+
+    /** Its last run that was refused. Only runs depend on runs, so other batches ignore it. */
+    long lastRefusedRun;
+
+    boolean isConfirmed(long number) {
+      return number <= confirmed && !open.contains(number);
+    }
+
+    boolean awaits(long number) {
+      return !isConfirmed(number) && !unconfirmed.containsKey(number);
+    }
+  }
+
+  private final Roster roster;
+  private final Long2ObjectLinkedOpenHashMap<Account> accounts =
+      new Long2ObjectLinkedOpenHashMap<>();
+  private final LongLinkedOpenHashSet forgotten = new LongLinkedOpenHashSet();
+
+  SavedAnswers(Roster roster) {
+    this.roster = roster;
+  }
+
+  public static void decline(Output record, long caller, long number) {
+    Records.calls(record).writeByte(DECLINE).writeFixed(caller).writeVar(number);
+  }
+
+  public static void confirm(Output record, long caller, long through, long[] open) {
+    Ids.writeAll(
+        Records.calls(record).writeByte(CONFIRM).writeFixed(caller).writeVar(through), open);
+  }
+
+  public static void forget(Output record, long caller) {
+    Records.calls(record).writeByte(FORGET).writeFixed(caller);
+  }
+
+  /** Applies a record, or a snapshot's chunk. {@code told} hears what a declined call came to. */
+  void apply(Input in, Answers.Visitor told) {
+    while (in.hasRemaining()) {
+      int kind = in.readByte();
+      long id = in.readFixed();
+      switch (kind) {
+        case DECLINE -> answer(id, in.readVar(), DECLINED, told);
+        case CONFIRM -> readConfirmation(account(id), in);
+        case FORGET -> forget(id);
+        case ACCOUNT -> account(id).lastRefusedRun = in.readVar();
+        case ANSWER -> account(id).unconfirmed.put(in.readVar(), copyOf(in.readSized()));
+        default -> throw new IllegalStateException("A record of calls has the kind " + kind);
+      }
+    }
+  }
+
+  private static void readConfirmation(Account account, Input in) {
+    account.confirmed = in.readVar();
+    account.open = new LongOpenHashSet(Ids.readAll(in));
+    account.unconfirmed.keySet().removeIf(account::isConfirmed);
+  }
+
+  /** Returns whether a run may take effect, as far as calls are concerned. */
+  boolean admits(Records.Batch run) {
+    boolean[] admitted = {
+      run.dependsFrom() == 0 || account(run.incarnation()).lastRefusedRun < run.dependsFrom()
+    };
+    Answers.read(
+        run.changes(),
+        (caller, number, parcel) ->
+            admitted[0] &= roster.isLive(caller) && account(caller).awaits(number));
+    return admitted[0];
+  }
+
+  /** Saves a run's answers. A run that was refused declines its calls. */
+  void settle(Records.Batch run, boolean saved, Answers.Visitor told) {
+    if (!saved) {
+      account(run.incarnation()).lastRefusedRun = run.number();
+    }
+    Answers.read(
+        run.changes(),
+        (caller, number, parcel) ->
+            answer(caller, number, saved ? copyOf(parcel) : DECLINED, told));
+  }
+
+  private void answer(long caller, long number, byte[] parcel, Answers.Visitor told) {
+    if (roster.isLive(caller)) {
+      Account account = account(caller);
+      if (!account.isConfirmed(number)) {
+        byte[] first = account.unconfirmed.putIfAbsent(number, parcel);
+        told.answer(caller, number, new Input(first == null ? parcel : first));
+      }
+    }
+  }
+
+  /** An expired caller's answers stay, for when it comes back, until a record forgets them. */
+  void expired(long caller) {
+    Account account = accounts.get(caller);
+    if (account != null && account.unconfirmed.isEmpty()) {
+      accounts.remove(caller);
+    }
+  }
+
+  private void forget(long caller) {
+    accounts.remove(caller);
+    forgotten.add(caller);
+    if (forgotten.size() > Roster.EXPIRED_KEPT) {
+      forgotten.removeFirstLong();
+    }
+  }
+
+  public boolean hasForgotten(long caller) {
+    return forgotten.contains(caller);
+  }
+
+  public boolean keepsAny(long caller) {
+    return accounts.containsKey(caller);
+  }
+
+  public long[] expiredCallers() {
+    return accounts.keySet().longStream().filter(id -> !roster.isLive(id)).toArray();
+  }
+
+  public void forEachOf(long caller, Answers.Visitor to) {
+    Account account = accounts.get(caller);
+    if (account != null) {
+      account.unconfirmed.forEach((number, parcel) -> to.answer(caller, number, new Input(parcel)));
+    }
+  }
+
+  /** Reports each id that an answer refers to. They are roots until their callers have them. */
+  public void forEachReference(LongConsumer to) {
+    for (long id : accounts.keySet()) {
+      forEachOf(id, (caller, number, parcel) -> Answers.checkParcel(parcel, to));
+    }
+  }
+
+  /** Writes each entry to whichever chunk {@code chunk} then gives. */
+  void write(Supplier<Output> chunk) {
+    for (long id : forgotten) {
+      chunk.get().writeByte(FORGET).writeFixed(id);
+    }
+    accounts.forEach(
+        (id, account) -> {
+          Output out = chunk.get().writeByte(ACCOUNT).writeFixed(id);
+          out.writeVar(account.lastRefusedRun).writeByte(CONFIRM).writeFixed(id);
+          Ids.writeAll(out.writeVar(account.confirmed), account.open.toLongArray());
+          forEachOf(
+              id,
+              (caller, number, parcel) ->
+                  Answers.add(chunk.get().writeByte(ANSWER), caller, number, parcel));
+        });
+  }
+
+  private Account account(long id) {
+    return accounts.computeIfAbsent(id, first -> new Account());
+  }
+
+  private static byte[] copyOf(Input parcel) {
+    int from = parcel.position();
+    return Arrays.copyOfRange(parcel.array(), from, from + parcel.remaining());
+  }
+}

@@ -1,0 +1,297 @@
+package io.oneheap.stripe.commit;
+
+import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Invariants;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Refusal;
+import io.oneheap.replication.base.StateMachine;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.log.Records;
+import io.oneheap.stripe.metrics.Counters;
+import io.oneheap.stripe.settings.ServerSettings;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayDeque;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the saved records add up to: the objects, the incarnations, the last stamp and the era of
+ * tokens. It depends on nothing but the records, so it is the same on every server.
+ */
+public final class SavedState implements Records.Visitor {
+  private static final int CLOCKS_CHUNK = 0;
+  private static final int ROSTER_CHUNK = 1;
+  private static final int OBJECTS_CHUNK = 2;
+  private static final int ANSWERS_CHUNK = 20;
+  private static final int TRAILS_CHUNK = 21;
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  /**
+   * A longer batch mostly creates objects, and reading it once more would cost more than it saves.
+   */
+  private static final int FORESEEN_BYTES = 1 << 10;
+
+  /** Hears what each record did, once it has done it. */
+  public interface Observer {
+    /** A hint that these objects will change next. */
+    void foresee(LongList ids);
+
+    void resultSaved(Records.Batch batch, ObjectStore.Outcome outcome);
+
+    void expired(Incarnation incarnation);
+
+    void tokenEra(long era);
+
+    void freed(LongList ids);
+
+    void answered(long caller, long number, Input parcel);
+  }
+
+  private final ObjectStore store;
+  private final Counters counters;
+  private final LongList foreseen = new LongArrayList();
+  private final Long2ObjectMap<UnconfirmedBatches> trails = new Long2ObjectLinkedOpenHashMap<>();
+  private Roster roster = new Roster();
+  private SavedAnswers answers = new SavedAnswers(roster);
+  private long lastStamp;
+  private long tokenEra;
+  private long graceNanos;
+  private long leaseNanos = ServerSettings.LEASE_NANOS;
+  private @Nullable Observer observer;
+
+  public SavedState(ObjectStore store, Counters counters) {
+    this.store = store;
+    this.counters = counters;
+  }
+
+  public ObjectStore store() {
+    return store;
+  }
+
+  public Roster roster() {
+    return roster;
+  }
+
+  public SavedAnswers answers() {
+    return answers;
+  }
+
+  public long lastStamp() {
+    return lastStamp;
+  }
+
+  public long tokenEra() {
+    return tokenEra;
+  }
+
+  /** Returns what is left of the {@code RejoinGrace}, or up to a second more. */
+  public long graceNanos() {
+    return graceNanos;
+  }
+
+  /** Returns the longest lease that a node may hold. */
+  public long leaseNanos() {
+    return leaseNanos;
+  }
+
+  /** Has the processor fetch what these records will change, for all of them at once. */
+  public void foresee(List<Input> records, @Nullable Observer watching) {
+    for (Input record : records) {
+      Input changes = record.remaining() < FORESEEN_BYTES ? Records.changesIn(record) : null;
+      if (changes != null) {
+        ObjectStore.addChanged(changes, foreseen);
+      }
+    }
+    store.warm(foreseen);
+    if (watching != null) {
+      watching.foresee(foreseen);
+    }
+    foreseen.clear();
+  }
+
+  public void apply(Input record, @Nullable Observer watching) {
+    observer = watching;
+    Records.read(record, this);
+    observer = null; // A deposed active's tables must not outlive its view.
+  }
+
+  @Override
+  public void join(long incarnation, String name) {
+    roster.join(incarnation, name);
+  }
+
+  @Override
+  public void batch(Records.Batch batch) {
+    Incarnation sender = roster.live(batch.incarnation());
+    Invariants.check(batch.number() == sender.lastBatch() + 1, "batches are logged once, in order");
+    Invariants.check(batch.stamp() > lastStamp, "stamps rise");
+    lastStamp = batch.stamp();
+    sender.advance(batch.confirmed());
+    boolean isRun = Answers.isRun(batch.changes());
+    ObjectStore.Outcome outcome = outcomeOf(batch, sender, isRun);
+    Refusal refusal = outcome.refusal();
+    if (refusal != null) {
+      sender.refuseLast(refusal, isRun);
+    }
+    counters.batches++;
+    if (observer != null) {
+      observer.resultSaved(batch, outcome);
+    }
+    if (isRun) {
+      answers.settle(batch, refusal == null, this::answered);
+    }
+  }
+
+  private ObjectStore.Outcome outcomeOf(Records.Batch batch, Incarnation sender, boolean isRun) {
+    boolean wellBased =
+        trails.computeIfAbsent(sender.id, first -> new UnconfirmedBatches()).add(batch, store);
+    if (sender.hasRefusedAny(batch.premises().dependencies())
+        || (batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom()))
+        || (isRun && !answers.admits(batch))) {
+      return ObjectStore.Outcome.refused(Refusal.DEPENDS_ON_REFUSED);
+    }
+    return wellBased
+        ? store.apply(batch.changes(), batch.stamp(), batch.storeFull())
+        : ObjectStore.Outcome.refused(Refusal.CONFLICT);
+  }
+
+  @Override
+  public void calls(Input record) {
+    answers.apply(record, this::answered);
+  }
+
+  private void answered(long caller, long number, Input parcel) {
+    if (observer != null) {
+      observer.answered(caller, number, parcel);
+    }
+  }
+
+  @Override
+  public void expiry(long incarnation) {
+    Incarnation expired = roster.expire(incarnation);
+    answers.expired(incarnation);
+    trails.remove(incarnation);
+    if (observer != null) {
+      observer.expired(expired);
+    }
+  }
+
+  @Override
+  public void tokenEra(long era) {
+    Invariants.check(era > tokenEra, "tokens rise");
+    tokenEra = era;
+    if (observer != null) {
+      observer.tokenEra(era);
+    }
+  }
+
+  @Override
+  public void doubt(boolean doubted, long[] ids) {
+    store.verdict().doubt(ids, doubted);
+  }
+
+  @Override
+  public void verdict() {
+    store.verdict().pass();
+  }
+
+  @Override
+  public void free(long[] ids) {
+    LongList freed = store.verdict().free(ids);
+    counters.freedObjects += freed.size();
+    if (observer != null) {
+      observer.freed(freed);
+    }
+  }
+
+  @Override
+  public void grace(long leftNanos) {
+    graceNanos = leftNanos;
+  }
+
+  @Override
+  public void lease(long nanos) {
+    leaseNanos = nanos;
+  }
+
+  /** Copies all but the objects at once, which is little. The store keeps its own part exact. */
+  public StateMachine.Snapshot snapshot() {
+    ArrayDeque<Output> copied = new ArrayDeque<>();
+    copied.add(Records.begin(new Output(), CLOCKS_CHUNK).writeVar(lastStamp).writeVar(tokenEra));
+    copied.getLast().writeVar(graceNanos).writeVar(leaseNanos);
+    roster.write(chunksOf(ROSTER_CHUNK, copied));
+    answers.write(chunksOf(ANSWERS_CHUNK, copied));
+    Supplier<Output> trailsChunk = chunksOf(TRAILS_CHUNK, copied);
+    trails.forEach((id, trail) -> trail.write(trailsChunk.get().writeFixed(id)));
+    store.beginSnapshot();
+    return new StateMachine.Snapshot() {
+      private final Output chunk = new Output();
+      private boolean objectsRemain = true;
+
+      @Override
+      public byte @Nullable [] nextChunk() {
+        if (!copied.isEmpty()) {
+          return copied.removeFirst().toArray();
+        }
+        if (!objectsRemain) {
+          return null;
+        }
+        chunk.clear();
+        objectsRemain = store.nextChunk(Records.begin(chunk, OBJECTS_CHUNK));
+        return chunk.toArray();
+      }
+
+      @Override
+      public void close() {
+        store.abandonSnapshot();
+      }
+    };
+  }
+
+  private static Supplier<Output> chunksOf(int kind, ArrayDeque<Output> copied) {
+    copied.add(Records.begin(new Output(), kind));
+    return () -> {
+      if (copied.getLast().size() >= CHUNK_BYTES) {
+        copied.add(Records.begin(new Output(), kind));
+      }
+      return copied.getLast();
+    };
+  }
+
+  public void reset() {
+    store.clear();
+    trails.clear();
+    roster = new Roster();
+    answers = new SavedAnswers(roster);
+    lastStamp = 0;
+    tokenEra = 0;
+    graceNanos = 0;
+    leaseNanos = ServerSettings.LEASE_NANOS;
+  }
+
+  public void restore(Input chunk) {
+    int kind = Records.readKind(chunk);
+    switch (kind) {
+      case CLOCKS_CHUNK -> {
+        lastStamp = chunk.readVar();
+        tokenEra = chunk.readVar();
+        graceNanos = chunk.hasRemaining() ? chunk.readVar() : 0;
+        leaseNanos = chunk.hasRemaining() ? chunk.readVar() : ServerSettings.LEASE_NANOS;
+      }
+      case ROSTER_CHUNK -> roster.restore(chunk);
+      case ANSWERS_CHUNK -> calls(chunk);
+      case TRAILS_CHUNK -> {
+        while (chunk.hasRemaining()) {
+          trails.put(chunk.readFixed(), UnconfirmedBatches.read(chunk));
+        }
+      }
+      case OBJECTS_CHUNK -> store.restore(chunk);
+      default -> throw new IllegalStateException("A snapshot has a chunk of unknown kind " + kind);
+    }
+  }
+}

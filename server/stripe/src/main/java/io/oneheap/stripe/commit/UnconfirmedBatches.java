@@ -1,0 +1,83 @@
+package io.oneheap.stripe.commit;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises.Base;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.log.Records;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+
+/**
+ * What is saved about an incarnation's unconfirmed batches, to tell its own changes from those of
+ * others. A node builds on its own batches before it knows their stamps, and checks them against
+ * one another itself.
+ */
+final class UnconfirmedBatches {
+  /** Another node's change that one of these batches has since covered with its own stamp. */
+  private record Covered(long stamp, long byBatch) {}
+
+  /** The stamps of the unconfirmed batches, oldest first. */
+  private final LongArrayList stamps = new LongArrayList();
+
+  /** By object, in the order of {@link Covered#byBatch}. Empty unless nodes share an object. */
+  private final Long2ObjectLinkedOpenHashMap<Covered> covered =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+
+  /** Adds the next batch, and returns whether it overwrites only what its writer saw. */
+  boolean add(Records.Batch batch, ObjectStore store) {
+    forgetThrough(batch.confirmed(), batch.number());
+    List<Base> behind = new ArrayList<>(0);
+    for (Base base : batch.premises().bases()) {
+      long othersStamp = lastChangeByOthers(base.id(), store.stamp(base.id()));
+      if (othersStamp > base.stamp()) {
+        behind.add(base);
+        covered.putAndMoveToLast(base.id(), new Covered(othersStamp, batch.number()));
+      }
+    }
+    stamps.add(batch.stamp());
+    return behind.isEmpty() || store.stillHas(batch.changes(), behind);
+  }
+
+  private long lastChangeByOthers(long id, long stamp) {
+    if (Arrays.binarySearch(stamps.elements(), 0, stamps.size(), stamp) < 0) {
+      return stamp;
+    }
+    Covered beneath = covered.get(id);
+    return beneath == null ? 0 : beneath.stamp();
+  }
+
+  /** A node that has a batch's result has also heard of every change before it. */
+  private void forgetThrough(long confirmed, long next) {
+    long unconfirmed = next - 1 - confirmed;
+    if (stamps.size() > unconfirmed) {
+      stamps.removeElements(0, (int) (stamps.size() - unconfirmed));
+    }
+    while (!covered.isEmpty() && covered.get(covered.firstLongKey()).byBatch() <= confirmed) {
+      covered.removeFirst();
+    }
+  }
+
+  void write(Output out) {
+    out.writeVar(stamps.size());
+    for (long stamp : stamps) {
+      out.writeVar(stamp);
+    }
+    out.writeVar(covered.size());
+    covered.forEach((id, by) -> out.writeVar(id).writeVar(by.stamp()).writeVar(by.byBatch()));
+  }
+
+  static UnconfirmedBatches read(Input in) {
+    UnconfirmedBatches trail = new UnconfirmedBatches();
+    for (int left = in.readCount(Integer.MAX_VALUE); left > 0; left--) {
+      trail.stamps.add(in.readVar());
+    }
+    for (int left = in.readCount(Integer.MAX_VALUE); left > 0; left--) {
+      trail.covered.put(in.readVar(), new Covered(in.readVar(), in.readVar()));
+    }
+    return trail;
+  }
+}

@@ -1,0 +1,254 @@
+package io.oneheap.stripe.copies;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.store.memory.StoredVersion;
+import io.oneheap.stripe.member.NodeStream;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Gives out copies, and follows each until it invalidates it.
+ *
+ * <p>The only record of a followed copy is its connection's number under the object's id. Numbers
+ * are not reused, so closing a connection need not find its copies. Those entries are dropped when
+ * their objects change, or by a sweep that runs while they are a fifth of all.
+ */
+public final class CopyTracker {
+  /** A page ends with the bucket that takes its copies past this size. */
+  public static final int PAGE_BYTES = 1 << 20;
+
+  /** A steady reader's copy that the present batch has outdated. */
+  private record Push(NodeCopies node, long id, long stamp, int left) {}
+
+  private final ObjectStore store;
+  private final Neighbours neighbours;
+  private final PatchHistories histories;
+  private final Followers followers = new Followers();
+  private final Int2ObjectOpenHashMap<NodeCopies> nodes = new Int2ObjectOpenHashMap<>();
+  private final List<Push> due = new ArrayList<>();
+
+  /** How many of the entries in {@link #followers} belong to open connections. */
+  private long followed;
+
+  public CopyTracker(ObjectStore store) {
+    this.store = store;
+    this.neighbours = new Neighbours(store);
+    this.histories = new PatchHistories(store);
+  }
+
+  public void open(NodeStream stream) {
+    nodes.put(stream.number, new NodeCopies(stream));
+  }
+
+  public void close(NodeStream stream) {
+    followed -= nodes.remove(stream.number).followed;
+  }
+
+  /** Returns the copies of a stream that is open. */
+  public NodeCopies of(NodeStream stream) {
+    return Objects.requireNonNull(nodes.get(stream.number));
+  }
+
+  public void tick() {
+    if (4 * (followers.size() - followed) > followed) {
+      followers.sweepNextShard(number -> !nodes.containsKey(number));
+    }
+  }
+
+  public void fetch(NodeStream stream, List<Want> wants) {
+    NodeCopies node = of(stream);
+    for (Want want : wants) {
+      stream.submit(() -> answer(node, want));
+    }
+  }
+
+  /** Sends the copies that come with a grant. Those that are followed are up to date already. */
+  public void fetchUnlessFollowed(NodeStream stream, List<Want> wants) {
+    NodeCopies node = of(stream);
+    for (Want want : wants) {
+      stream.submit(
+          () -> {
+            if (follow(node, want.id())) {
+              bringUpToDate(node, want);
+            }
+          });
+    }
+  }
+
+  public void answer(NodeCopies node, Want want) {
+    follow(node, want.id());
+    bringUpToDate(node, want);
+  }
+
+  private void bringUpToDate(NodeCopies node, Want want) {
+    long id = want.id();
+    // Stamp 0 names no one version: a bucket is back at it whenever it is emptied.
+    if (want.stamp() > 0 && want.stamp() == store.stamp(id)) {
+      node.stream.outbox.now().unchanged(id, want.stamp());
+    } else if (want.stamp() <= 0 || !patch(node.stream.outbox.now(), id, want.stamp())) {
+      if (want.stamp() == Want.NO_COPY) {
+        sendNeighbours(node, id);
+      }
+      send(node, id, store.read(id));
+    }
+  }
+
+  /** Sends just what a version lacks, if that is known. */
+  private boolean patch(ToNode to, long id, long stamp) {
+    PatchHistory.Patch patch = histories.between(id, stamp, store.stamp(id));
+    if (patch != null) {
+      to.patch(id, patch.fromStamp(), patch.changes());
+    }
+    return patch != null;
+  }
+
+  /** These go first, so that the thread that waits for the object wakes with all in place. */
+  public void sendNeighbours(NodeCopies node, long start) {
+    neighbours.walk(
+        start, id -> id != start && follow(node, id), (id, version) -> send(node, id, version));
+  }
+
+  public void scan(NodeCopies node, long request, long map, long afterBucket, int limit) {
+    node.stream.submit(
+        () ->
+            page(
+                node,
+                request,
+                store.entries(map),
+                store.buckets(map, afterBucket, limit + 1),
+                limit));
+  }
+
+  /**
+   * Sends a page that starts with the first of {@code buckets}, after the copies of its buckets.
+   */
+  public void page(NodeCopies node, long request, long entries, long[] buckets, int limit) {
+    int count = 0;
+    for (long bytes = 0; count < Math.min(limit, buckets.length) && bytes < PAGE_BYTES; count++) {
+      if (follow(node, buckets[count])) {
+        StoredVersion version = store.read(buckets[count]);
+        bytes += version.body().remaining();
+        send(node, buckets[count], version);
+      }
+    }
+    boolean more = count < buckets.length;
+    node.stream.outbox.now().page(request, entries, Arrays.copyOf(buckets, count), more);
+  }
+
+  public void subscribe(NodeCopies node, long id, int changes) {
+    if (changes > 0 && followers.contains(id, node.stream.number)) {
+      node.pushes.put(id, changes);
+    }
+  }
+
+  public void await(NodeCopies node, long id) {
+    if (followers.contains(id, node.stream.number)) {
+      node.awaited.add(id);
+    } else {
+      node.stream.outbox.makeDueNow(); // The invalidation may be waiting there.
+    }
+  }
+
+  public void drop(NodeCopies node, long[] ids) {
+    for (long id : ids) {
+      if (followers.remove(id, node.stream.number)) {
+        invalidate(node, id);
+      }
+    }
+  }
+
+  /** Prepares for changes to these objects. */
+  public void foresee(LongList ids) {
+    followers.warm(ids);
+  }
+
+  /** Invalidates the copies that a batch has outdated, except its writer's own. */
+  public void changed(
+      Input changes, ObjectStore.Outcome outcome, @Nullable NodeStream writerStream) {
+    NodeCopies writer = writerStream == null ? null : of(writerStream);
+    int kept = writer == null ? 0 : writer.stream.number;
+    for (int i = 0; i < outcome.changed().size(); i++) {
+      long id = outcome.changed().getLong(i);
+      histories.consider(i, id, outdate(id, outcome.previousStamps().getLong(i), kept));
+    }
+    histories.record(changes, outcome);
+    for (int i = 0; writer != null && i < outcome.created().size(); i++) {
+      follow(writer, outcome.created().getLong(i));
+    }
+    // These come after all the invalidations, or a reader could see part of the batch.
+    due.forEach(this::push);
+    due.clear();
+  }
+
+  public void freed(LongList ids) {
+    ids.forEach(id -> outdate(id, 0, 0));
+    due.clear();
+  }
+
+  /** Returns whether anyone but {@code kept} followed the object. */
+  private boolean outdate(long id, long stamp, int kept) {
+    return followers.removeOthers(
+        id,
+        kept,
+        number -> {
+          NodeCopies node = nodes.get(number);
+          int pushes = node == null ? 0 : invalidate(node, id);
+          if (node != null && pushes > 0) {
+            due.add(new Push(node, id, stamp, pushes - 1));
+          }
+        });
+  }
+
+  /**
+   * Answers the fetch that a steady reader is about to send. Like the invalidation, it can wait.
+   */
+  private void push(Push push) {
+    NodeCopies node = push.node;
+    if (!node.stream.isKeepingUp()) {
+      return;
+    }
+    node.stream.tellThrough();
+    if (!patch(node.stream.outbox.soon(), push.id, push.stamp)) {
+      if (store.bodyBytes(push.id) > Neighbours.MAX_OBJECT_BYTES) {
+        return;
+      }
+      StoredVersion version = store.read(push.id);
+      node.stream.outbox.soon().copy(push.id, version.stamp(), version.type(), version.body());
+    }
+    follow(node, push.id);
+    subscribe(node, push.id, push.left);
+  }
+
+  /** Returns whether the copy was not followed before. */
+  private boolean follow(NodeCopies node, long id) {
+    store.marking().keep(id); // The node may have made its report already.
+    if (!followers.add(id, node.stream.number)) {
+      return false;
+    }
+    node.followed++;
+    followed++;
+    return true;
+  }
+
+  /** Returns how many more changes the node had asked to have pushed. */
+  private int invalidate(NodeCopies node, long id) {
+    node.followed--;
+    followed--;
+    (node.awaited.remove(id) ? node.stream.outbox.now() : node.stream.outbox.soon()).invalidate(id);
+    node.stream.tellThroughAfterPass();
+    return node.pushes.remove(id);
+  }
+
+  private static void send(NodeCopies node, long id, StoredVersion version) {
+    node.stream.outbox.now().copy(id, version.stamp(), version.type(), version.body());
+    node.stream.outbox.sendIfLarge(version.body());
+  }
+}

@@ -1,0 +1,85 @@
+package io.oneheap.stripe.copies;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Values;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.store.memory.StoredVersion;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.function.LongPredicate;
+
+/** Chooses what to send along with an object that a node has never seen: what it refers to. */
+public final class Neighbours {
+  public static final int MAX_OBJECTS = 32;
+  public static final int MAX_BYTES = 32 << 10;
+  public static final int MAX_OBJECT_BYTES = 16 << 10;
+
+  /** Bounds the work when most references lead to objects that are passed over. */
+  private static final int MAX_REFERENCES = 4 * MAX_OBJECTS;
+
+  private static final int BUCKET_ENTRY_SLOTS = 3;
+
+  /** Takes a chosen object. The version is good only until this returns. */
+  interface Sink {
+    void accept(long id, StoredVersion version);
+  }
+
+  private final ObjectStore store;
+  private final LongArrayList references = new LongArrayList(MAX_REFERENCES);
+
+  Neighbours(ObjectStore store) {
+    this.store = store;
+  }
+
+  /**
+   * Walks breadth first from an object, which it does not itself pass to {@code sink}.
+   *
+   * @param take asked about each object that fits; it must refuse the start, and any a second time
+   */
+  void walk(long start, LongPredicate take, Sink sink) {
+    references.clear();
+    noteReferences(start, store.read(start).body());
+    int objectsLeft = MAX_OBJECTS;
+    int bytesLeft = MAX_BYTES;
+    int warmed = 0;
+    for (int next = 0; next < references.size() && objectsLeft > 0; next++) {
+      if (next == warmed) {
+        warmed = Math.min(references.size(), next + objectsLeft);
+        store.warm(references.subList(next, warmed));
+      }
+      long id = references.getLong(next);
+      int bytes = store.bodyBytes(id);
+      if (bytes > 0 && bytes <= Math.min(bytesLeft, MAX_OBJECT_BYTES) && take.test(id)) {
+        boolean refers = store.hasReferences(id);
+        StoredVersion version = store.read(id);
+        if (refers) {
+          noteReferences(id, version.body().duplicate());
+        }
+        sink.accept(id, version);
+        objectsLeft--;
+        bytesLeft -= bytes;
+      }
+    }
+  }
+
+  private void noteReferences(long id, Input body) {
+    if (Body.readWidth(body) != Body.VALUES) {
+      return;
+    }
+    int length = Body.readLength(body);
+    for (int slot = 0; slot < length && references.size() < MAX_REFERENCES; slot++) {
+      if (Ids.isBucket(id) && slot % BUCKET_ENTRY_SLOTS == 0) {
+        Values.skip(body); // The map, which is no part of the entry.
+      } else {
+        Values.skip(body, this::noteReference);
+      }
+    }
+  }
+
+  private void noteReference(long id) {
+    if (references.size() < MAX_REFERENCES) {
+      references.add(id);
+    }
+  }
+}

@@ -1,0 +1,23 @@
+package io.oneheap.stripe.copies;
+
+import io.oneheap.stripe.member.NodeStream;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+
+/** What the active knows of the copies at the far end of one connection. */
+public final class NodeCopies {
+  public final NodeStream stream;
+
+  /** For followed objects that the node reads steadily: how many more changes to push. */
+  final Long2IntOpenHashMap pushes = new Long2IntOpenHashMap(0);
+
+  /** The followed objects whose invalidation will wake a thread. */
+  final LongOpenHashSet awaited = new LongOpenHashSet(0);
+
+  /** How many copies are followed for this connection. */
+  long followed;
+
+  NodeCopies(NodeStream stream) {
+    this.stream = stream;
+  }
+}

@@ -1,0 +1,139 @@
+package io.oneheap.stripe.copies;
+
+import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.store.ObjectStore;
+import it.unimi.dsi.fastutil.ints.IntArrayList;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps recent changes, so that a node with an outdated copy can be sent just those.
+ *
+ * <p>A history starts with a change that outdates some node's copy. A large object's goes on with
+ * every change. A small object's ends at a change that outdates none, so work on one node's own
+ * data records nothing. Each kind has its own bound, or the many small would push out the large.
+ */
+public final class PatchHistories {
+  /** Below this size, the object is as cheap to send as its changes. */
+  static final int SMALL_BYTES = 64;
+
+  public static final int LARGE_BYTES = 1 << 10;
+
+  /** A history is at most a quarter of its object, and at most this. */
+  private static final int MAX_HISTORY_BYTES = 256 << 10;
+
+  private final ObjectStore store;
+  private final Shelf small = new Shelf(1 << 20);
+  private final Shelf large = new Shelf(32 << 20);
+
+  /** Which of the present batch's changed objects to record, by their places in its outcome. */
+  private final IntArrayList chosen = new IntArrayList();
+
+  PatchHistories(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** Hears of each object that a batch changed, in order. {@link #record} must follow. */
+  void consider(int place, long id, boolean outdatedACopy) {
+    // A bucket's stamp falls back to 0 when it is emptied, so it names no one version.
+    if (!Ids.isBucket(id)
+        && (outdatedACopy ? store.bodyBytes(id) >= SMALL_BYTES : large.byId.containsKey(id))) {
+      chosen.add(place);
+    }
+  }
+
+  void record(Input changes, ObjectStore.Outcome outcome) {
+    if (!chosen.isEmpty()) {
+      Input in = changes.duplicate();
+      Changes.read(in, new Recorder(in, outcome));
+      chosen.clear();
+    }
+  }
+
+  /** Returns what takes a copy of one version to the current one, if that is known. */
+  PatchHistory.@Nullable Patch between(long id, long version, long current) {
+    PatchHistory history = large.byId.getOrDefault(id, small.byId.get(id));
+    return history == null || history.stamp() != current || version >= current
+        ? null
+        : history.since(version);
+  }
+
+  private void add(long id, long previousStamp, Input steps) {
+    int bodyBytes = store.bodyBytes(id);
+    int maxBytes = Math.min(bodyBytes / 4, MAX_HISTORY_BYTES);
+    PatchHistory history = large.take(id);
+    history = history == null ? small.take(id) : history;
+    if (previousStamp != 0 && steps.remaining() <= Math.max(maxBytes, SMALL_BYTES)) {
+      if (history == null || history.stamp() != previousStamp) {
+        history = new PatchHistory(previousStamp);
+      }
+      history.add(store.stamp(id), steps, maxBytes);
+      (bodyBytes < LARGE_BYTES ? small : large).put(id, history);
+    }
+  }
+
+  /** Histories within a bound. Those that have gone longest without a change are forgotten. */
+  private static final class Shelf {
+    final Long2ObjectLinkedOpenHashMap<PatchHistory> byId = new Long2ObjectLinkedOpenHashMap<>();
+    private long spareBytes;
+
+    Shelf(long capacityBytes) {
+      spareBytes = capacityBytes;
+    }
+
+    @Nullable PatchHistory take(long id) {
+      PatchHistory history = byId.remove(id);
+      spareBytes += history == null ? 0 : history.weightBytes();
+      return history;
+    }
+
+    void put(long id, PatchHistory history) {
+      byId.put(id, history);
+      spareBytes -= history.weightBytes();
+      while (spareBytes < 0) {
+        spareBytes += byId.removeFirst().weightBytes();
+      }
+    }
+  }
+
+  /** Finds the chosen objects' steps in one pass over a batch. */
+  private final class Recorder implements Changes.Visitor {
+    private final Input in;
+    private final ObjectStore.Outcome outcome;
+    private int next;
+    private long id;
+    private int stepsStart;
+
+    Recorder(Input in, ObjectStore.Outcome outcome) {
+      this.in = in;
+      this.outcome = outcome;
+    }
+
+    @Override
+    public void begin(long begun) {
+      id = begun;
+      stepsStart = in.position();
+    }
+
+    @Override
+    public void create(int type, Input body) {
+      stepsStart = in.position(); // It does nothing to an object that had a version.
+    }
+
+    @Override
+    public void set(int slot, Input value) {}
+
+    @Override
+    public void splice(int index, int removed, int inserted) {}
+
+    @Override
+    public void end() {
+      if (next < chosen.size() && outcome.changed().getLong(chosen.getInt(next)) == id) {
+        Input steps = new Input(in.array(), stepsStart, in.position() - stepsStart);
+        add(id, outcome.previousStamps().getLong(chosen.getInt(next++)), steps);
+      }
+    }
+  }
+}

@@ -1,0 +1,366 @@
+package io.oneheap.stripe.core;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNodeCodec;
+import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.operator.ServerStatus;
+import io.oneheap.protocol.operator.Vitals;
+import io.oneheap.replication.Replica;
+import io.oneheap.replication.base.ReplicaStatus;
+import io.oneheap.replication.base.StateMachine;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.log.Appender;
+import io.oneheap.stripe.log.SilenceTimer;
+import io.oneheap.stripe.member.Outboxes;
+import io.oneheap.stripe.metrics.Counters;
+import io.oneheap.stripe.metrics.Meters;
+import io.oneheap.stripe.metrics.ThrottledLog;
+import io.oneheap.stripe.session.ActiveView;
+import io.oneheap.stripe.session.NodeSession;
+import io.oneheap.stripe.session.OperatorSession;
+import io.oneheap.stripe.settings.Capacity;
+import io.oneheap.stripe.settings.ServerSettings;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One server of a stripe, with no threads and no I/O of its own. It listens to the connections that
+ * the server accepts.
+ *
+ * <p>One thread owns it: that thread makes every call, and runs the callbacks of the disk and of
+ * dialled connections. The owner calls {@link #tick} about every {@link #TICK_NANOS}, and {@link
+ * #flush} after each pass over such events. If a call throws, the state is broken and the owner
+ * must stop.
+ */
+public final class ServerCore implements Connection.Listener, AutoCloseable {
+  public static final long TICK_NANOS = ServerSettings.TICK_NANOS;
+
+  /** A longer gap between ticks means that this process was paused, which is nobody's silence. */
+  static final long MAX_TICK_NANOS = 100_000_000;
+
+  static final long SILENCE_LIMIT_NANOS = 10_000_000_000L;
+  private static final long HEARD_LATELY_NANOS = 1_500_000_000;
+  private static final Logger LOG = LoggerFactory.getLogger(ServerCore.class);
+
+  /** The far end of an accepted connection. Once it has greeted, it is one of three things. */
+  private static final class Caller {
+    final SilenceTimer silence = new SilenceTimer();
+    @Nullable NodeSession node;
+    @Nullable PeerLink peer;
+    @Nullable OperatorSession operator;
+    boolean isDismissed;
+  }
+
+  private final ServerSettings settings;
+  private final Host host;
+  private final Counters counters = new Counters();
+  private final ThrottledLog notices = new ThrottledLog();
+  private final Outboxes outboxes = new Outboxes(counters);
+  private final Meters meters;
+  private final SavedState saved;
+  private final Map<Connection, Caller> callers = new LinkedHashMap<>();
+  private final Replica replica;
+  private @Nullable ActiveView active;
+  private Supplier<List<String>> otherWarnings = List::of;
+  private Role role;
+  private long tickedAtNanos;
+
+  /**
+   * Reads the directory, blocking, and starts to recover.
+   *
+   * @throws IOException if the directory cannot be used; the message says why
+   */
+  public ServerCore(ServerSettings settings, Host host) throws IOException {
+    this.settings = settings;
+    this.host = host;
+    this.saved = new SavedState(new ObjectStore(host.memory(), settings.pastBytes()), counters);
+    this.meters = new Meters(host.clockNanos());
+    this.replica =
+        new Replica(
+            settings.servers(),
+            settings.self(),
+            host.disk(),
+            PeerLink.counting(host.network(), counters),
+            host.clockNanos(),
+            host.random(),
+            settings.replica(),
+            new Machine());
+    this.role =
+        new Role(replica.heap(), replica.view(), false, settings.self(), settings.servers());
+    this.tickedAtNanos = host.clockNanos().getAsLong();
+  }
+
+  @Override
+  public void opened(Connection connection) {
+    callers.put(connection, new Caller());
+  }
+
+  @Override
+  public void received(Connection connection, byte[] frame) {
+    Caller caller = Objects.requireNonNull(callers.get(connection));
+    caller.silence.heard();
+    if (caller.node != null) {
+      counters.nodeBytesReceived += Connection.FRAME_HEADER_BYTES + frame.length;
+      caller.node.received(frame);
+    } else if (caller.peer != null) {
+      caller.peer.received(connection, frame);
+    } else if (!caller.isDismissed) {
+      greetOrAnswer(connection, caller, frame);
+    }
+  }
+
+  @Override
+  public void closed(Connection connection) {
+    Caller caller = callers.remove(connection);
+    if (caller != null && caller.node != null) {
+      caller.node.close();
+    } else if (caller != null && caller.peer != null) {
+      caller.peer.closed(connection);
+    } else if (caller != null && caller.operator != null) {
+      caller.operator.closed();
+    }
+  }
+
+  /** Runs the timers. A flush must follow. */
+  public void tick() {
+    long nowNanos = host.clockNanos().getAsLong();
+    long elapsedNanos = Math.min(nowNanos - tickedAtNanos, MAX_TICK_NANOS);
+    tickedAtNanos = nowNanos;
+    replica.reachableNodes(tickCallers(elapsedNanos));
+    replica.tick();
+    if (active != null) {
+      active.tick(elapsedNanos);
+    }
+    outboxes.tick();
+    meters.tick(nowNanos);
+    notices.tick(elapsedNanos);
+  }
+
+  /** Applies what is saved, and sends all that the events since the last flush have caused. */
+  public void flush() {
+    if (active != null) {
+      active.beforeFlush();
+    }
+    do {
+      replica.flush();
+    } while (active != null && active.settle());
+    announceRole();
+    if (active != null) {
+      active.afterFlush();
+    }
+    outboxes.flush();
+  }
+
+  /** Returns whether the last flush left work for the next, which should follow without a wait. */
+  public boolean isBehind() {
+    return replica.isBehind();
+  }
+
+  public ServerStatus status() {
+    ReplicaStatus log = replica.status();
+    String catchUp =
+        log.catchUpTotalBytes() == 0
+            ? ""
+            : log.catchUpDoneBytes() + " of " + log.catchUpTotalBytes() + " bytes";
+    return new ServerStatus(
+        log.phase().name().toLowerCase(Locale.ROOT),
+        host.pid(),
+        host.cpuNanos().getAsLong(),
+        log.heap(),
+        log.view(),
+        settings.self(),
+        settings.servers(),
+        new ServerStatus.Log(log.end(), log.applied(), catchUp),
+        new ServerStatus.Contents(
+            saved.roster().live().size(),
+            saved.store().objects(),
+            saved.store().usedBytes(),
+            settings.capacityBytes(),
+            active == null ? 0 : active.grants()),
+        counters.toStatus(),
+        warnings(log));
+  }
+
+  private Vitals vitals() {
+    return meters.vitals(status(), replica.status(), active == null ? 0 : replica.unsavedBytes());
+  }
+
+  /** Says whether the owner's thread has all the work that it can do. */
+  public void setSaturated(boolean saturated) {
+    replica.setSaturated(saturated);
+  }
+
+  /** Adds to the status what only the owner knows. */
+  public void alsoWarnOf(Supplier<List<String>> warnings) {
+    otherWarnings = warnings;
+  }
+
+  private List<String> warnings(ReplicaStatus log) {
+    List<String> warnings = new ArrayList<>(log.troubles());
+    warnings.addAll(otherWarnings.get());
+    if (log.lowDisk()) {
+      warnings.add("The disk has only " + (log.freeDiskBytes() >> 20) + " MB free.");
+    }
+    Capacity.warning(settings, saved.store()).ifPresent(warnings::add);
+    if (active != null && active.awaited() > 0) {
+      warnings.add("Some locks wait for " + active.awaited() + " nodes to check in or expire.");
+    }
+    return List.copyOf(warnings);
+  }
+
+  /** Closes every connection. The owner closes the disk afterwards, and makes no further call. */
+  @Override
+  public void close() {
+    replica.close();
+    callers.keySet().forEach(Connection::close);
+  }
+
+  private void greet(Connection connection, Caller caller, byte[] frame) {
+    Greeting greeting;
+    try {
+      greeting = Greeting.read(frame);
+    } catch (MalformedException e) {
+      ToNodeCodec reply = new ToNodeCodec(connection);
+      reply.rejected("The server refused the connection: " + e.getMessage());
+      reply.flush();
+      dismiss(connection, caller, e.getMessage());
+      return;
+    }
+    switch (greeting) {
+      case NODE -> {
+        caller.node = new NodeSession(connection, outboxes, notices, () -> role, () -> active);
+        caller.node.roleChanged(role);
+      }
+      case SERVER -> caller.peer = PeerLink.accept(connection, replica, counters);
+      case OPERATOR ->
+          caller.operator =
+              new OperatorSession(connection, replica, saved, this::vitals, () -> active);
+    }
+  }
+
+  private void greetOrAnswer(Connection connection, Caller caller, byte[] frame) {
+    if (caller.operator == null) {
+      greet(connection, caller, frame);
+      return;
+    }
+    try {
+      caller.operator.received(frame);
+    } catch (MalformedException e) {
+      dismiss(connection, caller, e.getMessage());
+    }
+  }
+
+  private void dismiss(Connection connection, Caller caller, @Nullable String reason) {
+    notices.warn("Closed a connection: {}", reason);
+    caller.isDismissed = true;
+    if (caller.node != null) {
+      caller.node.close();
+    } else {
+      connection.close();
+    }
+  }
+
+  /** Closes silent connections, and returns how many nodes were heard lately. */
+  private int tickCallers(long elapsedNanos) {
+    int nodesHeard = 0;
+    for (Map.Entry<Connection, Caller> entry : callers.entrySet()) {
+      Caller caller = entry.getValue();
+      long silenceNanos = caller.silence.extend(elapsedNanos);
+      if (caller.node != null && silenceNanos < HEARD_LATELY_NANOS) {
+        nodesHeard++;
+      }
+      // The replica times its own peers.
+      if (silenceNanos >= SILENCE_LIMIT_NANOS && caller.peer == null && !caller.isDismissed) {
+        dismiss(entry.getKey(), caller, "it was silent for too long");
+      }
+    }
+    return nodesHeard;
+  }
+
+  private void announceRole() {
+    boolean isActive = active != null;
+    long view = active != null ? active.view() : replica.view();
+    if (role.heap() == replica.heap() && role.view() == view && role.active() == isActive) {
+      return;
+    }
+    role = new Role(replica.heap(), view, isActive, role.self(), role.servers());
+    for (Caller caller : callers.values()) {
+      if (caller.node != null) {
+        caller.node.roleChanged(role);
+      }
+    }
+  }
+
+  /** Builds the saved state from the log, and lets the active watch. */
+  private final class Machine implements StateMachine {
+    @Override
+    public void apply(long position, Input record) {
+      saved.apply(record, active);
+      if (active != null) {
+        active.recordApplied();
+      }
+    }
+
+    @Override
+    public void foresee(List<Input> records) {
+      saved.foresee(records, active);
+    }
+
+    @Override
+    public void activated(long view) {
+      active =
+          new ActiveView(
+              view,
+              host.calendar().instant(),
+              saved,
+              new Appender(replica),
+              settings,
+              counters,
+              meters,
+              notices);
+      LOG.info("Serving view {}, with {} nodes to check in", view, active.awaited());
+      announceRole();
+    }
+
+    @Override
+    public void deactivated() {
+      Objects.requireNonNull(active).end();
+      active = null;
+      LOG.info("No longer serving view {}", role.view());
+      announceRole();
+    }
+
+    @Override
+    public Snapshot snapshot() {
+      return saved.snapshot();
+    }
+
+    @Override
+    public void reset() {
+      saved.reset();
+    }
+
+    @Override
+    public void restore(Input chunk) {
+      saved.restore(chunk);
+    }
+
+    @Override
+    public void restored() {
+      LOG.info("Loaded a snapshot of {} objects", saved.store().objects());
+    }
+  }
+}

@@ -1,0 +1,140 @@
+package io.oneheap.stripe.garbage;
+
+import io.oneheap.stripe.settings.GarbageSettings;
+import io.oneheap.stripe.settings.ServerSettings;
+
+/** Decides when the next cycle of garbage collection starts, and how fast it goes. */
+final class CollectorPace {
+  private static final long LEAST_GROWTH_BYTES = 8 << 20;
+  private static final long LEAST_GAIN_BYTES = 1 << 20;
+  private static final int IDLE_SLOWDOWN = 10;
+  private static final int HURRY = 4;
+  private static final int MAX_SPEED_UP = 3;
+
+  /** A node needs this many cycles to hear of garbage, and for its JVM to let go of it. */
+  private static final int CYCLES_TO_LET_GO = 4;
+
+  private final GarbageSettings settings;
+  private final long capacityBytes;
+  private long restedNanos;
+  private long workNanos;
+  private long stampAtLastTick;
+  private long lastStamp;
+  private long stampAtStart;
+
+  /** How much longer a moment from before the last batch must be served. */
+  private long momentsLeftNanos;
+
+  /** The same, for the last batch before this cycle began. */
+  private long waitLeftNanos;
+
+  private long bytesAtStart;
+  private long grownBytes;
+  private long bytesAtEnd;
+  private long heldBytes;
+
+  /** The cycles in a row that found much to be held by nodes alone, and freed little. */
+  private int fruitless;
+
+  /** A view's first cycle does not dawdle, or frequent failovers could abandon every one. */
+  private boolean hasEndedOne;
+
+  CollectorPace(GarbageSettings settings, long capacityBytes, long usedBytes) {
+    this.settings = settings;
+    this.capacityBytes = capacityBytes;
+    this.bytesAtStart = usedBytes;
+    this.bytesAtEnd = usedBytes;
+  }
+
+  /** A moment from before this cycle that is still being read makes the cycle wait afresh. */
+  void tick(long elapsedNanos, long stamp, long oldestMomentRead) {
+    momentsLeftNanos =
+        stamp == lastStamp ? momentsLeftNanos - elapsedNanos : settings.momentNanos();
+    lastStamp = stamp;
+    waitLeftNanos =
+        oldestMomentRead < stampAtStart ? settings.momentNanos() : waitLeftNanos - elapsedNanos;
+  }
+
+  /**
+   * Returns whether a moment may still reach what this cycle has left unmarked. Room comes first.
+   */
+  boolean awaitsMoments(long usedBytes) {
+    return waitLeftNanos > 0 && !isNearlyFull(usedBytes) && grownBytes < allowedGrowthBytes();
+  }
+
+  /** Counts a tick of rest, and returns whether that is enough. */
+  boolean isDueAfter(long elapsedNanos, long usedBytes, boolean graphChanged) {
+    restedNanos += elapsedNanos;
+    long growthBytes = allowedGrowthBytes();
+    return restedNanos >= restNanos(usedBytes, graphChanged)
+        || (growthBytes > 0 && usedBytes - bytesAtEnd >= growthBytes);
+  }
+
+  private long allowedGrowthBytes() {
+    return Math.min(Math.max(LEAST_GROWTH_BYTES, bytesAtEnd / 2), (capacityBytes - bytesAtEnd) / 2);
+  }
+
+  private long restNanos(long usedBytes, boolean graphChanged) {
+    long usual = settings.restNanos() + settings.restPerWork() * workNanos;
+    if (isPressed(usedBytes)) {
+      return Math.min(usual, settings.restNanos() / HURRY + workNanos);
+    }
+    return graphChanged || heldBytes > 0 ? usual : IDLE_SLOWDOWN * usual;
+  }
+
+  private boolean isPressed(long usedBytes) {
+    return isNearlyFull(usedBytes) || (isMuchHeld() && fruitless <= CYCLES_TO_LET_GO);
+  }
+
+  void began(long usedBytes) {
+    waitLeftNanos = momentsLeftNanos;
+    stampAtStart = lastStamp;
+    bytesAtStart = usedBytes;
+    grownBytes = 0;
+    workNanos = 0;
+  }
+
+  /**
+   * Returns how many slices of work the next tick may have. A busy stripe gets one, and more as its
+   * store grows during the cycle, so the collector goes only as fast as the program makes it.
+   */
+  int slices(long usedBytes, long stamp) {
+    long usual = settings.slicesPerTick();
+    boolean idle = stamp == stampAtLastTick;
+    stampAtLastTick = stamp;
+    grownBytes = Math.max(grownBytes, usedBytes - bytesAtStart);
+    long forGrowth = MAX_SPEED_UP * usual * grownBytes / Math.max(1, allowedGrowthBytes());
+    long least = idle || !hasEndedOne || isPressed(usedBytes) ? usual : 1;
+    return (int) Math.min(MAX_SPEED_UP * usual, least + forGrowth);
+  }
+
+  /** Counts a slice of work, at the time that it would take on an idle stripe. */
+  void worked() {
+    workNanos += ServerSettings.TICK_NANOS / settings.slicesPerTick();
+  }
+
+  void ended(long usedBytes, long freedBytes, long stillHeldBytes) {
+    hasEndedOne = true;
+    restedNanos = 0;
+    bytesAtEnd = usedBytes;
+    heldBytes = stillHeldBytes;
+    fruitless = isMuchHeld() && HURRY * freedBytes < heldBytes ? fruitless + 1 : 0;
+  }
+
+  /** Returns what to tell nodes they could free. It asks ever less often for what they keep. */
+  long gainBytes(long usedBytes) {
+    if (isNearlyFull(usedBytes) && heldBytes > 0) {
+      return Long.MAX_VALUE;
+    }
+    boolean asks = fruitless <= CYCLES_TO_LET_GO || Integer.bitCount(fruitless) == 1;
+    return isMuchHeld() && asks ? heldBytes : 0;
+  }
+
+  private boolean isNearlyFull(long usedBytes) {
+    return usedBytes >= capacityBytes - capacityBytes / 8;
+  }
+
+  private boolean isMuchHeld() {
+    return heldBytes >= Math.max(LEAST_GAIN_BYTES, bytesAtEnd / 4);
+  }
+}

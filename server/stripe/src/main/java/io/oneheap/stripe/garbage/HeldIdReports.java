@@ -1,0 +1,113 @@
+package io.oneheap.stripe.garbage;
+
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.store.garbage.Marking;
+import io.oneheap.stripe.member.MemberNode;
+import io.oneheap.stripe.member.NodeStream;
+import it.unimi.dsi.fastutil.ints.IntOpenHashSet;
+import it.unimi.dsi.fastutil.ints.IntSet;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Collection;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Objects;
+
+/** Asks each live incarnation, once in a cycle, for the ids that it holds, and marks them. */
+final class HeldIdReports {
+  @SuppressWarnings("ArrayRecordComponent")
+  private record Piece(MemberNode member, long[] ids, boolean more) {}
+
+  private final Collection<MemberNode> members;
+  private final Marking marking;
+  private final RejoinGrace grace;
+  private final int pieceIds;
+
+  /** The connections that were asked, by number. A report that loses its own starts again. */
+  private final IntSet asked = new IntOpenHashSet();
+
+  /** The members whose reports are whole, by number. */
+  private final IntSet complete = new IntOpenHashSet();
+
+  private final Map<NodeStream, Piece> pieces = new LinkedHashMap<>();
+
+  HeldIdReports(Collection<MemberNode> members, Marking marking, RejoinGrace grace, int pieceIds) {
+    this.members = members;
+    this.marking = marking;
+    this.grace = grace;
+    this.pieceIds = pieceIds;
+  }
+
+  /** The member is about to expire without having left, so it may come back. */
+  void lapsing(MemberNode member) {
+    grace.restart(complete.contains(member.number));
+  }
+
+  /** Returns whether every member has reported, after asking those that can be asked. */
+  boolean gather(long gainBytes) {
+    if (asked.size() > members.size() || complete.size() > members.size()) {
+      forgetDeparted();
+    }
+    boolean all = !grace.holdsUpCycle();
+    for (MemberNode member : members) {
+      if (!complete.contains(member.number)) {
+        all = false;
+        NodeStream stream = member.stream();
+        if (stream != null && asked.add(stream.number)) {
+          stream.outbox.now().report(pieceIds, gainBytes);
+        }
+      }
+    }
+    return all;
+  }
+
+  /** A cycle that is held up may outlast many members and connections. */
+  private void forgetDeparted() {
+    IntSet numbers = new IntOpenHashSet();
+    IntSet streams = new IntOpenHashSet();
+    for (MemberNode member : members) {
+      numbers.add(member.number);
+      NodeStream stream = member.stream();
+      if (stream != null) {
+        streams.add(stream.number);
+      }
+    }
+    complete.retainAll(numbers);
+    asked.retainAll(streams);
+  }
+
+  /** The piece waits its turn. The node sends no other until it has the answer. */
+  void holds(MemberNode member, long[] ids, boolean more) {
+    NodeStream stream = member.stream();
+    if (stream == null
+        || !asked.contains(stream.number)
+        || complete.contains(member.number)
+        || pieces.putIfAbsent(stream, new Piece(member, ids, more)) != null) {
+      throw new MalformedException("a report is out of place");
+    }
+  }
+
+  /** Marks the ids of the oldest piece, and answers it. Returns false if none is waiting. */
+  boolean takePiece() {
+    if (pieces.isEmpty()) {
+      return false;
+    }
+    NodeStream stream = pieces.keySet().iterator().next();
+    Piece piece = Objects.requireNonNull(pieces.remove(stream));
+    if (piece.member.stream() == stream && piece.member.isLive()) {
+      LongArrayList unreachable = new LongArrayList();
+      marking.keepHeld(piece.ids, unreachable::add);
+      stream.outbox.now().unreachable(unreachable.toLongArray());
+      if (!piece.more) {
+        complete.add(piece.member.number);
+      }
+    }
+    return true;
+  }
+
+  void forget() {
+    pieces.clear();
+    asked.clear();
+    complete.clear();
+    grace.nextCycle();
+  }
+}

@@ -1,0 +1,42 @@
+package io.oneheap.stripe.locks;
+
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Want;
+import java.util.List;
+import java.util.stream.Stream;
+
+/** A node's place in a lock's queue. */
+final class LockRequest {
+  final NodeLocks node;
+  Mode mode;
+
+  /** The copies to send with the grant. */
+  List<Want> wants;
+
+  boolean recallsSent;
+  boolean isLender;
+  long queuedNanos;
+
+  /** The number of the node's unanswered probe, or 0. */
+  int probe;
+
+  LockRequest(NodeLocks node, Mode mode, List<Want> wants) {
+    this.node = node;
+    this.mode = mode;
+    this.wants = wants;
+  }
+
+  /** Merges a further request from the same node into this one. */
+  void raise(Mode wanted, List<Want> more) {
+    if (!mode.covers(wanted)) {
+      mode = wanted;
+      recallsSent = false;
+    }
+    if (wants.size() + more.size() > 2 * Limits.IDS_PER_MESSAGE) {
+      throw new MalformedException("it wants too many objects with one grant");
+    }
+    wants = Stream.concat(wants.stream(), more.stream()).toList();
+  }
+}

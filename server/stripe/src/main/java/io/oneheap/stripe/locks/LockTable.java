@@ -1,0 +1,443 @@
+package io.oneheap.stripe.locks;
+
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Want;
+import io.oneheap.stripe.commit.BatchWindow;
+import io.oneheap.stripe.copies.CopyTracker;
+import io.oneheap.stripe.locks.NodeLocks.RidingReturn;
+import io.oneheap.stripe.member.IdIndex;
+import io.oneheap.stripe.member.MemberNode;
+import io.oneheap.stripe.member.NodeStream;
+import io.oneheap.stripe.metrics.Counters;
+import io.oneheap.stripe.metrics.Meters;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMaps;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongIterator;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Who has each lock during one view, and who waits for it.
+ *
+ * <p>A grant is an entry in its node's table and one in {@link #holders}. Only a lock that is
+ * awaited has a queue, and a lock that nobody has or awaits is nowhere. The head of a queue is
+ * granted as soon as three things hold: no other node's grant conflicts, no return of the lock is
+ * riding behind an unsaved batch, and no node that has yet to check in could have the lock.
+ *
+ * <p>A node that returns a lock may stay in the queue as its <i>lender</i>. No thread waits for
+ * that request, so it must hold up nobody: it recalls nothing, and is dropped when anyone else
+ * queues.
+ */
+public final class LockTable {
+  static final int MAX_REQUESTS_PER_NODE = 1 << 20;
+  private static final int RECLAIMS_PER_TICK = 4096;
+
+  /** The locks of an expired node that have yet to be looked at. */
+  private record ExpiredGrants(NodeLocks node, LongIterator locks) {}
+
+  private final LongSupplier tokens;
+  private final CopyTracker copies;
+  private final Counters counters;
+  private final Meters meters;
+  private final IdIndex holders = new IdIndex();
+  private final Int2ObjectOpenHashMap<NodeLocks> nodes = new Int2ObjectOpenHashMap<>();
+  private final Long2ObjectOpenHashMap<ArrayDeque<LockRequest>> queues =
+      new Long2ObjectOpenHashMap<>();
+  private final Long2IntOpenHashMap ridingReturns = new Long2IntOpenHashMap();
+  private final ArrayDeque<ExpiredGrants> toReclaim = new ArrayDeque<>();
+
+  /**
+   * While some node has yet to check in: the locks that it cannot have, because another gave up a
+   * write grant of them in this view. Null once all are in.
+   */
+  private @Nullable LongSet vouchedFor = new LongOpenHashSet();
+
+  public LockTable(LongSupplier tokens, CopyTracker copies, Counters counters, Meters meters) {
+    this.tokens = tokens;
+    this.copies = copies;
+    this.counters = counters;
+    this.meters = meters;
+  }
+
+  public long grants() {
+    return holders.size();
+  }
+
+  public List<NodeLocks> grantees(long lock) {
+    return Arrays.stream(holders.numbers(lock)).mapToObj(this::holder).toList();
+  }
+
+  public NodeLocks add(MemberNode member, BatchWindow batches) {
+    NodeLocks node = new NodeLocks(member, batches);
+    nodes.put(member.number, node);
+    return node;
+  }
+
+  /** Every node of the earlier views has checked in or expired, so no grant is unknown. */
+  public void allCheckedIn() {
+    vouchedFor = null;
+    for (long lock : queues.keySet().toLongArray()) {
+      serve(lock);
+    }
+  }
+
+  /** Returns the connection of the node that will have the write lock last, as things stand. */
+  public @Nullable NodeStream lastWriter(long lock) {
+    ArrayDeque<LockRequest> queue = queues.get(lock);
+    if (queue != null) {
+      for (Iterator<LockRequest> back = queue.descendingIterator(); back.hasNext(); ) {
+        LockRequest request = back.next();
+        if (request.mode == Mode.WRITE && !request.isLender) {
+          return request.node.member.stream();
+        }
+      }
+    }
+    int sole = holders.sole(lock);
+    NodeLocks holder = sole == IdIndex.NONE || sole == IdIndex.SEVERAL ? null : holder(sole);
+    return holder != null && holder.member.isLive() && holder.mode(lock) == Mode.WRITE
+        ? holder.member.stream()
+        : null;
+  }
+
+  public void acquire(NodeLocks node, long lock, Mode mode, List<Want> wants) {
+    if (node.mode(lock).covers(mode)) {
+      copies.fetch(node.stream(), wants); // The request crossed a grant that meets it.
+      return;
+    }
+    dropLender(lock);
+    if (!queues.containsKey(lock) && mayGrant(node, lock, mode)) {
+      grant(node, lock, mode, wants);
+      return;
+    }
+    LockRequest queued = node.requests.get(lock);
+    if (queued != null) {
+      queued.raise(mode, wants);
+    } else if (node.requests.size() < MAX_REQUESTS_PER_NODE) {
+      enqueue(lock, new LockRequest(node, mode, wants));
+    } else {
+      throw new MalformedException("it awaits more than " + MAX_REQUESTS_PER_NODE + " locks");
+    }
+    serve(lock);
+  }
+
+  private void enqueue(long lock, LockRequest request) {
+    request.queuedNanos = meters.nowNanos();
+    request.node.requests.put(lock, request);
+    queues.computeIfAbsent(lock, unused -> new ArrayDeque<>(2)).add(request);
+  }
+
+  /** Comes just before a return. It counts only if one other node waits, to write. */
+  public void lend(NodeLocks node, long lock, List<Want> wants) {
+    ArrayDeque<LockRequest> queue = queues.get(lock);
+    LockRequest borrower = queue == null || queue.size() > 1 ? null : queue.getFirst();
+    if (borrower != null
+        && borrower.mode == Mode.WRITE
+        && borrower.node != node
+        && !borrower.isLender
+        && node.requests.size() < MAX_REQUESTS_PER_NODE) {
+      LockRequest request = new LockRequest(node, Mode.WRITE, wants);
+      request.isLender = true;
+      enqueue(lock, request);
+    }
+  }
+
+  private void dropLender(long lock) {
+    ArrayDeque<LockRequest> queue = queues.get(lock);
+    if (queue != null && queue.getLast().isLender) {
+      queue.removeLast().node.requests.remove(lock);
+      if (queue.isEmpty()) {
+        queues.remove(lock);
+      }
+    }
+  }
+
+  public void giveBack(NodeLocks node, long lock, long token, Mode keep, long afterBatch) {
+    if (!node.batches.hasLogged(afterBatch)) {
+      throw new MalformedException("a return rides behind batch " + afterBatch + ", never sent");
+    }
+    long grant = node.grants.get(lock);
+    if (Grant.token(grant) != token || keep.covers(Grant.mode(grant))) {
+      return;
+    }
+    if (!node.batches.hasSaved(afterBatch)) {
+      node.ridingReturns.add(new RidingReturn(lock, afterBatch));
+      ridingReturns.addTo(lock, 1);
+    }
+    lower(node, lock, keep);
+    serve(lock);
+  }
+
+  public void probe(NodeLocks node, long lock, int number) {
+    LockRequest request = node.requests.get(lock);
+    if (request != null) { // Otherwise the grant is on its way.
+      request.probe = number;
+      askHolders(lock, request);
+    }
+  }
+
+  /** Passes a holder's answer on. The ticket names the node that asked, and its probe. */
+  public void busy(long lock, long ticket) {
+    NodeLocks asker = nodes.get((int) (ticket >>> Integer.SIZE));
+    LockRequest request = asker == null ? null : asker.requests.get(lock);
+    if (request != null && request.probe == (int) ticket) {
+      request.probe = 0;
+      request.node.sendBusy(lock, (int) ticket);
+    }
+  }
+
+  /** A grant may be idle, and only its holder knows. Each new holder is asked in turn. */
+  private void askHolders(long lock, LockRequest request) {
+    if (request.probe != 0) {
+      long ticket = (long) request.node.number() << Integer.SIZE | request.probe;
+      for (int number : holders.numbers(lock)) {
+        NodeLocks holder = holder(number);
+        if (holder.isConnected() && number != request.node.number()) {
+          holder.sendProbe(lock, ticket);
+        }
+      }
+    }
+  }
+
+  /** Passes on the locks whose returns rode behind batches that now have saved results. */
+  public void batchSaved(NodeLocks node) {
+    ArrayDeque<RidingReturn> returns = node.ridingReturns;
+    while (!returns.isEmpty() && node.batches.hasSaved(returns.getFirst().afterBatch())) {
+      long lock = returns.removeFirst().lock();
+      if (ridingReturns.addTo(lock, -1) == 1) {
+        ridingReturns.remove(lock);
+        serve(lock);
+      }
+    }
+  }
+
+  public void forgetRequests(NodeLocks node) {
+    long[] locks = node.requests.keySet().toLongArray();
+    for (long lock : locks) {
+      dequeue(node, lock);
+    }
+    for (long lock : locks) {
+      serve(lock);
+    }
+  }
+
+  public void withdraw(NodeLocks node, long lock) {
+    if (node.requests.containsKey(lock)) {
+      dequeue(node, lock);
+      serve(lock);
+    }
+  }
+
+  /** A recalled grant admits no new reader, so a recall must not outlive its cause. */
+  private void dequeue(NodeLocks node, long lock) {
+    LockRequest request = node.requests.remove(lock);
+    Objects.requireNonNull(queues.get(lock)).remove(request);
+    for (int number : request.recallsSent ? holders.numbers(lock) : new int[0]) {
+      NodeLocks holder = holder(number);
+      long grant = holder.grants.get(lock);
+      if (holder.isConnected() && Grant.keep(grant) == Mode.NONE) {
+        holder.grants.put(lock, Grant.keeping(grant, Grant.mode(grant)));
+        holder.sendRecall(lock, Mode.WRITE);
+      }
+    }
+  }
+
+  /** Marks all the node's grants as unclaimed. They stay its own until {@link #endCheckIn}. */
+  public void beginCheckIn(NodeLocks node) {
+    for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(node.grants)) {
+      entry.setValue(Grant.keeping(entry.getLongValue(), Mode.NONE));
+    }
+  }
+
+  /** Records a grant that a check-in declares. A new active takes millions, on trust. */
+  public void claim(NodeLocks node, long lock, Mode mode, long token) {
+    // The token is the node's, since a later grant may have been lost with its connection.
+    Mode recorded = Grant.mode(node.grants.put(lock, Grant.of(token, mode, mode)));
+    if (recorded == Mode.NONE) {
+      holders.addInBulk(lock, node.number());
+    } else if (!mode.covers(recorded)) {
+      node.grants.put(lock, Grant.of(token, recorded, mode));
+    }
+  }
+
+  /** Records the write grant of an object that the node has just made. */
+  public void claimNew(NodeLocks node, long lock) {
+    for (int number : holders.numbers(lock)) {
+      if (holder(number).member.hasExpired()) {
+        lower(holder(number), lock, Mode.NONE);
+      }
+    }
+    if (isHeldAgainst(node, lock, Mode.WRITE)) {
+      throw new MalformedException("it claims a lock that another node has");
+    }
+    node.grants.put(lock, Grant.of(0, Mode.WRITE, Mode.WRITE));
+    holders.add(lock, node.number());
+    reconsider(lock);
+  }
+
+  /** Takes back what was not claimed. The node is welcomed, and all its batches are saved. */
+  public void endCheckIn(NodeLocks node) {
+    LongArrayList unclaimed = new LongArrayList();
+    for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(node.grants)) {
+      if (Grant.keep(entry.getLongValue()) != Grant.mode(entry.getLongValue())) {
+        unclaimed.add(entry.getLongKey());
+      }
+    }
+    for (long lock : unclaimed.toLongArray()) {
+      lower(node, lock, Grant.keep(node.grants.get(lock)));
+      serve(lock);
+    }
+    reconsiderHeldBy(node);
+  }
+
+  /**
+   * Takes back the grants of a node whose expiry is saved: those that are awaited now, any other
+   * when it is asked for, and the rest a little on each tick.
+   */
+  public void reclaim(NodeLocks node) {
+    reconsiderHeldBy(node);
+    toReclaim.add(
+        new ExpiredGrants(node, LongArrayList.wrap(node.grants.keySet().toLongArray()).iterator()));
+  }
+
+  public void tick() {
+    for (int left = RECLAIMS_PER_TICK; left > 0 && !toReclaim.isEmpty(); left--) {
+      ExpiredGrants expired = toReclaim.getFirst();
+      if (expired.locks().hasNext()) {
+        long lock = expired.locks().nextLong();
+        lower(expired.node(), lock, Mode.NONE);
+        serve(lock);
+      } else {
+        nodes.remove(toReclaim.removeFirst().node().number());
+      }
+    }
+  }
+
+  private void reconsiderHeldBy(NodeLocks node) {
+    for (long lock : queues.keySet().toLongArray()) {
+      if (node.grants.containsKey(lock)) {
+        reconsider(lock);
+      }
+    }
+  }
+
+  /** Serves a lock again, after a change to a holder that earlier recalls could not reach. */
+  private void reconsider(long lock) {
+    ArrayDeque<LockRequest> queue = queues.get(lock);
+    if (queue != null) {
+      queue.getFirst().recallsSent = false;
+      serve(lock);
+    }
+  }
+
+  private void serve(long lock) {
+    ArrayDeque<LockRequest> queue = queues.get(lock);
+    if (queue == null) {
+      return;
+    }
+    while (!queue.isEmpty()) {
+      LockRequest head = queue.getFirst();
+      if (!head.recallsSent && !head.isLender && isHeldAgainst(head.node, lock, head.mode)) {
+        head.recallsSent = true;
+        recallFromOthers(head.node, lock, head.mode.leaves());
+        queue.forEach(request -> askHolders(lock, request));
+      }
+      if (!mayGrant(head.node, lock, head.mode)) {
+        return;
+      }
+      queue.removeFirst();
+      head.node.requests.remove(lock);
+      grant(head.node, lock, head.mode, head.wants);
+      if (!head.isLender) {
+        meters.grantedAfterWait(lock, head.queuedNanos);
+      }
+      if (!queue.isEmpty() && queue.getFirst().isLender) {
+        head.node.sendLent(lock);
+      }
+    }
+    queues.remove(lock);
+  }
+
+  private boolean mayGrant(NodeLocks node, long lock, Mode mode) {
+    return !isHeldAgainst(node, lock, mode)
+        && !ridingReturns.containsKey(lock)
+        && (vouchedFor == null || vouchedFor.contains(lock));
+  }
+
+  private boolean isHeldAgainst(NodeLocks node, long lock, Mode mode) {
+    int sole = holders.sole(lock);
+    if (sole == IdIndex.NONE || sole == node.number()) {
+      return false;
+    }
+    if (mode == Mode.WRITE) {
+      return true;
+    }
+    if (sole != IdIndex.SEVERAL) {
+      return writes(sole, lock);
+    }
+    // Several holders need not be readers: a node that rejoins may claim what its old self has.
+    for (int number : holders.numbers(lock)) {
+      if (number != node.number() && writes(number, lock)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private boolean writes(int number, long lock) {
+    return holder(number).mode(lock) == Mode.WRITE;
+  }
+
+  private void grant(NodeLocks node, long lock, Mode mode, List<Want> wants) {
+    long token = tokens.getAsLong();
+    node.grants.put(lock, Grant.of(token, mode, mode));
+    holders.add(lock, node.number());
+    counters.grants++;
+    copies.fetchUnlessFollowed(node.stream(), wants);
+    node.sendGrant(lock, mode, token);
+  }
+
+  private void recallFromOthers(NodeLocks waiter, long lock, Mode keep) {
+    for (int number : holders.numbers(lock)) {
+      NodeLocks holder = holder(number);
+      long grant = holder.grants.get(lock);
+      if (holder.member.hasExpired()) {
+        lower(holder, lock, Mode.NONE);
+      } else if (number != waiter.number()
+          && holder.isConnected()
+          && !keep.covers(Grant.keep(grant))) {
+        holder.grants.put(lock, Grant.keeping(grant, keep));
+        counters.recalls++;
+        holder.sendRecall(lock, keep);
+      }
+    }
+  }
+
+  private void lower(NodeLocks node, long lock, Mode mode) {
+    long grant = node.grants.get(lock);
+    if (vouchedFor != null && Grant.mode(grant) == Mode.WRITE) {
+      vouchedFor.add(lock);
+    }
+    if (mode == Mode.NONE) {
+      node.grants.remove(lock);
+      holders.remove(lock, node.number());
+    } else {
+      node.grants.put(lock, Grant.lowered(grant, mode));
+    }
+  }
+
+  private NodeLocks holder(int number) {
+    return Objects.requireNonNull(nodes.get(number));
+  }
+}

@@ -1,0 +1,85 @@
+package io.oneheap.stripe.locks;
+
+import io.oneheap.protocol.Mode;
+import io.oneheap.stripe.commit.BatchWindow;
+import io.oneheap.stripe.member.MemberNode;
+import io.oneheap.stripe.member.NodeStream;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.Objects;
+
+/** One node's grants and requests, and the messages that it is sent about them. */
+public final class NodeLocks {
+  /** A return that holds up its lock until a batch has a saved result. */
+  record RidingReturn(long lock, long afterBatch) {}
+
+  final MemberNode member;
+  final BatchWindow batches;
+
+  /** Each lock that the node has, and its {@link Grant}. */
+  final Long2LongOpenHashMap grants = new Long2LongOpenHashMap();
+
+  final Long2ObjectOpenHashMap<LockRequest> requests = new Long2ObjectOpenHashMap<>();
+  final ArrayDeque<RidingReturn> ridingReturns = new ArrayDeque<>();
+
+  NodeLocks(MemberNode member, BatchWindow batches) {
+    this.member = member;
+    this.batches = batches;
+  }
+
+  public MemberNode member() {
+    return member;
+  }
+
+  int number() {
+    return member.number;
+  }
+
+  public int grantCount() {
+    return grants.size();
+  }
+
+  public int requestCount() {
+    return requests.size();
+  }
+
+  /** Returns the mode in which the node has a lock. */
+  public Mode mode(long lock) {
+    return Grant.mode(grants.get(lock));
+  }
+
+  boolean isConnected() {
+    return member.stream() != null;
+  }
+
+  /** A node with requests is connected, since they are forgotten when its connection goes. */
+  NodeStream stream() {
+    return Objects.requireNonNull(member.stream());
+  }
+
+  void sendGrant(long lock, Mode mode, long token) {
+    NodeStream stream = stream();
+    stream.submit(() -> stream.outbox.now().grant(lock, mode, token));
+  }
+
+  void sendRecall(long lock, Mode keep) {
+    NodeStream stream = stream();
+    stream.submit(() -> stream.outbox.now().recall(lock, keep));
+  }
+
+  void sendLent(long lock) {
+    NodeStream stream = stream();
+    stream.submit(() -> stream.outbox.now().lent(lock));
+  }
+
+  void sendProbe(long lock, long ticket) {
+    NodeStream stream = stream();
+    stream.submit(() -> stream.outbox.now().probe(lock, ticket));
+  }
+
+  void sendBusy(long lock, int number) {
+    NodeStream stream = stream();
+    stream.submit(() -> stream.outbox.now().busy(lock, number));
+  }
+}

@@ -1,0 +1,50 @@
+package io.oneheap.stripe.locks;
+
+import io.oneheap.protocol.Invariants;
+import java.time.Instant;
+import java.util.function.LongConsumer;
+
+/**
+ * Numbers grants. A token's high bits are a saved <i>era</i> and its low bits count within it. Each
+ * view opens an era above all saved ones, so tokens rise for as long as the heap lives.
+ *
+ * <p>A restored heap has forgotten its latest eras. So a view's era is also at least the time in
+ * seconds since 1970, which is ahead of them all.
+ */
+public final class Tokens {
+  static final int COUNT_BITS = 26;
+
+  /** A wrong clock counts as one of these. The first is above all tokens with a 32-bit count. */
+  private static final long EARLIEST_ERA = Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
+
+  private static final long LATEST_ERA = Instant.parse("2200-01-01T00:00:00Z").getEpochSecond();
+
+  private final LongConsumer logEra;
+  private long era;
+  private long count;
+
+  /** The era is the view's first record, so it is saved before any node is welcomed. */
+  public Tokens(LongConsumer logEra, Instant now, long savedEra) {
+    this.logEra = logEra;
+    long byClock = Math.max(EARLIEST_ERA, Math.min(now.getEpochSecond(), LATEST_ERA));
+    open(Math.max(byClock, savedEra + 1));
+  }
+
+  public void eraSaved(long saved) {
+    era = saved;
+    count = 0;
+  }
+
+  public long next() {
+    if (++count == 1L << (COUNT_BITS - 1)) {
+      open(era + 1);
+    }
+    Invariants.check(era > 0 && count >> COUNT_BITS == 0, "a token lies within a saved era");
+    return era << COUNT_BITS | count;
+  }
+
+  private void open(long next) {
+    Invariants.check(next <= Grant.MAX_TOKEN >> COUNT_BITS, "an era fits in a token");
+    logEra.accept(next);
+  }
+}

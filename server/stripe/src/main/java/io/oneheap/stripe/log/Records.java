@@ -1,0 +1,191 @@
+package io.oneheap.stripe.log;
+
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
+import org.jspecify.annotations.Nullable;
+
+/** The records in a stripe's log. Each begins with the format's version and its kind. */
+public final class Records {
+  private static final int VERSION = 2;
+
+  /** Version 2 only added to it: the grace, and the answers to delegated calls. */
+  private static final int OLDEST_VERSION = 1;
+
+  private static final int NO_OP = 0;
+  private static final int JOIN = 1;
+  private static final int RANGED_BATCH = 2; // Only earlier releases write it.
+  private static final int EXPIRY = 3;
+  private static final int TOKEN_ERA = 4;
+  private static final int DOUBT = 5;
+  private static final int VERDICT = 6;
+  private static final int FREE = 7;
+  private static final int GRACE = 8;
+  private static final int LEASE = 9;
+  private static final int CALLS = 20;
+  private static final int BATCH = 21;
+
+  private Records() {}
+
+  /**
+   * A node's batch, with all that decides its result.
+   *
+   * @param dependsFrom 0, or in an earlier release's record the first of a range of batches that
+   *     this one may depend on
+   * @param storeFull whether the active's store was full when it logged the batch
+   */
+  public record Batch(
+      long incarnation,
+      long number,
+      long confirmed,
+      long dependsFrom,
+      Premises premises,
+      long stamp,
+      boolean storeFull,
+      Input changes) {
+    public Batch(
+        long incarnation,
+        long number,
+        long confirmed,
+        Premises premises,
+        long stamp,
+        boolean storeFull,
+        Input changes) {
+      this(incarnation, number, confirmed, 0, premises, stamp, storeFull, changes);
+    }
+  }
+
+  /** Hears the records that change something. */
+  public interface Visitor {
+    void join(long incarnation, String name);
+
+    void batch(Batch batch);
+
+    void expiry(long incarnation);
+
+    void tokenEra(long era);
+
+    void doubt(boolean doubted, long[] ids);
+
+    void verdict();
+
+    void free(long[] ids);
+
+    void grace(long leftNanos);
+
+    void lease(long nanos);
+
+    void calls(Input record);
+  }
+
+  static void noOp(Output out) {
+    begin(out, NO_OP);
+  }
+
+  public static void join(Output out, long incarnation, String name) {
+    begin(out, JOIN).writeFixed(incarnation).writeText(name);
+  }
+
+  public static void batch(Output out, Batch batch) {
+    begin(out, BATCH)
+        .writeFixed(batch.incarnation())
+        .writeVar(batch.number())
+        .writeVar(batch.number() - batch.confirmed());
+    batch
+        .premises()
+        .write(out)
+        .writeVar(batch.stamp())
+        .writeBoolean(batch.storeFull())
+        .writeBytes(batch.changes());
+  }
+
+  public static void expiry(Output out, long incarnation) {
+    begin(out, EXPIRY).writeFixed(incarnation);
+  }
+
+  public static void tokenEra(Output out, long era) {
+    begin(out, TOKEN_ERA).writeVar(era);
+  }
+
+  public static void doubt(Output out, boolean doubted, long[] ids) {
+    Ids.writeAll(begin(out, DOUBT).writeBoolean(doubted), ids);
+  }
+
+  public static void verdict(Output out) {
+    begin(out, VERDICT);
+  }
+
+  public static void free(Output out, long[] ids) {
+    Ids.writeAll(begin(out, FREE), ids);
+  }
+
+  public static void grace(Output out, long leftNanos) {
+    begin(out, GRACE).writeVar(leftNanos);
+  }
+
+  public static void lease(Output out, long nanos) {
+    begin(out, LEASE).writeVar(nanos);
+  }
+
+  /** Starts a record that {@code SavedAnswers} writes and reads. */
+  public static Output calls(Output out) {
+    return begin(out, CALLS);
+  }
+
+  public static void read(Input in, Visitor to) {
+    int kind = readKind(in);
+    switch (kind) {
+      case NO_OP -> {}
+      case JOIN -> to.join(in.readFixed(), in.readText());
+      case BATCH, RANGED_BATCH -> to.batch(readBatch(in, kind));
+      case EXPIRY -> to.expiry(in.readFixed());
+      case TOKEN_ERA -> to.tokenEra(in.readVar());
+      case DOUBT -> to.doubt(in.readBoolean(), Ids.readAll(in));
+      case VERDICT -> to.verdict();
+      case FREE -> to.free(Ids.readAll(in));
+      case GRACE -> to.grace(in.readVar());
+      case LEASE -> to.lease(in.readVar());
+      case CALLS -> to.calls(in);
+      default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
+    }
+  }
+
+  /** Returns the changes of a record that is a batch, without consuming it. */
+  public static @Nullable Input changesIn(Input record) {
+    Input in = record.duplicate();
+    int kind = readKind(in);
+    return kind == BATCH || kind == RANGED_BATCH ? readBatch(in, kind).changes() : null;
+  }
+
+  private static Batch readBatch(Input in, int kind) {
+    long incarnation = in.readFixed();
+    long number = in.readVar();
+    return new Batch(
+        incarnation,
+        number,
+        number - in.readVar(),
+        kind == RANGED_BATCH ? in.readVar() : 0,
+        kind == RANGED_BATCH ? Premises.NONE : Premises.read(in),
+        in.readVar(),
+        in.readBoolean(),
+        in);
+  }
+
+  /** Starts a record, or a snapshot's chunk. */
+  public static Output begin(Output out, int kind) {
+    return out.writeByte(VERSION).writeByte(kind);
+  }
+
+  /** Reads what {@link #begin} wrote. */
+  public static int readKind(Input in) {
+    int version = in.readByte();
+    if (version < OLDEST_VERSION || version > VERSION) {
+      throw new IllegalStateException(
+          ("The heap's data has format version %d, and this server reads up to version %d."
+                  + " Run the release of OneHeap that wrote it.")
+              .formatted(version, VERSION));
+    }
+    return in.readByte();
+  }
+}

@@ -1,0 +1,109 @@
+package io.oneheap.stripe.member;
+
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.stripe.member.Outboxes.Outbox;
+import java.util.ArrayDeque;
+
+/**
+ * The ordered messages to one welcomed connection.
+ *
+ * <p>A few bytes of request can ask for gigabytes. So an answer is made only when the connection
+ * has room for it, from the state at that moment, and until then waits in a backlog. Grants and
+ * recalls go through the same backlog, to stay behind the copies that come with a grant. Results,
+ * renewals and invalidations do not wait.
+ */
+public final class NodeStream {
+  public static final int MAX_BACKLOG = 1 << 20;
+
+  /** Stands for this connection in tables. Not reused within a view. */
+  public final int number;
+
+  public final Outbox outbox;
+
+  private final NodeStreams all;
+  private final ArrayDeque<Runnable> backlog = new ArrayDeque<>();
+
+  /** The stamp up to which the node knows that it has had every invalidation and result. */
+  private long through;
+
+  private boolean tellsThroughAfterPass;
+
+  NodeStream(int number, Outbox outbox, NodeStreams all) {
+    this.number = number;
+    this.outbox = outbox;
+    this.all = all;
+    this.through = all.savedStamp(); // The welcome has said so.
+  }
+
+  /** Throws if the node asks for more while it is too far behind in reading. */
+  public void checkBacklog() {
+    if (backlog.size() > MAX_BACKLOG) {
+      throw new MalformedException("it has more than " + MAX_BACKLOG + " answers to read");
+    }
+  }
+
+  /** Returns whether an answer made now would keep its place in the order, and have room. */
+  public boolean isKeepingUp() {
+    return backlog.isEmpty() && outbox.hasRoom();
+  }
+
+  /** Works on the backlog for a bounded time. Returns whether it is now empty. */
+  boolean catchUp() {
+    long enough = outbox.bytesSent() + Outboxes.ROOM_BYTES;
+    while (!backlog.isEmpty() && outbox.hasRoom() && outbox.bytesSent() < enough) {
+      answer(backlog.removeFirst());
+    }
+    return backlog.isEmpty();
+  }
+
+  /** Makes an answer now, or in its turn once the connection has room. */
+  public void submit(Runnable answer) {
+    if (backlog.isEmpty()) {
+      if (outbox.hasRoom()) {
+        answer(answer);
+        return;
+      }
+      all.fellBehind(this);
+    }
+    backlog.add(answer);
+  }
+
+  /** Takes a message after which the node's next moment must be as late as the saved state. */
+  public ToNode afterThrough() {
+    tellThrough();
+    return outbox.now();
+  }
+
+  /** Tells the node that its batch is saved, and so that it has heard of all before that stamp. */
+  public void tellSaved(long batch, long stamp) {
+    through = stamp;
+    outbox.now().saved(batch, stamp);
+  }
+
+  /** Says how far the stream is complete, if that is news. It rides on the next frame. */
+  public void tellThrough() {
+    if (through < all.savedStamp()) {
+      through = all.savedStamp();
+      outbox.soon().through(through);
+    }
+  }
+
+  /** Has {@link #tellThrough} called once, when this pass ends. */
+  public void tellThroughAfterPass() {
+    if (!tellsThroughAfterPass) {
+      tellsThroughAfterPass = true;
+      all.awaitEndOfPass(this);
+    }
+  }
+
+  void passEnded() {
+    tellsThroughAfterPass = false;
+    tellThrough();
+  }
+
+  private void answer(Runnable answer) {
+    tellThrough();
+    answer.run();
+  }
+}

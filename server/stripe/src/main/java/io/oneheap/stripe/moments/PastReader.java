@@ -1,0 +1,115 @@
+package io.oneheap.stripe.moments;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Want;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.store.memory.StoredVersion;
+import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.copies.CopyTracker;
+import io.oneheap.stripe.copies.NodeCopies;
+import io.oneheap.stripe.member.NodeStream;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Answers reads as of an earlier stamp, from the store's past. It keeps nothing for any moment, so
+ * the next active can answer for the same ones.
+ */
+public final class PastReader {
+  private final SavedState saved;
+  private final ObjectStore store;
+  private final CopyTracker copies;
+
+  public PastReader(SavedState saved, CopyTracker copies) {
+    this.saved = saved;
+    this.store = saved.store();
+    this.copies = copies;
+  }
+
+  public void fetchAt(NodeStream stream, long moment, long stamp, long[] ids) {
+    NodeCopies node = copies.of(stream);
+    for (long id : ids) {
+      stream.submit(() -> answer(node, moment, stamp, id));
+    }
+  }
+
+  public void scanAt(
+      NodeStream stream,
+      long moment,
+      long stamp,
+      long request,
+      long map,
+      long afterBucket,
+      int limit) {
+    NodeCopies node = copies.of(stream);
+    stream.submit(() -> page(node, moment, stamp, request, map, afterBucket, limit));
+  }
+
+  private void answer(NodeCopies node, long moment, long stamp, long id) {
+    store.marking().keep(id);
+    if (Ids.isMortal(id) && store.stamp(id) == 0) {
+      copies.answer(node, new Want(id, 0)); // No later moment will have it either.
+    }
+    copies.sendNeighbours(node, id); // The node can use those that have not changed since.
+    StoredVersion version = at(id, stamp);
+    if (version == null) {
+      node.stream.outbox.now().momentLost(moment);
+    } else {
+      node.stream
+          .outbox
+          .now()
+          .pastCopy(moment, id, version.stamp(), version.type(), version.body());
+      node.stream.outbox.sendIfLarge(version.body());
+    }
+  }
+
+  /** A bucket on the page may have had no entry of the map then; the node reads each to see. */
+  private void page(
+      NodeCopies node,
+      long moment,
+      long stamp,
+      long request,
+      long map,
+      long afterBucket,
+      int limit) {
+    if (!isKept(stamp)) {
+      node.stream.outbox.now().momentLost(moment);
+      return;
+    }
+    LongSortedSet candidates = new LongRBTreeSet();
+    long entries = store.entries(map) - store.past().entriesGained(map, stamp, candidates);
+    Arrays.stream(store.buckets(map, afterBucket, limit + 1)).forEach(candidates::add);
+    long[] buckets =
+        candidates.longStream().filter(id -> id > afterBucket).limit(limit + 1L).toArray();
+    copies.page(node, request, entries, buckets, limit);
+  }
+
+  /** Returns null if the version is forgotten, or refers to what has been collected since. */
+  private @Nullable StoredVersion at(long id, long stamp) {
+    long current = store.stamp(id);
+    if (stamp >= saved.lastStamp() || (current == 0 ? !Ids.isBucket(id) : current <= stamp)) {
+      return store.read(id);
+    } else if (!isKept(stamp)) {
+      return null;
+    }
+    StoredVersion version = store.past().read(id, stamp);
+    LongList references = new LongArrayList();
+    Body.skip(version.body().duplicate(), references::add);
+    for (long reference : references.toLongArray()) {
+      store.marking().keep(reference); // The node may have made its report already.
+      if (Ids.isMortal(reference) && store.stamp(reference) == 0) {
+        return null;
+      }
+    }
+    return version;
+  }
+
+  private boolean isKept(long stamp) {
+    return stamp >= saved.lastStamp() || store.past().reachesBackTo(stamp);
+  }
+}

@@ -1,0 +1,181 @@
+package io.oneheap.stripe.session;
+
+import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Refusal;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.commit.BatchLogger;
+import io.oneheap.stripe.commit.Incarnation;
+import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.copies.CopyTracker;
+import io.oneheap.stripe.delegation.CallRouter;
+import io.oneheap.stripe.garbage.GarbageCollector;
+import io.oneheap.stripe.locks.LockTable;
+import io.oneheap.stripe.locks.Tokens;
+import io.oneheap.stripe.log.Appender;
+import io.oneheap.stripe.log.Records;
+import io.oneheap.stripe.member.MemberNode;
+import io.oneheap.stripe.member.NodeStream;
+import io.oneheap.stripe.member.NodeStreams;
+import io.oneheap.stripe.metrics.Counters;
+import io.oneheap.stripe.metrics.Meters;
+import io.oneheap.stripe.metrics.ThrottledLog;
+import io.oneheap.stripe.moments.PastReader;
+import io.oneheap.stripe.settings.ServerSettings;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongList;
+import java.time.Instant;
+
+/**
+ * A server's work as the active of one view. It builds the features from the saved state when the
+ * view starts, drives their timers, and tells them what is saved. It is thrown away when the view
+ * ends.
+ */
+public final class ActiveView implements SavedState.Observer {
+  final Appender log;
+  final ThrottledLog notices;
+  final Meters meters;
+  final NodeStreams streams;
+  final BatchLogger batches;
+  final CopyTracker copies;
+  final LockTable locks;
+  final PastReader moments;
+  final GarbageCollector collector;
+  final CallRouter calls;
+  final Admissions admissions;
+  final NodeSurvey survey;
+
+  private final long view;
+  private final SavedState saved;
+  private final Tokens tokens;
+
+  public ActiveView(
+      long view,
+      Instant now,
+      SavedState saved,
+      Appender log,
+      ServerSettings settings,
+      Counters counters,
+      Meters meters,
+      ThrottledLog notices) {
+    this.view = view;
+    this.saved = saved;
+    this.log = log;
+    this.meters = meters;
+    this.notices = notices;
+    Long2ObjectMap<MemberNode> members = new Long2ObjectLinkedOpenHashMap<>();
+    this.tokens =
+        new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), now, saved.tokenEra());
+    LeaseLength lease = new LeaseLength(log, settings.leaseNanos(), saved.leaseNanos());
+    this.streams = new NodeStreams(saved::lastStamp);
+    this.batches = new BatchLogger(saved, log, settings, this::beforeLogging);
+    this.copies = new CopyTracker(saved.store());
+    this.locks = new LockTable(tokens::next, copies, counters, meters);
+    this.moments = new PastReader(saved, copies);
+    this.collector = new GarbageCollector(saved, log, members.values(), settings, counters);
+    this.calls = new CallRouter(saved, log, locks, members, settings.garbage().graceNanos());
+    this.admissions = new Admissions(this, saved, lease, members);
+    this.survey = new NodeSurvey(view, admissions.all(), locks);
+    meters.activated(saved.lastStamp());
+  }
+
+  public long view() {
+    return view;
+  }
+
+  /** Returns how many nodes of earlier views have neither checked in nor expired. */
+  public int awaited() {
+    return admissions.awaited();
+  }
+
+  public long grants() {
+    return locks.grants();
+  }
+
+  public void tick(long elapsedNanos) {
+    long renewableNanos = log.isStalledAfter(elapsedNanos) ? 0 : elapsedNanos;
+    admissions.tick(renewableNanos);
+    locks.tick();
+    copies.tick();
+    calls.tick(renewableNanos);
+    collector.tick(renewableNanos);
+  }
+
+  /** The pass has read all its events, and the log is about to be flushed. */
+  public void beforeFlush() {
+    meters.loggedThrough(batches.lastStamp());
+    collector.proceed();
+  }
+
+  /** Runs what waited for the log. Returns whether the log must be flushed again. */
+  public boolean settle() {
+    return log.settle();
+  }
+
+  /** All that is saved has been applied, and the pass's messages are about to leave. */
+  public void afterFlush() {
+    meters.savedThrough(saved.lastStamp());
+    streams.endPass();
+  }
+
+  public void recordApplied() {
+    log.recordApplied();
+  }
+
+  /** The view has ended. */
+  public void end() {
+    collector.abandon();
+  }
+
+  private void beforeLogging(Input changes) {
+    if (Answers.isRun(changes)) {
+      calls.check(changes);
+    }
+    collector.logging(changes);
+  }
+
+  @Override
+  public void foresee(LongList ids) {
+    copies.foresee(ids);
+  }
+
+  /** The order matters: invalidations, then the result, then any grant that waited for it. */
+  @Override
+  public void resultSaved(Records.Batch batch, ObjectStore.Outcome outcome) {
+    AdmittedNode writer = admissions.get(batch.incarnation());
+    NodeStream stream = writer.member.stream();
+    Refusal refusal = outcome.refusal();
+    copies.changed(batch.changes(), outcome, stream);
+    if (stream != null && refusal == null) {
+      stream.tellSaved(batch.number(), batch.stamp());
+    } else if (stream != null && refusal != null) {
+      stream.outbox.now().refused(batch.number(), refusal);
+      if (!Answers.isRun(batch.changes())) { // A run's callers do the work themselves.
+        notices.warn("Refused a batch from {}: {}", writer.member, refusal);
+      }
+    }
+    writer.batches.saved(batch.number(), batch.changes().remaining());
+    locks.batchSaved(writer.locks);
+  }
+
+  @Override
+  public void expired(Incarnation incarnation) {
+    admissions.expired(incarnation);
+  }
+
+  @Override
+  public void answered(long caller, long number, Input parcel) {
+    calls.answered(caller, number, parcel);
+  }
+
+  @Override
+  public void tokenEra(long era) {
+    tokens.eraSaved(era);
+  }
+
+  @Override
+  public void freed(LongList ids) {
+    copies.freed(ids);
+  }
+}

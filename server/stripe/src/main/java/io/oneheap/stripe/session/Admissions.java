@@ -1,0 +1,257 @@
+package io.oneheap.stripe.session;
+
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.stripe.commit.BatchWindow;
+import io.oneheap.stripe.commit.Incarnation;
+import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.log.Records;
+import io.oneheap.stripe.member.MemberNode;
+import io.oneheap.stripe.member.NodeStream;
+import io.oneheap.stripe.metrics.ThrottledLog;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import java.util.Collection;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Takes incarnations from check-in to expiry during one view, and tells the features of each step.
+ */
+final class Admissions {
+  private static final int MAX_NAME_CHARS = 100;
+
+  private final ActiveView active;
+  private final SavedState saved;
+  private final LeaseLength lease;
+
+  /** The same nodes as {@link #nodes}, as the features see them. */
+  private final Long2ObjectMap<MemberNode> members;
+
+  private final Long2ObjectMap<AdmittedNode> nodes = new Long2ObjectLinkedOpenHashMap<>();
+  private int lastMemberNumber;
+  private int awaited;
+
+  /** The view's features must have been built. */
+  Admissions(
+      ActiveView active, SavedState saved, LeaseLength lease, Long2ObjectMap<MemberNode> members) {
+    this.active = active;
+    this.saved = saved;
+    this.lease = lease;
+    this.members = members;
+    // Each gets a full lease from now, which outlasts any that an earlier view renewed.
+    for (Incarnation inherited : saved.roster().live()) {
+      add(inherited.id, inherited.name, inherited.lastBatch()).awaited = true;
+      awaited++;
+    }
+    if (awaited == 0) {
+      active.locks.allCheckedIn();
+    }
+  }
+
+  int awaited() {
+    return awaited;
+  }
+
+  Collection<AdmittedNode> all() {
+    return nodes.values();
+  }
+
+  AdmittedNode get(long incarnation) {
+    return Objects.requireNonNull(nodes.get(incarnation));
+  }
+
+  /** Begins a check-in. Returns null, and arranges the session's end, if it cannot go on. */
+  @Nullable AdmittedNode checkIn(NodeSession session, CheckIn checkIn) {
+    AdmittedNode node = nodes.get(checkIn.incarnation());
+    if (checkIn.highestStamp() > saved.lastStamp()) {
+      rejectAsAhead(session, checkIn);
+      return null;
+    }
+    if (node == null && checkIn.joining() && !saved.roster().hasExpired(checkIn.incarnation())) {
+      node = join(checkIn);
+    }
+    if (node == null || !node.member.isLive()) {
+      session.ignore();
+      active.log.afterConfirmation(
+          () -> session.endWith(to -> tellExpired(to, checkIn.incarnation())));
+      return null;
+    }
+    if (checkIn.connection() <= node.highestConnection) {
+      session.close();
+      return null;
+    }
+    if (node.session != null) {
+      node.session.close();
+    }
+    node.highestConnection = checkIn.connection();
+    node.session = session;
+    if (node.evicted) {
+      session.ignore();
+      return null;
+    }
+    node.silence.heard();
+    node.unfinished.clear();
+    active.locks.beginCheckIn(node.locks);
+    return node;
+  }
+
+  /** A deposed active is behind too, but harmlessly; it never gets the confirmation. */
+  private void rejectAsAhead(NodeSession session, CheckIn checkIn) {
+    String reason =
+        ("The stripe has lost saved changes: it is at stamp %d, and this node has seen stamp %d."
+                + " Put back the servers' latest data, or restart the node to accept the loss.")
+            .formatted(saved.lastStamp(), checkIn.highestStamp());
+    session.ignore();
+    active.log.afterConfirmation(
+        () -> {
+          active.notices.warn("Rejected {}. {}", printableName(checkIn), reason);
+          session.endWith(to -> to.rejected(reason));
+        });
+  }
+
+  private AdmittedNode join(CheckIn checkIn) {
+    String name = printableName(checkIn);
+    AdmittedNode node = add(checkIn.incarnation(), name, 0);
+    active.log.append(out -> Records.join(out, checkIn.incarnation(), name));
+    active.notices.info("Node {} joined", node.member);
+    return node;
+  }
+
+  private static String printableName(CheckIn checkIn) {
+    String name = checkIn.name().substring(0, Math.min(checkIn.name().length(), MAX_NAME_CHARS));
+    return ThrottledLog.printable(name);
+  }
+
+  private AdmittedNode add(long incarnation, String name, long lastBatch) {
+    lastMemberNumber = Math.incrementExact(lastMemberNumber);
+    MemberNode member = new MemberNode(incarnation, name, lastMemberNumber);
+    BatchWindow batches = new BatchWindow(lastBatch);
+    AdmittedNode node = new AdmittedNode(member, batches, active.locks.add(member, batches));
+    members.put(incarnation, member);
+    nodes.put(incarnation, node);
+    return node;
+  }
+
+  void checkedIn(NodeSession session, AdmittedNode node) {
+    active.log.afterConfirmation(
+        () -> {
+          if (node.session == session && node.member.isLive()) {
+            welcome(session, node);
+          }
+        });
+  }
+
+  /** The node's join and every batch that it has sent are saved. */
+  private void welcome(NodeSession session, AdmittedNode node) {
+    Incarnation incarnation = saved.roster().live(node.member.incarnation);
+    ToNode to = session.outbox().now();
+    incarnation.tellRefusals(to);
+    to.welcome(incarnation.lastBatch(), lease.nanos, saved.lastStamp());
+    NodeStream stream = active.streams.open(session.outbox());
+    node.member.setStream(stream);
+    active.copies.open(stream);
+    active.locks.endCheckIn(node.locks);
+    stopAwaiting(node);
+    session.welcomed();
+  }
+
+  private void stopAwaiting(AdmittedNode node) {
+    if (node.awaited) {
+      node.awaited = false;
+      if (--awaited == 0) {
+        active.locks.allCheckedIn();
+      }
+    }
+  }
+
+  /** The node's connection is gone. Its grants stay until it checks in again or expires. */
+  void disconnected(AdmittedNode node) {
+    NodeStream stream = node.member.stream();
+    node.session = null;
+    node.member.setStream(null);
+    if (stream != null) {
+      active.streams.close(stream);
+      active.copies.close(stream);
+      active.calls.lost(node.member, stream);
+    }
+    active.locks.forgetRequests(node.locks);
+  }
+
+  /** Counts time in which nodes could have renewed, and expires those that have not. */
+  void tick(long renewableNanos) {
+    lease.tick(renewableNanos);
+    for (AdmittedNode node : nodes.values()) {
+      if (lease.hasRunOut(node.silence.extend(renewableNanos)) && node.member.isLive()) {
+        active.collector.lapsing(node.member);
+        active.meters.leaseExpiries++;
+        expire(node, "was silent for a whole lease, and has expired");
+      }
+    }
+  }
+
+  /**
+   * Hears no more from a node. Ending it at once would hand on locks under which it may still be
+   * reading, so it expires as any silent node does.
+   */
+  void evict(long incarnation) {
+    AdmittedNode node = get(incarnation);
+    if (!node.evicted && node.member.isLive()) {
+      active.notices.warn("An operator evicts node {}", node.member);
+      node.evicted = true;
+      if (node.session != null) {
+        node.session.close();
+      }
+    }
+  }
+
+  /** From here on the node is ignored. It keeps its locks until the record is saved. */
+  void expire(AdmittedNode node, String cause) {
+    MemberNode member = node.member;
+    active.notices.info("Node {} {}", member, cause);
+    member.expiryLogged();
+    active.log.append(out -> Records.expiry(out, member.incarnation));
+    if (node.session != null) {
+      node.session.ignore();
+    }
+    NodeStream stream = member.stream();
+    if (stream != null) {
+      active.calls.lost(member, stream);
+    }
+    active.locks.forgetRequests(node.locks);
+  }
+
+  /** The record of an expiry is saved. */
+  void expired(Incarnation incarnation) {
+    AdmittedNode node = Objects.requireNonNull(nodes.remove(incarnation.id));
+    members.remove(incarnation.id);
+    node.member.expirySaved();
+    if (node.session != null && node.member.stream() != null) {
+      node.session.endWith(
+          to -> {
+            active.calls.tellAnswers(to, incarnation.id);
+            to.expired(incarnation.lastBatch());
+          });
+    } else if (node.session != null) {
+      node.session.endWith(to -> tellExpired(to, incarnation.id));
+    }
+    node.unfinished.report(node.member, active.notices, active.meters);
+    active.calls.expired(incarnation.id);
+    active.locks.reclaim(node.locks);
+    stopAwaiting(node);
+  }
+
+  /**
+   * Tells a node that was never welcomed on this connection what became of its batches and calls.
+   */
+  private void tellExpired(ToNode to, long id) {
+    Incarnation incarnation = saved.roster().expired(id);
+    if (incarnation == null) {
+      to.expired(ToNode.FORGOTTEN);
+    } else {
+      incarnation.tellRefusals(to);
+      active.calls.tellAnswers(to, id);
+      to.expired(incarnation.lastBatch());
+    }
+  }
+}

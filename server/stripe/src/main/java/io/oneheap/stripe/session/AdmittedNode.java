@@ -1,0 +1,35 @@
+package io.oneheap.stripe.session;
+
+import io.oneheap.stripe.commit.BatchWindow;
+import io.oneheap.stripe.locks.NodeLocks;
+import io.oneheap.stripe.log.SilenceTimer;
+import io.oneheap.stripe.member.MemberNode;
+import org.jspecify.annotations.Nullable;
+
+/** A member's lease and connection, and the state that the features keep about it. */
+final class AdmittedNode {
+  final MemberNode member;
+  final BatchWindow batches;
+  final NodeLocks locks;
+  final UnfinishedSections unfinished = new UnfinishedSections();
+
+  /** Counts only time in which the active could have renewed the lease. */
+  final SilenceTimer silence = new SilenceTimer();
+
+  /** Whether it was live when the view began, and has neither checked in nor expired since. */
+  boolean awaited;
+
+  /** Whether an operator has had it shut out, so that its lease runs out. */
+  boolean evicted;
+
+  long highestConnection = Long.MIN_VALUE;
+
+  /** The connection of its latest check-in, while that is open. */
+  @Nullable NodeSession session;
+
+  AdmittedNode(MemberNode member, BatchWindow batches, NodeLocks locks) {
+    this.member = member;
+    this.batches = batches;
+    this.locks = locks;
+  }
+}

@@ -1,0 +1,75 @@
+package io.oneheap.stripe.session;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.operator.Reply;
+import io.oneheap.stripe.locks.LockTable;
+import io.oneheap.stripe.member.MemberNode;
+import io.oneheap.stripe.member.NodeStream;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Puts an operator's question to every node, and passes on each answer as it comes. Only the
+ * operator waits, so a node that never answers costs the active nothing.
+ */
+final class NodeSurvey {
+  private static final int OPEN_AT_ONCE = 64;
+  private static final long MAX_QUEUED_BYTES = 64 << 20;
+
+  private final Collection<AdmittedNode> nodes;
+  private final LockTable locks;
+  private final @Nullable Connection[] operators = new Connection[OPEN_AT_ONCE];
+  private long lastTicket;
+
+  /** Tickets start with the view, so an answer to an earlier active matches none. */
+  NodeSurvey(long view, Collection<AdmittedNode> nodes, LockTable locks) {
+    this.nodes = nodes;
+    this.locks = locks;
+    this.lastTicket = view << Integer.SIZE;
+  }
+
+  /** Asks the nodes, and returns them. */
+  List<Reply.Node> begin(Connection operator, boolean threads) {
+    operators[place(++lastTicket)] = operator;
+    List<Reply.Node> asked = new ArrayList<>();
+    for (AdmittedNode node : nodes) {
+      MemberNode member = node.member;
+      NodeStream stream = member.isLive() ? member.stream() : null;
+      asked.add(
+          new Reply.Node(
+              member.incarnation,
+              member.name,
+              stream != null,
+              node.locks.grantCount(),
+              node.locks.requestCount()));
+      if (stream != null && stream.outbox.hasRoom()) {
+        stream.outbox.now().inspect(lastTicket, threads);
+      }
+    }
+    return asked;
+  }
+
+  void answered(MemberNode member, long ticket, Input report) {
+    boolean open = ticket <= lastTicket && ticket > lastTicket - OPEN_AT_ONCE;
+    Connection operator = open ? operators[place(ticket)] : null;
+    if (operator != null && operator.queuedBytes() < MAX_QUEUED_BYTES) {
+      operator.send(Reply.of(new Reply.Report(member.incarnation, report)::write));
+    }
+  }
+
+  /** Returns the nodes with a grant of a lock. */
+  List<Reply.Grantee> grantees(long lock) {
+    return locks.grantees(lock).stream()
+        .map(
+            node ->
+                new Reply.Grantee(node.member().incarnation, node.member().name, node.mode(lock)))
+        .toList();
+  }
+
+  private static int place(long ticket) {
+    return Math.floorMod(ticket, OPEN_AT_ONCE);
+  }
+}

@@ -1,0 +1,113 @@
+package io.oneheap.stripe.commit;
+
+import static io.oneheap.stripe.core.Edits.edits;
+import static io.oneheap.stripe.core.Edits.id;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Premises;
+import io.oneheap.replication.base.StateMachine;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.log.Records;
+import io.oneheap.stripe.metrics.Counters;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+
+class SavedStateTest {
+  private final SavedState state = empty();
+
+  private static SavedState empty() {
+    return new SavedState(new ObjectStore(ByteBuffer::allocate), new Counters());
+  }
+
+  private static void apply(SavedState to, Consumer<Output> record) {
+    Output out = new Output();
+    record.accept(out);
+    to.apply(out.toInput(), null);
+  }
+
+  private static void joinAndExpire(SavedState on, long incarnation) {
+    apply(on, out -> Records.join(out, incarnation, "a node with a long name"));
+    apply(on, out -> Records.expiry(out, incarnation));
+  }
+
+  private static SavedState restored(StateMachine.Snapshot snapshot) {
+    SavedState copy = empty();
+    for (byte[] chunk = snapshot.nextChunk(); chunk != null; chunk = snapshot.nextChunk()) {
+      copy.restore(new Input(chunk));
+    }
+    snapshot.close();
+    return copy;
+  }
+
+  @Test
+  void aSnapshotShowsNothingThatWasAppliedAfterItBegan() {
+    apply(state, out -> Records.join(out, 7, "n"));
+    apply(state, out -> Records.tokenEra(out, 3));
+    apply(state, out -> Records.grace(out, 5));
+    var first = new Records.Batch(7, 1, 0, Premises.NONE, 10, false, edits().create(1, 0).build());
+    apply(state, out -> Records.batch(out, first));
+
+    StateMachine.Snapshot snapshot = state.snapshot();
+    var second =
+        new Records.Batch(7, 2, 1, Premises.NONE, 11, false, edits().set(id(1), 1).build());
+    apply(state, out -> Records.batch(out, second));
+    apply(state, out -> Records.expiry(out, 7));
+
+    SavedState copy = restored(snapshot);
+    assertThat(copy.lastStamp()).isEqualTo(10);
+    assertThat(copy.tokenEra()).isEqualTo(3);
+    assertThat(copy.graceNanos()).isEqualTo(5);
+    assertThat(copy.store().stamp(id(1))).isEqualTo(10);
+    assertThat(copy.roster().live(7).lastBatch()).isEqualTo(1);
+  }
+
+  @Test
+  void aSnapshotKeepsWhichCallsAreAnsweredConfirmedAndForgotten() {
+    apply(state, out -> Records.join(out, 7, "n"));
+    apply(state, out -> SavedAnswers.confirm(out, 7, 3, new long[] {1, 2}));
+    apply(state, out -> SavedAnswers.decline(out, 7, 1));
+    apply(state, out -> SavedAnswers.forget(out, 8));
+
+    SavedState copy = restored(state.snapshot());
+    apply(copy, out -> SavedAnswers.decline(out, 7, 2));
+    apply(copy, out -> SavedAnswers.decline(out, 7, 3));
+    List<Long> answered = new ArrayList<>();
+    copy.answers().forEachOf(7, (caller, number, parcel) -> answered.add(number));
+    assertThat(answered).containsExactlyInAnyOrder(1L, 2L);
+    assertThat(copy.answers().hasForgotten(8)).isTrue();
+  }
+
+  @Test
+  void theOldestExpiryIsForgottenFirstAlsoAfterARestore() {
+    for (long incarnation = Roster.EXPIRED_KEPT; incarnation > 0; incarnation--) {
+      joinAndExpire(state, incarnation);
+    }
+    SavedState copy = restored(state.snapshot());
+    joinAndExpire(copy, 0);
+
+    assertThat(copy.roster().hasExpired(Roster.EXPIRED_KEPT)).isFalse();
+    assertThat(copy.roster().hasExpired(Roster.EXPIRED_KEPT - 1)).isTrue();
+  }
+
+  @Test
+  void theClocksAndRecordsOfVersionOneAreRead() {
+    state.restore(new Input(new byte[] {1, 0, 10, 3}));
+    state.apply(new Input(new byte[] {1, 4, 5}), null);
+
+    assertThat(state.lastStamp()).isEqualTo(10);
+    assertThat(state.tokenEra()).isEqualTo(5);
+    assertThat(state.graceNanos()).isZero();
+  }
+
+  @Test
+  void aRecordOfAnotherVersionStopsTheServer() {
+    assertThatThrownBy(() -> state.apply(new Input(new byte[] {3, 0}), null))
+        .hasMessageContaining("format version 3");
+  }
+}

@@ -1,0 +1,83 @@
+package io.oneheap.stripe.core;
+
+import static io.oneheap.stripe.core.Edits.bucket;
+import static io.oneheap.stripe.core.Edits.edits;
+import static io.oneheap.stripe.core.Edits.id;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.protocol.Ids;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Opens a directory that the first release wrote: a snapshot, and a log with every kind of record.
+ * Those files must never be written again by later code.
+ */
+class FirstReleaseTest {
+  private static final int MAP = (int) Ids.WELL_KNOWN_SERIALS;
+
+  private final TestStripe stripe = new TestStripe(stored());
+  private final TestNode live = returning();
+  private final TestNode leftBeforeTheSnapshot = returning();
+  private final TestNode leftAfterIt = returning();
+
+  FirstReleaseTest() throws IOException {}
+
+  @Test
+  void everyObjectIsAsItWas() {
+    assertThat(stripe.status().contents().objects()).isEqualTo(6);
+    TestNode reader = stripe.node();
+    for (long id : new long[] {id(MAP + 1), id(2), id(MAP + 2)}) {
+      reader.fetch(id, 0);
+    }
+    reader.say(s -> s.scan(1, id(MAP), 0, 10));
+    reader.hears(
+        "copy #262145 [still in the snapshot, 1, 2.5, true]",
+        "copy #2 [in the log, 7]",
+        "copy #262146 []",
+        "copy bucket1 [" + Edits.ref(MAP) + ", key, value]",
+        "copy bucket2 [" + Edits.ref(MAP) + ", other, " + Edits.ref(2) + "]",
+        "page [bucket1, bucket2] of 2");
+  }
+
+  @Test
+  void everyNodeLearnsWhatBecameOfItsBatchesAlsoAfterMoreIsWritten() {
+    live.checkIn(s -> {});
+    live.hears("refused 67 COLLECTED", "welcome 67");
+    live.lastBatch = 67;
+    live.save(edits().set(bucket(1), Edits.ref(MAP), "key", "newer"));
+    assertThat(live.highestStamp).isGreaterThan(68);
+
+    stripe.failOver();
+    leftBeforeTheSnapshot.checkIn(s -> {});
+    leftBeforeTheSnapshot.hears("expired 1");
+    leftAfterIt.checkIn(s -> {});
+    leftAfterIt.hears("expired 0");
+    TestNode reader = stripe.node();
+    reader.fetch(bucket(1), 0);
+    reader.hears("copy bucket1 [" + Edits.ref(MAP) + ", key, newer]");
+  }
+
+  private TestNode returning() {
+    TestNode node = stripe.stranger();
+    node.joined = true;
+    return node;
+  }
+
+  private static MemoryDirectory stored() throws IOException {
+    MemoryDirectory directory = new MemoryDirectory();
+    try (DirectoryStream<Path> files =
+        Files.newDirectoryStream(Path.of("src/test/resources/first-release"))) {
+      for (Path file : files) {
+        String name = file.getFileName().toString();
+        directory.create(name);
+        directory.write(name, 0, ByteBuffer.wrap(Files.readAllBytes(file)));
+      }
+    }
+    return directory;
+  }
+}

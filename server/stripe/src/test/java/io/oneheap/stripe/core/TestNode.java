@@ -1,0 +1,348 @@
+package io.oneheap.stripe.core;
+
+import static io.oneheap.stripe.core.Edits.id;
+import static io.oneheap.stripe.core.Edits.name;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Patches;
+import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.Values;
+import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToNodeCodec;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.message.ToStripeCodec;
+import io.oneheap.protocol.net.Connection;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Consumer;
+
+/** Says what a story tells it to, and notes what it hears in words. */
+final class TestNode implements Connection.Listener, ToNode {
+  private static final int LONGEST_BODY_SHOWN = 100;
+
+  final List<Role> roles = new ArrayList<>();
+  final List<Long> renewals = new ArrayList<>();
+
+  /** What it reports holding, and which of that the stripe last called unreachable. */
+  final List<Long> held = new ArrayList<>();
+
+  long[] unreachable = {};
+  long gainBytes;
+  boolean withholdsReport;
+  boolean owesReport;
+  Pipe pipe;
+  long connections;
+  long highestStamp;
+  long through;
+  long lastBatch;
+  long lastTicket;
+  int frames;
+  boolean joined;
+  boolean frozen;
+
+  private final TestStripe stripe;
+  private final long incarnation;
+  private final List<String> heard = new ArrayList<>();
+  private final Map<Long, Long> tokens = new HashMap<>();
+  private boolean checkedIn;
+
+  TestNode(TestStripe stripe, long incarnation) {
+    this.stripe = stripe;
+    this.incarnation = incarnation;
+  }
+
+  /** Opens a new connection, and leaves any old one as it is. */
+  void connect(TestServer server) {
+    checkedIn = false;
+    owesReport = false;
+    pipe = stripe.dial(server, this);
+    pipe.send(Greeting.NODE.frame());
+    stripe.settle();
+  }
+
+  void beginCheckIn() {
+    connect(stripe.active());
+    long view = roles.get(roles.size() - 1).view();
+    say(s -> s.checkIn(new CheckIn(view, incarnation, !joined, ++connections, highestStamp, "n")));
+  }
+
+  void checkIn(Consumer<ToStripe> claimsAndResends) {
+    beginCheckIn();
+    say(claimsAndResends.andThen(ToStripe::checkedIn));
+    checkedIn = true;
+  }
+
+  void checkInClaiming(int lock, Mode mode) {
+    checkIn(s -> s.claim(id(lock), mode, token(lock)));
+  }
+
+  void say(Consumer<ToStripe> messages) {
+    ToStripeCodec codec = new ToStripeCodec(pipe);
+    messages.accept(codec);
+    codec.flush();
+    stripe.settle();
+  }
+
+  void keepLease() {
+    if (checkedIn && !frozen) {
+      say(s -> s.renew(0));
+    }
+  }
+
+  void reportIfAsked() {
+    if (owesReport && !withholdsReport && !frozen) {
+      owesReport = false;
+      say(s -> s.holds(held.stream().mapToLong(Long::longValue).toArray(), false));
+    }
+  }
+
+  void hangUp() {
+    pipe.close();
+    stripe.settle();
+  }
+
+  void publish(Edits edits) {
+    say(s -> s.batch(++lastBatch, 0, Premises.NONE, edits.build()));
+  }
+
+  /** Publishes a batch, and hears that it is saved. */
+  void save(Edits edits) {
+    publish(edits);
+    hears("saved " + lastBatch);
+  }
+
+  void acquire(int lock, Mode mode, Want... wants) {
+    say(s -> s.acquire(id(lock), mode, List.of(wants)));
+  }
+
+  /** Asks for a lock, and hears that it is granted. */
+  void take(int lock, Mode mode) {
+    acquire(lock, mode);
+    hears("grant #" + lock + " " + mode);
+  }
+
+  void giveBack(int lock, Mode keep) {
+    say(s -> s.giveBack(id(lock), token(lock), keep, lastBatch));
+  }
+
+  void fetch(long id, long stamp) {
+    say(s -> s.fetch(List.of(new Want(id, stamp))));
+  }
+
+  long token(int lock) {
+    return tokens.get(id(lock));
+  }
+
+  /** Returns what it has heard since it was last asked, apart from roles and renewals. */
+  List<String> heard() {
+    List<String> lines = List.copyOf(heard);
+    heard.clear();
+    return lines;
+  }
+
+  void hears(String... lines) {
+    assertThat(heard()).containsExactly(lines);
+  }
+
+  void hearsNothing() {
+    assertThat(heard()).isEmpty();
+  }
+
+  @Override
+  public void opened(Connection connection) {}
+
+  @Override
+  public void received(Connection connection, byte[] frame) {
+    if (connection == pipe) {
+      frames++;
+      for (Input in = new Input(frame); in.hasRemaining(); ) {
+        ToNodeCodec.read(in, this);
+      }
+    }
+  }
+
+  @Override
+  public void closed(Connection connection) {}
+
+  @Override
+  public void role(Role role) {
+    roles.add(role);
+  }
+
+  @Override
+  public void rejected(String reason) {
+    heard.add("rejected " + reason);
+  }
+
+  @Override
+  public void welcome(long last, long leaseNanos, long stamp) {
+    joined = true;
+    through = stamp;
+    heard.add("welcome " + last);
+  }
+
+  @Override
+  public void through(long stamp) {
+    through = stamp;
+  }
+
+  @Override
+  public void expired(long last) {
+    heard.add("expired " + (last == FORGOTTEN ? "and forgotten" : last));
+  }
+
+  @Override
+  public void renewed(long sentAt) {
+    renewals.add(sentAt);
+  }
+
+  @Override
+  public void saved(long number, long stamp) {
+    through = stamp;
+    highestStamp = stamp;
+    heard.add("saved " + number);
+  }
+
+  @Override
+  public void refused(long number, Refusal reason) {
+    heard.add("refused " + number + " " + reason);
+  }
+
+  @Override
+  public void grant(long lock, Mode mode, long token) {
+    tokens.put(lock, token);
+    heard.add("grant " + name(lock) + " " + mode);
+  }
+
+  @Override
+  public void recall(long lock, Mode keep) {
+    heard.add("recall " + name(lock) + " " + keep);
+  }
+
+  @Override
+  public void copy(long id, long stamp, int type, Input body) {
+    List<Object> slots = new ArrayList<>();
+    boolean isShort = body.remaining() <= LONGEST_BODY_SHOWN;
+    Body.readWidth(body);
+    for (int left = Body.readLength(body); isShort && left > 0; left--) {
+      slots.add(Values.read(body));
+    }
+    heard.add("copy " + name(id) + (isShort ? " " + slots : ""));
+  }
+
+  @Override
+  public void unchanged(long id, long stamp) {
+    heard.add("unchanged " + name(id));
+  }
+
+  @Override
+  public void patch(long id, long fromStamp, Input changes) {
+    List<String> steps = new ArrayList<>();
+    Patches.read(
+        changes,
+        new Changes.Steps() {
+          @Override
+          public void set(int slot, Input value) {
+            steps.add(slot + "=" + Values.read(value));
+          }
+
+          @Override
+          public void splice(int index, int removed, int inserted) {
+            steps.add("splice");
+          }
+        });
+    heard.add("patch " + name(id) + " " + steps);
+  }
+
+  @Override
+  public void lent(long lock) {
+    heard.add("lent " + name(lock));
+  }
+
+  @Override
+  public void invalidate(long id) {
+    heard.add("invalidate " + name(id));
+  }
+
+  @Override
+  public void page(long request, long entries, long[] buckets, boolean more) {
+    List<String> names = Arrays.stream(buckets).mapToObj(Edits::name).toList();
+    heard.add("page " + names + " of " + entries + (more ? ", more" : ""));
+  }
+
+  @Override
+  public void probe(long lock, long ticket) {
+    lastTicket = ticket;
+    heard.add("probe " + name(lock));
+  }
+
+  @Override
+  public void busy(long lock, int number) {
+    heard.add("busy " + name(lock));
+  }
+
+  @Override
+  public void momentOpened(long moment) {
+    heard.add("opened " + moment);
+  }
+
+  @Override
+  public void pastCopy(long moment, long id, long stamp, int type, Input body) {
+    heard.add("at " + moment + ":");
+    copy(id, stamp, type, body);
+  }
+
+  @Override
+  public void momentLost(long moment) {
+    heard.add("lost " + moment);
+  }
+
+  @Override
+  public void report(int pieceIds, long gain) {
+    owesReport = true;
+    gainBytes = gain;
+  }
+
+  @Override
+  public void unreachable(long[] ids) {
+    unreachable = ids;
+  }
+
+  @Override
+  public void serve(long lock, long caller, long number, Input parcel) {
+    heard.add("serve " + name(lock) + " " + caller + "/" + number);
+  }
+
+  @Override
+  public void answered(long number, Input parcel) {
+    heard.add(
+        parcel.hasRemaining()
+            ? "answered " + number + " " + Values.read(parcel)
+            : "declined " + number);
+  }
+
+  @Override
+  public void inspect(long ticket, boolean threads) {}
+
+  @Override
+  public void answersForgotten() {
+    heard.add("answers forgotten");
+  }
+
+  /** Returns the premises of a batch that depends on another, or with 0 on none. */
+  static Premises after(long batch) {
+    return batch == 0 ? Premises.NONE : new Premises(List.of(batch), List.of());
+  }
+}

@@ -1,0 +1,92 @@
+package io.oneheap.admin.client;
+
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.operator.ServerStatus;
+import io.oneheap.protocol.operator.Vitals;
+import io.oneheap.transport.Security;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Optional;
+
+/** A yes-or-no question about one server. Each is worked out afresh, so none can stick. */
+public enum Probe {
+  /** Its core thread answers. */
+  LIVE,
+  /** It is the active or a mirror, and so counts as a copy. */
+  READY,
+  /** The other two would go on serving without it. */
+  SAFE_TO_STOP;
+
+  /** A probe's answer, and the reason for it. */
+  public record Verdict(boolean ok, String reason) {}
+
+  /** Asks from outside the stripe. The server says where the others are. */
+  public Verdict check(Address server, Security security) {
+    try {
+      ServerStatus status = new StripeServers(List.of(server), 0, security).own().status();
+      List<Address> servers = new ArrayList<>(status.servers());
+      servers.set(status.self(), server);
+      return check(new StripeServers(servers, status.self(), security));
+    } catch (IOException e) {
+      return silent(e);
+    }
+  }
+
+  public Verdict check(StripeServers stripe) {
+    if (this == SAFE_TO_STOP) {
+      return safeToStop(stripe);
+    }
+    try {
+      ServerStatus status = stripe.own().status();
+      return new Verdict(this == LIVE || status.isInStep(), "The server is " + part(status) + ".");
+    } catch (IOException e) {
+      return silent(e);
+    }
+  }
+
+  public static Verdict silent(IOException cause) {
+    return new Verdict(false, "The server does not answer: " + cause.getMessage());
+  }
+
+  private static Verdict safeToStop(StripeServers stripe) {
+    if (stripe.servers().size() == 1) {
+      return new Verdict(false, "The server has no mirror.");
+    }
+    List<Optional<Vitals>> all = stripe.all();
+    for (int i = 0; i < all.size(); i++) {
+      Optional<ServerStatus> other = all.get(i).map(Vitals::status);
+      if (i != stripe.self() && other.filter(ServerStatus::isInStep).isEmpty()) {
+        String state = other.map(status -> "is " + part(status)).orElse("does not answer");
+        return new Verdict(false, "Server " + stripe.servers().get(i) + " " + state + ".");
+      }
+    }
+    // A mirror that lags, or is cut off from the active, still calls itself a mirror.
+    List<Vitals> copies =
+        all.stream().flatMap(Optional::stream).filter(one -> one.status().isInStep()).toList();
+    long view = copies.get(0).status().view();
+    boolean inStep =
+        copies.stream().allMatch(one -> one.status().view() == view)
+            && copies.stream()
+                .anyMatch(
+                    one -> one.status().isActive() && one.mirrorsInStep() >= copies.size() - 1);
+    return new Verdict(
+        inStep, inStep ? "The other two servers are in step." : "A mirror is not yet in step.");
+  }
+
+  private static String part(ServerStatus status) {
+    String catchUp = status.log().catchUp();
+    return switch (status.role()) {
+      case "active" -> "the active";
+      case "mirror" -> "a mirror";
+      default -> status.role() + (catchUp.isEmpty() ? "" : ", at " + catchUp);
+    };
+  }
+
+  /** Returns the name that users type. */
+  @Override
+  public String toString() {
+    return name().toLowerCase(Locale.ROOT).replace('_', '-');
+  }
+}

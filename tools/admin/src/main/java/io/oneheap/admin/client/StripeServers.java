@@ -1,0 +1,48 @@
+package io.oneheap.admin.client;
+
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.operator.Request;
+import io.oneheap.protocol.operator.Vitals;
+import io.oneheap.transport.Security;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** A stripe as one of its servers sees it: where each server is, and which is that one. */
+public record StripeServers(List<Address> servers, int self, Security security) {
+  /** A large batch keeps a sound server from answering for a second or more. */
+  private static final Duration OWN_LIMIT = Duration.ofSeconds(5);
+
+  private static final Duration OTHERS_LIMIT = Duration.ofSeconds(1);
+
+  public static Vitals ask(Address server, Security security, Duration limit) throws IOException {
+    try (OperatorLink link = OperatorLink.open(server, security, limit)) {
+      return link.ask(Request.vitals());
+    }
+  }
+
+  public Vitals own() throws IOException {
+    return ask(servers.get(self), security, OWN_LIMIT);
+  }
+
+  /** Asks every server at once. One that is down or slow gives nothing. */
+  public List<Optional<Vitals>> all() {
+    return servers.stream().map(this::askAside).toList().stream()
+        .map(CompletableFuture::join)
+        .toList();
+  }
+
+  private CompletableFuture<Optional<Vitals>> askAside(Address server) {
+    return CompletableFuture.supplyAsync(
+        () -> {
+          try {
+            return Optional.of(ask(server, security, OTHERS_LIMIT));
+          } catch (IOException e) {
+            return Optional.empty();
+          }
+        },
+        task -> new Thread(task, "oneheap-ask").start());
+  }
+}

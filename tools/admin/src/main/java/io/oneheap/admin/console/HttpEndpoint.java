@@ -1,0 +1,148 @@
+package io.oneheap.admin.console;
+
+import static java.net.HttpURLConnection.HTTP_BAD_METHOD;
+import static java.net.HttpURLConnection.HTTP_FORBIDDEN;
+import static java.net.HttpURLConnection.HTTP_NOT_FOUND;
+import static java.net.HttpURLConnection.HTTP_OK;
+import static java.net.HttpURLConnection.HTTP_UNAVAILABLE;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.sun.net.httpserver.Headers;
+import com.sun.net.httpserver.HttpExchange;
+import com.sun.net.httpserver.HttpServer;
+import com.sun.net.httpserver.HttpsConfigurator;
+import com.sun.net.httpserver.HttpsExchange;
+import com.sun.net.httpserver.HttpsParameters;
+import com.sun.net.httpserver.HttpsServer;
+import io.oneheap.admin.client.Probe;
+import io.oneheap.admin.client.StripeServers;
+import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.transport.Security;
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+
+/** A server's read-only HTTP port: its metrics, its probes and the console. */
+public final class HttpEndpoint implements AutoCloseable {
+  /** The console loads nothing from elsewhere, and runs no script but its own. */
+  private static final String POLICY = "default-src 'self'; img-src data:; frame-ancestors 'none'";
+
+  @SuppressWarnings("ArrayRecordComponent") // It is only written out.
+  private record Reply(int code, String type, byte[] body) {
+    static Reply text(int code, String line) {
+      return new Reply(code, "text/plain; charset=utf-8", (line + "\n").getBytes(UTF_8));
+    }
+  }
+
+  private interface Page {
+    Reply get() throws IOException;
+  }
+
+  private final Map<String, Page> pages = new LinkedHashMap<>();
+  private final ExecutorService threads = Executors.newCachedThreadPool();
+  private final Security security;
+  private final HttpServer http;
+
+  /**
+   * Starts to serve.
+   *
+   * @throws IOException if the address cannot be used; the message says why
+   */
+  public HttpEndpoint(Address listen, StripeServers stripe) throws IOException {
+    pages.put("/", file("console.html", "text/html"));
+    pages.put("/console.css", file("console.css", "text/css"));
+    pages.put("/console.js", file("console.js", "text/javascript"));
+    pages.put("/console.json", () -> new Reply(HTTP_OK, "application/json", Console.state(stripe)));
+    pages.put("/metrics", () -> new Reply(HTTP_OK, Metrics.CONTENT_TYPE, Metrics.of(stripe.own())));
+    for (Probe probe : Probe.values()) {
+      pages.put("/" + probe, () -> reply(probe.check(stripe)));
+    }
+    security = stripe.security();
+    http = bind(listen, security);
+    http.createContext("/", this::handle);
+    http.setExecutor(threads);
+    http.start();
+  }
+
+  private static HttpServer bind(Address listen, Security security) throws IOException {
+    // Each request has a thread, so these bound the threads, and free those of silent callers.
+    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "256");
+    System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
+    InetSocketAddress address = new InetSocketAddress(listen.host(), listen.port());
+    security.requireAllowed(listen);
+    try {
+      if (!security.isTls()) {
+        return HttpServer.create(address, 0);
+      }
+      HttpsServer https = HttpsServer.create(address, 0);
+      https.setHttpsConfigurator(
+          new HttpsConfigurator(security.context()) {
+            @Override
+            public void configure(HttpsParameters parameters) {
+              parameters.setSSLParameters(security.parameters());
+            }
+          });
+      return https;
+    } catch (IOException e) {
+      throw new IOException("Cannot serve HTTP on " + listen + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static Page file(String name, String type) {
+    return () -> new Reply(HTTP_OK, type, Console.file(name));
+  }
+
+  private static Reply reply(Probe.Verdict verdict) {
+    return Reply.text(verdict.ok() ? HTTP_OK : HTTP_UNAVAILABLE, verdict.reason());
+  }
+
+  private void handle(HttpExchange exchange) throws IOException {
+    try (exchange) {
+      Reply reply =
+          isOperator(exchange)
+              ? answer(exchange.getRequestMethod(), exchange.getRequestURI().getPath())
+              : Reply.text(HTTP_FORBIDDEN, "This port needs the operator's certificate.");
+      Headers headers = exchange.getResponseHeaders();
+      headers.set("Allow", "GET, HEAD");
+      headers.set("Cache-Control", "no-store");
+      headers.set("Content-Security-Policy", POLICY);
+      headers.set("Content-Type", reply.type());
+      headers.set("X-Content-Type-Options", "nosniff");
+      if (exchange.getRequestMethod().equals("HEAD")) {
+        exchange.sendResponseHeaders(reply.code(), -1);
+      } else {
+        exchange.sendResponseHeaders(reply.code(), reply.body().length);
+        exchange.getResponseBody().write(reply.body());
+      }
+    }
+  }
+
+  private boolean isOperator(HttpExchange exchange) throws IOException {
+    return !(exchange instanceof HttpsExchange secured)
+        || Greeting.OPERATOR.isOpenTo(security.peer(secured.getSSLSession()));
+  }
+
+  private Reply answer(String method, String path) {
+    Page page = pages.get(path);
+    if (page == null) {
+      return Reply.text(HTTP_NOT_FOUND, "No such page. There are " + pages.keySet() + ".");
+    } else if (!method.equals("GET") && !method.equals("HEAD")) {
+      return Reply.text(HTTP_BAD_METHOD, "This port is read-only.");
+    }
+    try {
+      return page.get();
+    } catch (IOException e) {
+      return reply(Probe.silent(e));
+    }
+  }
+
+  @Override
+  public void close() {
+    http.stop(0);
+    threads.shutdownNow();
+  }
+}

@@ -1,0 +1,215 @@
+package io.oneheap.admin.inspect;
+
+import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Ref;
+import io.oneheap.protocol.operator.Reply;
+import io.oneheap.protocol.operator.Request;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads saved objects with no lock and none of the program's classes. A value that it gives is
+ * null, a box, a string, a {@link Reference} or a {@link Value}.
+ */
+public final class Browser {
+  /** The most entries that may be asked for at once. */
+  public static final int MAX_ENTRIES = 10_000;
+
+  private static final int BUCKET_ENTRY_SLOTS = 3;
+
+  /** An object, by its id as users write it, and its class. */
+  public record Reference(String id, String type) {}
+
+  /** An immutable value with no identity, such as an enum constant or a date. */
+  public record Value(String type, List<@Nullable Object> parts) {}
+
+  /** A field by its name, a map's entry by its key, or an element by its place. */
+  public record Entry(@Nullable Object key, @Nullable Object value) {}
+
+  /** An object's first entries, of {@code size} in all. */
+  public record Contents(String id, String type, long size, List<Entry> entries) {}
+
+  /** Where a collection's entries start, how many slots each takes, and whether it has keys. */
+  private record Shape(int headerSlots, int entrySlots, boolean keyed) {}
+
+  private static final Shape SEQUENCE = new Shape(0, 1, false);
+  private static final int MAX_ENTRY_SLOTS = 5;
+  private static final Map<String, Shape> SHAPES =
+      Map.of(
+          "java.util.HashMap", new Shape(1, 3, true),
+          "java.util.HashSet", new Shape(1, 3, false),
+          "java.util.LinkedHashMap", new Shape(5, 5, true),
+          "java.util.LinkedHashSet", new Shape(5, 5, false),
+          "java.util.TreeMap", new Shape(1, 2, true),
+          "java.util.TreeSet", new Shape(1, 2, false),
+          "java.util.EnumMap", new Shape(1, 2, true),
+          "java.util.PriorityQueue", new Shape(1, 1, false));
+
+  private static final String CONCURRENT_MAP = "java.util.concurrent.ConcurrentHashMap";
+  private static final String CONCURRENT_SET = "io.oneheap.runtime.collections.ConcurrentKeySet";
+
+  private static final List<String> LOCK_PARTS = List.of("io.oneheap.Lock", "io.oneheap.Guard");
+
+  private final OperatorLink link;
+  private final Types types;
+
+  public Browser(OperatorLink link) throws IOException {
+    this.link = link;
+    this.types = new Types(read(link, Ids.TYPE_TABLE, Integer.MAX_VALUE).slots());
+  }
+
+  /** Returns an id as users write it. */
+  public static String text(long id) {
+    return "@" + id;
+  }
+
+  /** Returns up to {@code limit} roots, by name. */
+  public Contents roots(int limit) throws IOException {
+    List<Entry> roots = inBuckets(Ids.ROOTS, limit, root -> true);
+    roots.sort(Comparator.comparing(root -> String.valueOf(root.key())));
+    return new Contents(text(Ids.ROOTS), "roots", page(Ids.ROOTS, 0, 0).size(), show(roots));
+  }
+
+  public Optional<Entry> root(String name) throws IOException {
+    return show(inBuckets(Ids.ROOTS, 1, root -> name.equals(root.key()))).stream().findFirst();
+  }
+
+  /** Returns an object with up to {@code limit} entries, or nothing if there is no such object. */
+  public Optional<Contents> object(long id, int limit) throws IOException {
+    Stored stored = read(link, id, MAX_ENTRY_SLOTS * (limit + 1));
+    if (stored.type() == 0 && stored.length() == 0) {
+      return Optional.empty();
+    }
+    String type = Ids.isBucket(id) ? "a bucket" : types.name(stored.type());
+    List<Types.Field> fields = types.fields(stored.type());
+    List<Entry> entries = new ArrayList<>();
+    long size;
+    if (type.equals(CONCURRENT_MAP) || type.equals(CONCURRENT_SET)) {
+      size = page(id, 0, 0).size();
+      for (Entry entry : inBuckets(id, limit, any -> true)) {
+        entries.add(type.equals(CONCURRENT_MAP) ? entry : new Entry(entries.size(), entry.key()));
+      }
+    } else if (!fields.isEmpty()) {
+      size = fields.size();
+      for (int slot = 0; slot < Math.min(size, limit); slot++) {
+        Types.Field field = fields.get(slot);
+        Object value = stored.slot(slot); // A field that nobody has written has its default.
+        entries.add(
+            new Entry(field.name(), value != null ? value : Stored.primitive(field.type(), 0)));
+      }
+    } else {
+      Shape shape = SHAPES.getOrDefault(type, SEQUENCE);
+      size = Math.max(0, stored.length() - shape.headerSlots()) / shape.entrySlots();
+      for (int place = 0; place < Math.min(size, limit); place++) {
+        entries.add(entry(stored, type, shape, place));
+      }
+    }
+    return Optional.of(new Contents(text(id), type, size, show(entries)));
+  }
+
+  private static Entry entry(Stored stored, String type, Shape shape, int place) {
+    int slot = shape.headerSlots() + place * shape.entrySlots();
+    Object first = stored.slot(slot);
+    if (stored.packed() && type.endsWith("[]") && first instanceof Long bits) {
+      return new Entry(place, Stored.primitive(type.replace("[]", ""), bits));
+    }
+    return shape.keyed() ? new Entry(first, stored.slot(slot + 1)) : new Entry(place, first);
+  }
+
+  /**
+   * Returns the locks that an object stands for. An explicit lock or a queue keeps its own in a
+   * part, and then that comes first. The rest are its monitor, and the guards of both.
+   */
+  public List<Long> locksOf(long id) throws IOException {
+    List<Long> locks = new ArrayList<>();
+    if (read(link, id, 1).slot(0) instanceof Ref part && LOCK_PARTS.contains(typeOf(part.id()))) {
+      locks.addAll(List.of(part.id(), Ids.guard(part.id())));
+    }
+    locks.addAll(List.of(id, Ids.guard(id)));
+    return locks.stream().distinct().toList();
+  }
+
+  /** Says what a lock belongs to: mostly a class's name. */
+  public String owner(long lock) throws IOException {
+    if (Ids.isNamed(lock)) {
+      return "a named lock";
+    } else if (Ids.isGuard(lock)) {
+      return "the guard of " + typeOf(Ids.guarded(lock)) + " " + text(Ids.guarded(lock));
+    } else if (!Ids.isBucket(lock)) {
+      return typeOf(lock);
+    }
+    return read(link, lock, 1).slot(0) instanceof Ref map && Ids.isMortal(map.id())
+        ? "an entry of " + typeOf(map.id()) + " " + text(map.id())
+        : "a bucket";
+  }
+
+  private String typeOf(long id) throws IOException {
+    int type = link.ask(Request.type(id)).intValue();
+    return type == 0 ? "an object of no saved class" : types.name(type);
+  }
+
+  private record Page(long size, List<Long> buckets) {}
+
+  private Page page(long map, long afterBucket, int limit) throws IOException {
+    Reply.Buckets page = link.ask(Request.buckets(map, afterBucket, limit));
+    return new Page(page.size(), Arrays.stream(page.ids()).boxed().toList());
+  }
+
+  private List<Entry> inBuckets(long map, int limit, Predicate<Entry> wanted) throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    for (List<Long> buckets = page(map, 0, Limits.IDS_PER_MESSAGE).buckets();
+        !buckets.isEmpty();
+        buckets = page(map, buckets.get(buckets.size() - 1), Limits.IDS_PER_MESSAGE).buckets()) {
+      for (long id : buckets) {
+        Stored bucket = read(link, id, Integer.MAX_VALUE);
+        for (int slot = 0; slot < bucket.length(); slot += BUCKET_ENTRY_SLOTS) {
+          Entry entry = new Entry(bucket.slot(slot + 1), bucket.slot(slot + 2));
+          if (bucket.slot(slot) instanceof Ref owner && owner.id() == map && wanted.test(entry)) {
+            entries.add(entry);
+          }
+          if (entries.size() == limit) {
+            return entries;
+          }
+        }
+      }
+    }
+    return entries;
+  }
+
+  private static Stored read(OperatorLink link, long id, int maxSlots) throws IOException {
+    return link.ask(Request.object(id).map(saved -> Stored.read(saved, maxSlots)));
+  }
+
+  private List<Entry> show(List<Entry> stored) throws IOException {
+    List<Entry> shown = new ArrayList<>();
+    for (Entry entry : stored) {
+      shown.add(new Entry(showValue(entry.key()), showValue(entry.value())));
+    }
+    return shown;
+  }
+
+  private @Nullable Object showValue(@Nullable Object stored) throws IOException {
+    if (stored instanceof Ref ref) {
+      return new Reference(text(ref.id()), typeOf(ref.id()));
+    } else if (stored instanceof Composite composite) {
+      List<@Nullable Object> parts = new ArrayList<>();
+      for (Object part : composite.parts()) {
+        parts.add(showValue(part));
+      }
+      return new Value(types.name(composite.type()), parts);
+    } else if (stored instanceof Number number && !Double.isFinite(number.doubleValue())) {
+      return number.toString(); // JSON has no such numbers.
+    }
+    return stored;
+  }
+}
