@@ -321,6 +321,8 @@
               <configLocation>${maven.multiModuleProjectDirectory}/config/checkstyle.xml</configLocation>
               <propertyExpansion>config=${maven.multiModuleProjectDirectory}/config</propertyExpansion>
               <includeTestSourceDirectory>true</includeTestSourceDirectory>
+              <!-- The rules are for Java, and the parent's resource folder lies outside the checkout. -->
+              <includeResources>false</includeResources>
               <consoleOutput>true</consoleOutput>
             </configuration>
             <dependencies>
