@@ -1,0 +1,2 @@
+/** Data that earlier releases stored. */
+package io.oneheap.systemtests.upgrade;
