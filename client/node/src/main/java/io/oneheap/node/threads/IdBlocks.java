@@ -2,9 +2,9 @@ package io.oneheap.node.threads;
 
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
-import io.oneheap.protocol.Ref;
 import java.util.concurrent.locks.ReentrantLock;
 
 /**
@@ -13,11 +13,6 @@ import java.util.concurrent.locks.ReentrantLock;
  */
 final class IdBlocks {
   private static final long BLOCK = Ids.WELL_KNOWN_SERIALS;
-
-  /** The counter is the one entry of a map of its own. Serial numbers below a block are fixed. */
-  private static final Ref COUNTERS = new Ref(Ids.of(2, 0));
-
-  private static final long BUCKET = Ids.bucket(COUNTERS.id());
 
   private final ReentrantLock mutex = new ReentrantLock();
   private final Node node;
@@ -44,13 +39,14 @@ final class IdBlocks {
   /** Uses a strand of its own, so that the caller's drafts stay private. */
   private long reserve() {
     Strand strand = node.newStrand();
-    Handle bucket = node.handle(BUCKET);
+    Handle bucket = node.handle(Ids.SERIAL_COUNTER);
     node.acquire(strand, bucket, Mode.WRITE);
     try {
-      long first = node.read(strand, bucket).get(2) instanceof Long free ? free : BLOCK;
-      node.set(strand, bucket, 0, node.handle(COUNTERS.id()));
-      node.set(strand, bucket, 1, "serial");
-      node.set(strand, bucket, 2, first + BLOCK);
+      long first =
+          node.read(strand, bucket).get(BucketLayout.VALUE) instanceof Long free ? free : BLOCK;
+      node.set(strand, bucket, BucketLayout.OWNER, node.handle(Ids.COUNTERS));
+      node.set(strand, bucket, BucketLayout.KEY, "serial");
+      node.set(strand, bucket, BucketLayout.VALUE, first + BLOCK);
       return first;
     } finally {
       node.release(strand, bucket);

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
+import io.oneheap.protocol.TypeTableFormat;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.PrivateFields;
@@ -105,7 +106,7 @@ public final class Layout implements KindWithFields {
     if (type == 0) {
       Renames renames = Installation.get().renames();
       Set<String> taken = new HashSet<>();
-      List<TypeTable.Field> wanted = new ArrayList<>();
+      List<TypeTableFormat.Field> wanted = new ArrayList<>();
       for (Field field : fields) {
         Class<?> declarer = field.getDeclaringClass();
         Woven woven = declarer.getAnnotation(Woven.class);
@@ -113,7 +114,8 @@ public final class Layout implements KindWithFields {
         String name = requireNonNull(renames.ofMembers(declarer, siblings).get(field.getName()));
         String prefix = taken.add(name) ? "" : renames.ofType(declarer.getName()) + ".";
         wanted.add(
-            new TypeTable.Field(prefix + name, renames.ofType(field.getType().getTypeName())));
+            new TypeTableFormat.Field(
+                prefix + name, renames.ofType(field.getType().getTypeName())));
       }
       TypeTable.Registration known =
           JoinedHeap.get().types().register(renames.ofType(name()), wanted);

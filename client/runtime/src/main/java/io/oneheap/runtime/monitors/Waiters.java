@@ -1,5 +1,7 @@
 package io.oneheap.runtime.monitors;
 
+import static io.oneheap.protocol.BucketLayout.ENTRY_SLOTS;
+import static io.oneheap.protocol.BucketLayout.KEY;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
@@ -7,6 +9,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.Objects;
@@ -28,10 +31,8 @@ public final class Waiters {
   /** The key of a monitor's only condition. */
   public static final long MONITOR = 0;
 
-  private static final int GENERATION = 0;
-  private static final int KEY = 1;
-  private static final int COUNT = 2;
-  private static final int ENTRY_SLOTS = 3;
+  private static final int GENERATION = BucketLayout.OWNER;
+  private static final int COUNT = BucketLayout.VALUE;
   private static final int ABSENT = -1;
 
   private final Node node = Shared.node();

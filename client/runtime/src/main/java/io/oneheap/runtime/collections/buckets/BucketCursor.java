@@ -4,6 +4,7 @@ import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.maps.SharedMap;
@@ -77,12 +78,12 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
 
   @Override
   public K key() {
-    return read(BucketTable.KEY);
+    return read(BucketLayout.KEY);
   }
 
   @Override
   public V value() {
-    return read(BucketTable.VALUE);
+    return read(BucketLayout.VALUE);
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals")

@@ -1,8 +1,8 @@
 package io.oneheap.runtime.collections.buckets;
 
+import static io.oneheap.protocol.BucketLayout.KEY;
+import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
-import static io.oneheap.runtime.collections.buckets.BucketTable.KEY;
-import static io.oneheap.runtime.collections.buckets.BucketTable.VALUE;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.moments.Page;

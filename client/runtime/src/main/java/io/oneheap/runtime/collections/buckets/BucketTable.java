@@ -1,10 +1,16 @@
 package io.oneheap.runtime.collections.buckets;
 
+import static io.oneheap.protocol.BucketLayout.ENTRY_SLOTS;
+import static io.oneheap.protocol.BucketLayout.KEY;
+import static io.oneheap.protocol.BucketLayout.OWNER;
+import static io.oneheap.protocol.BucketLayout.VALUE;
+
 import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
@@ -29,9 +35,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BucketTable {
   static final int ABSENT = -1;
-  static final int KEY = 1;
-  static final int VALUE = 2;
-  static final int ENTRY_SLOTS = 3;
 
   private final Node node;
   private final Handle map;
@@ -96,8 +99,7 @@ public final class BucketTable {
   }
 
   long bucketId(long keyHash) {
-    long id = Ids.bucket(StableHash.combine(keyHash, map.id()));
-    return id == Ids.TYPE_TABLE ? id + 1 : id;
+    return BucketLayout.bucketOf(StableHash.combine(keyHash, map.id()));
   }
 
   /** Returns the first of this map's entries that {@code matches}, or {@link #ABSENT}. */
@@ -118,7 +120,7 @@ public final class BucketTable {
   }
 
   private boolean isOurs(Slots version, int entry) {
-    return version.get(entry) instanceof Ref owner && owner.id() == map.id();
+    return version.get(entry + OWNER) instanceof Ref owner && owner.id() == map.id();
   }
 
   /** Returns the buckets of one saved page, and those in its range that only the strand has. */
@@ -214,7 +216,7 @@ public final class BucketTable {
 
   void append(Strand strand, Handle bucket, @Nullable Object key, @Nullable Object value) {
     int entry = node.read(strand, bucket).length();
-    node.set(strand, bucket, entry, map);
+    node.set(strand, bucket, entry + OWNER, map);
     node.set(strand, bucket, entry + KEY, key);
     node.set(strand, bucket, entry + VALUE, value);
   }
