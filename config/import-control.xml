@@ -204,4 +204,52 @@
       <disallow pkg="io.oneheap.admin.console"/>
     </subpackage>
   </subpackage>
+  <!-- state < link < strand < cache < conflicts, locks, moments, garbage < commit, tasks
+       < sections < delegation < core < threads -->
+  <subpackage name="node">
+    <disallow pkg="io.oneheap.node"/>
+    <subpackage name="state">
+      <allow pkg="io\.oneheap\.node\.(state)" regex="true"/>
+    </subpackage>
+    <subpackage name="link">
+      <allow pkg="io\.oneheap\.node\.(state|link)" regex="true"/>
+    </subpackage>
+    <subpackage name="strand">
+      <allow pkg="io\.oneheap\.node\.(state|link|strand)" regex="true"/>
+    </subpackage>
+    <subpackage name="cache">
+      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache)" regex="true"/>
+    </subpackage>
+    <subpackage name="conflicts">
+      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|conflicts)" regex="true"/>
+    </subpackage>
+    <subpackage name="locks">
+      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|locks)" regex="true"/>
+    </subpackage>
+    <subpackage name="moments">
+      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|moments)" regex="true"/>
+    </subpackage>
+    <subpackage name="garbage">
+      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|garbage)" regex="true"/>
+    </subpackage>
+    <subpackage name="commit">
+      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|conflicts|commit)" regex="true"/>
+    </subpackage>
+    <subpackage name="tasks">
+      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|moments|tasks)" regex="true"/>
+    </subpackage>
+    <subpackage name="sections">
+      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|locks|moments|commit|tasks|sections)" regex="true"/>
+    </subpackage>
+    <subpackage name="delegation">
+      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|locks|commit|tasks|sections|delegation)" regex="true"/>
+    </subpackage>
+    <subpackage name="core">
+      <disallow pkg="io.oneheap.node.threads"/>
+      <allow pkg="io.oneheap.node"/>
+    </subpackage>
+    <subpackage name="threads">
+      <allow pkg="io.oneheap.node"/>
+    </subpackage>
+  </subpackage>
 </import-control>
