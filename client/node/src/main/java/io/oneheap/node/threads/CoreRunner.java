@@ -9,6 +9,7 @@ import io.oneheap.node.garbage.JvmCollector;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.Network;
 import io.oneheap.transport.SocketNetwork;
 import java.security.SecureRandom;
 import java.time.Duration;
@@ -45,6 +46,7 @@ final class CoreRunner {
   private final ReentrantLock mutex = new ReentrantLock();
   private final Breakdown breakdown = new Breakdown();
   private final SocketNetwork sockets;
+  private final Network network;
   private final NodeCore core;
 
   // Filled in order under the mutex, and emptied outside it.
@@ -61,7 +63,13 @@ final class CoreRunner {
   private boolean lateFlushScheduled;
 
   CoreRunner(NodeSettings settings) {
+    this(settings, null);
+  }
+
+  /** Dials with {@code inPlaceOfTcp}, unless that is null. */
+  CoreRunner(NodeSettings settings, @Nullable Network inPlaceOfTcp) {
     sockets = new SocketNetwork("oneheap-node", 1, settings.security());
+    network = inPlaceOfTcp != null ? inPlaceOfTcp : sockets;
     core =
         new NodeCore(
             settings,
@@ -389,7 +397,7 @@ final class CoreRunner {
 
     Socket(Address address, Listener listener) {
       real =
-          sockets.dial(
+          network.dial(
               address,
               new Listener() {
                 @Override

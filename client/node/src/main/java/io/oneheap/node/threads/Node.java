@@ -17,6 +17,7 @@ import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.net.Network;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -45,15 +46,23 @@ public final class Node implements AutoCloseable {
   private final ThreadLocal<Strand> strands =
       ThreadLocal.withInitial(() -> tasks().forStartedThread(newStrand()));
 
-  private Node(NodeSettings settings) {
-    runner = new CoreRunner(settings);
+  private Node(CoreRunner runner) {
+    this.runner = runner;
     core = runner.core();
     tasks = new Tasks(runner, this::strand);
   }
 
   /** Joins the heap, or throws {@link HeapSetupException} if no server serves it in time. */
   public static Node connect(NodeSettings settings) {
-    Node node = new Node(settings);
+    return join(new Node(new CoreRunner(settings)), settings);
+  }
+
+  /** Joins over another network than TCP, such as a test's. */
+  public static Node connect(NodeSettings settings, Network network) {
+    return join(new Node(new CoreRunner(settings, network)), settings);
+  }
+
+  private static Node join(Node node, NodeSettings settings) {
     node.runner.start();
     if (!node.runner.await(NodeCore::hasLease, settings.connectLimit())) {
       String servers = node.runner.call(node.core::describeServers);
