@@ -11,7 +11,7 @@ import java.util.concurrent.TimeUnit;
 /**
  * Tells the other servers that this one is alive while its core is in one long pass, as for a batch
  * of a million objects. They have the same batch to apply, so a new view would gain nothing. A
- * frozen process has no pulse, and nor has one whose pass seems never to end.
+ * frozen process sends none, and nor does one whose pass seems never to end.
  */
 final class BusyHeartbeat implements AutoCloseable {
   private static final long BEAT_MILLIS = 100;
@@ -19,7 +19,7 @@ final class BusyHeartbeat implements AutoCloseable {
 
   private final Set<Connection> peers = ConcurrentHashMap.newKeySet();
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(work -> new Thread(work, "oneheap-pulse"));
+      Executors.newSingleThreadScheduledExecutor(work -> new Thread(work, "oneheap-heartbeat"));
   private volatile boolean passEnded;
   private int beats;
 

@@ -26,7 +26,7 @@ final class CoreLoop implements Executor, AutoCloseable {
   private final PolledNetwork network;
   private final Security security;
   private final LinkFailures failures = new LinkFailures();
-  private final BusyHeartbeat pulse = new BusyHeartbeat();
+  private final BusyHeartbeat heartbeat = new BusyHeartbeat();
   private final Saturation saturation = new Saturation();
 
   /** Null except while it runs and is sound. */
@@ -75,7 +75,7 @@ final class CoreLoop implements Executor, AutoCloseable {
 
   @Override
   public void close() {
-    pulse.close();
+    heartbeat.close();
     network.close();
   }
 
@@ -108,7 +108,7 @@ final class CoreLoop implements Executor, AutoCloseable {
       tickAtNanos = nowNanos + ServerCore.TICK_NANOS;
     }
     driven.flush();
-    pulse.passEnded();
+    heartbeat.passEnded();
   }
 
   /** Delivers a connection's events, and notes whether it leads to another server. */
@@ -125,21 +125,21 @@ final class CoreLoop implements Executor, AutoCloseable {
     public void opened(Connection connection) {
       deliver(() -> listener.opened(connection));
       if (dialled) {
-        pulse.add(connection);
+        heartbeat.add(connection);
       }
     }
 
     @Override
     public void received(Connection connection, byte[] frame) {
       if (Arrays.equals(frame, PEER_GREETING)) {
-        pulse.add(connection);
+        heartbeat.add(connection);
       }
       deliver(() -> listener.received(connection, frame));
     }
 
     @Override
     public void closed(Connection connection) {
-      pulse.remove(connection);
+      heartbeat.remove(connection);
       Connection.Failure failed = connection.failure();
       if (failed != null) {
         failures.report(failed.host(), failed.cause());

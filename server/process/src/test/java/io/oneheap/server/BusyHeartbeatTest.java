@@ -15,9 +15,9 @@ class BusyHeartbeatTest implements Connection {
   @Test
   @Timeout(60)
   void aPeerKeepsHearingFromAServerWhosePassGoesOn() throws InterruptedException {
-    try (BusyHeartbeat pulse = new BusyHeartbeat()) {
-      pulse.add(this);
-      pulse.passEnded();
+    try (BusyHeartbeat heartbeat = new BusyHeartbeat()) {
+      heartbeat.add(this);
+      heartbeat.passEnded();
       assertThat(sent.take()).isEqualTo(Replica.busyFrame());
       assertThat(sent.take()).isEqualTo(Replica.busyFrame());
     }
