@@ -1,6 +1,7 @@
 package io.oneheap.stripe.copies;
 
 import io.oneheap.protocol.Body;
+import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Values;
@@ -17,8 +18,6 @@ public final class Neighbours {
 
   /** Bounds the work when most references lead to objects that are passed over. */
   private static final int MAX_REFERENCES = 4 * MAX_OBJECTS;
-
-  private static final int BUCKET_ENTRY_SLOTS = 3;
 
   /** Takes a chosen object. The version is good only until this returns. */
   interface Sink {
@@ -69,7 +68,7 @@ public final class Neighbours {
     }
     int length = Body.readLength(body);
     for (int slot = 0; slot < length && references.size() < MAX_REFERENCES; slot++) {
-      if (Ids.isBucket(id) && slot % BUCKET_ENTRY_SLOTS == 0) {
+      if (Ids.isBucket(id) && BucketLayout.isOwner(slot)) {
         Values.skip(body); // The map, which is no part of the entry.
       } else {
         Values.skip(body, this::noteReference);

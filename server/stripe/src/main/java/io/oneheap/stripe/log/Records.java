@@ -8,9 +8,15 @@ import org.jspecify.annotations.Nullable;
 
 /** The records in a stripe's log. Each begins with the format's version and its kind. */
 public final class Records {
-  private static final int VERSION = 2;
+  /**
+   * The data format. Raise it in any release that adds a kind or a field, here or in a snapshot.
+   */
+  private static final int VERSION = 3;
 
-  /** Version 2 only added to it: the grace, and the answers to delegated calls. */
+  /**
+   * Later formats only added to it. Format 2 added the grace and the answers to delegated calls,
+   * and format 3 the lease's length and the premises of batches.
+   */
   private static final int OLDEST_VERSION = 1;
 
   private static final int NO_OP = 0;

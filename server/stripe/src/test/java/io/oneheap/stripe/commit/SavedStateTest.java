@@ -107,7 +107,17 @@ class SavedStateTest {
 
   @Test
   void aRecordOfAnotherVersionStopsTheServer() {
-    assertThatThrownBy(() -> state.apply(new Input(new byte[] {3, 0}), null))
-        .hasMessageContaining("format version 3");
+    assertThatThrownBy(() -> state.apply(new Input(new byte[] {4, 0}), null))
+        .hasMessageContaining("format version 4");
+  }
+
+  @Test
+  void everyChunkOfASnapshotNamesFormat3SoThatAnOlderServerRefusesIt() {
+    var snapshot = state.snapshot();
+    List<Byte> formats = new ArrayList<>();
+    for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
+      formats.add(chunk[0]);
+    }
+    assertThat(formats).containsOnly((byte) 3);
   }
 }

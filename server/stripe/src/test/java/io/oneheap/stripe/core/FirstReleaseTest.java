@@ -7,10 +7,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Ids;
 import java.io.IOException;
-import java.nio.ByteBuffer;
-import java.nio.file.DirectoryStream;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -20,10 +16,10 @@ import org.junit.jupiter.api.Test;
 class FirstReleaseTest {
   private static final int MAP = (int) Ids.WELL_KNOWN_SERIALS;
 
-  private final TestStripe stripe = new TestStripe(stored());
-  private final TestNode live = returning();
-  private final TestNode leftBeforeTheSnapshot = returning();
-  private final TestNode leftAfterIt = returning();
+  private final TestStripe stripe = EarlierRelease.open("first-release");
+  private final TestNode live = EarlierRelease.returning(stripe);
+  private final TestNode leftBeforeTheSnapshot = EarlierRelease.returning(stripe);
+  private final TestNode leftAfterIt = EarlierRelease.returning(stripe);
 
   FirstReleaseTest() throws IOException {}
 
@@ -60,24 +56,5 @@ class FirstReleaseTest {
     TestNode reader = stripe.node();
     reader.fetch(bucket(1), 0);
     reader.hears("copy bucket1 [" + Edits.ref(MAP) + ", key, newer]");
-  }
-
-  private TestNode returning() {
-    TestNode node = stripe.stranger();
-    node.joined = true;
-    return node;
-  }
-
-  private static MemoryDirectory stored() throws IOException {
-    MemoryDirectory directory = new MemoryDirectory();
-    try (DirectoryStream<Path> files =
-        Files.newDirectoryStream(Path.of("src/test/resources/first-release"))) {
-      for (Path file : files) {
-        String name = file.getFileName().toString();
-        directory.create(name);
-        directory.write(name, 0, ByteBuffer.wrap(Files.readAllBytes(file)));
-      }
-    }
-    return directory;
   }
 }

@@ -1,10 +1,12 @@
 package io.oneheap.admin.inspect;
 
 import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Ref;
+import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.protocol.operator.Reply;
 import io.oneheap.protocol.operator.Request;
 import java.io.IOException;
@@ -24,8 +26,6 @@ import org.jspecify.annotations.Nullable;
 public final class Browser {
   /** The most entries that may be asked for at once. */
   public static final int MAX_ENTRIES = 10_000;
-
-  private static final int BUCKET_ENTRY_SLOTS = 3;
 
   /** An object, by its id as users write it, and its class. */
   public record Reference(String id, String type) {}
@@ -91,7 +91,7 @@ public final class Browser {
       return Optional.empty();
     }
     String type = Ids.isBucket(id) ? "a bucket" : types.name(stored.type());
-    List<Types.Field> fields = types.fields(stored.type());
+    List<Field> fields = types.fields(stored.type());
     List<Entry> entries = new ArrayList<>();
     long size;
     if (type.equals(CONCURRENT_MAP) || type.equals(CONCURRENT_SET)) {
@@ -102,7 +102,7 @@ public final class Browser {
     } else if (!fields.isEmpty()) {
       size = fields.size();
       for (int slot = 0; slot < Math.min(size, limit); slot++) {
-        Types.Field field = fields.get(slot);
+        Field field = fields.get(slot);
         Object value = stored.slot(slot); // A field that nobody has written has its default.
         entries.add(
             new Entry(field.name(), value != null ? value : Stored.primitive(field.type(), 0)));
@@ -148,7 +148,7 @@ public final class Browser {
     } else if (!Ids.isBucket(lock)) {
       return typeOf(lock);
     }
-    return read(link, lock, 1).slot(0) instanceof Ref map && Ids.isMortal(map.id())
+    return read(link, lock, 1).slot(BucketLayout.OWNER) instanceof Ref map && Ids.isMortal(map.id())
         ? "an entry of " + typeOf(map.id()) + " " + text(map.id())
         : "a bucket";
   }
@@ -172,9 +172,13 @@ public final class Browser {
         buckets = page(map, buckets.get(buckets.size() - 1), Limits.IDS_PER_MESSAGE).buckets()) {
       for (long id : buckets) {
         Stored bucket = read(link, id, Integer.MAX_VALUE);
-        for (int slot = 0; slot < bucket.length(); slot += BUCKET_ENTRY_SLOTS) {
-          Entry entry = new Entry(bucket.slot(slot + 1), bucket.slot(slot + 2));
-          if (bucket.slot(slot) instanceof Ref owner && owner.id() == map && wanted.test(entry)) {
+        for (int slot = 0; slot < bucket.length(); slot += BucketLayout.ENTRY_SLOTS) {
+          Entry entry =
+              new Entry(
+                  bucket.slot(slot + BucketLayout.KEY), bucket.slot(slot + BucketLayout.VALUE));
+          if (bucket.slot(slot + BucketLayout.OWNER) instanceof Ref owner
+              && owner.id() == map
+              && wanted.test(entry)) {
             entries.add(entry);
           }
           if (entries.size() == limit) {

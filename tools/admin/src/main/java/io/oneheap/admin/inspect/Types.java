@@ -1,24 +1,17 @@
 package io.oneheap.admin.inspect;
 
-import io.oneheap.protocol.Composite;
-import java.util.ArrayList;
+import io.oneheap.protocol.TypeTableFormat;
+import io.oneheap.protocol.TypeTableFormat.Field;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The heap's type table, as nodes write it: for each type an owner, a name and its fields. */
+/** A copy of the heap's {@linkplain TypeTableFormat type table}, for showing objects. */
 final class Types {
-  private static final int ENTRY_SLOTS = 3;
-  private static final int NAME = 1;
-  private static final int FIELDS = 2;
-
   private static final Map<String, String> PRIMITIVES =
       Map.of(
           "Z", "boolean", "B", "byte", "C", "char", "S", "short", "I", "int", "J", "long", "F",
           "float", "D", "double");
-
-  /** A field, with the name of its declared type. */
-  record Field(String name, String type) {}
 
   private final List<@Nullable Object> slots;
 
@@ -28,25 +21,18 @@ final class Types {
 
   /** Returns a type's name as Java source writes it. */
   String name(int type) {
-    return part(type, NAME) instanceof String name ? asInSource(name) : "type " + type;
+    return slot(TypeTableFormat.nameSlot(type)) instanceof String name
+        ? asInSource(name)
+        : "type " + type;
   }
 
   /** Returns a class's fields by slot, or none for an array or a collection. */
   List<Field> fields(int type) {
-    List<Field> fields = new ArrayList<>();
-    if (part(type, FIELDS) instanceof Composite list) {
-      for (int i = 0; i + 1 < list.parts().size(); i += 2) {
-        fields.add(
-            new Field(
-                String.valueOf(list.parts().get(i)), String.valueOf(list.parts().get(i + 1))));
-      }
-    }
-    return fields;
+    return TypeTableFormat.decode(slot(TypeTableFormat.fieldsSlot(type)));
   }
 
-  private @Nullable Object part(int type, int part) {
-    long slot = (type - 1L) * ENTRY_SLOTS + part;
-    return type > 0 && slot < slots.size() ? slots.get((int) slot) : null;
+  private @Nullable Object slot(int slot) {
+    return slot < slots.size() ? slots.get(slot) : null;
   }
 
   private static String asInSource(String name) {
