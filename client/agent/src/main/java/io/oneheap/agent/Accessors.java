@@ -12,6 +12,9 @@ import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.F_NEW;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.classfile.Outline;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.fields.FieldAccess;
 import io.oneheap.runtime.sharing.Maker;

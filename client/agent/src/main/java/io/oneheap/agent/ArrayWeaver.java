@@ -1,6 +1,6 @@
 package io.oneheap.agent;
 
-import static io.oneheap.agent.Code.OBJECT;
+import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ARETURN;
@@ -16,7 +16,10 @@ import static org.objectweb.asm.Opcodes.SASTORE;
 import static org.objectweb.asm.Type.INT_TYPE;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
-import io.oneheap.agent.Code.Temporary;
+import io.oneheap.agent.classfile.ArrayCallees;
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
+import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.runtime.arrays.ArrayAccess;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.sharing.ArrayMirror;

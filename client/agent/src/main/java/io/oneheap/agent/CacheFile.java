@@ -2,6 +2,7 @@ package io.oneheap.agent;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.oneheap.agent.classfile.Checksum;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;

@@ -1,6 +1,6 @@
 package io.oneheap.agent;
 
-import static io.oneheap.agent.Code.OBJECT;
+import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_BRIDGE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
@@ -10,6 +10,9 @@ import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.SALOAD;
 
+import io.oneheap.agent.classfile.Bracket;
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.spi.Woven;
 import java.util.Arrays;

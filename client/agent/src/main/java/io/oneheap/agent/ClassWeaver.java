@@ -3,6 +3,9 @@ package io.oneheap.agent;
 import static org.objectweb.asm.Opcodes.V1_7;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.classfile.Outline;
+import io.oneheap.agent.classfile.Reach;
 import java.util.HashMap;
 import java.util.Map;
 import org.objectweb.asm.ClassReader;

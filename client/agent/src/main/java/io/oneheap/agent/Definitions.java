@@ -9,6 +9,8 @@ import static org.objectweb.asm.Opcodes.F_NEW;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.SWAP;
 
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Reach;
 import io.oneheap.node.threads.StackRoom;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;

@@ -1,6 +1,6 @@
 package io.oneheap.agent;
 
-import static io.oneheap.agent.Code.OBJECT;
+import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
 import static org.objectweb.asm.Opcodes.ACC_BRIDGE;
 import static org.objectweb.asm.Opcodes.ACC_NATIVE;
@@ -11,6 +11,7 @@ import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.NOP;
 
 import io.oneheap.Delegated;
+import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.delegation.DelegatedMethod;
 import io.oneheap.runtime.delegation.Delegation;
 import java.util.ArrayList;

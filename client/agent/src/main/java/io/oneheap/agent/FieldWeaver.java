@@ -8,7 +8,10 @@ import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
-import io.oneheap.agent.Code.Temporary;
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
+import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.fields.ObjectCopies;
 import io.oneheap.runtime.jvm.Packages;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.oneheap.agent;
 
-import static io.oneheap.agent.Code.OBJECT;
+import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.IALOAD;
@@ -10,7 +10,8 @@ import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.SALOAD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
-import io.oneheap.agent.Code.Temporary;
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.runtime.sharing.Unwoven;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;

@@ -2,7 +2,8 @@ package io.oneheap.agent;
 
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 
-import io.oneheap.agent.Code.Temporary;
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.runtime.arrays.GuardedHandles;
 import java.lang.invoke.MethodHandle;
 import java.util.Objects;

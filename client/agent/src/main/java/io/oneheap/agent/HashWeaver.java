@@ -1,6 +1,6 @@
 package io.oneheap.agent;
 
-import static io.oneheap.agent.Code.OBJECT;
+import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ALOAD;
@@ -9,6 +9,9 @@ import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.fields.KeptHashes;
 import io.oneheap.runtime.jvm.OwnCode;
 import java.util.Collections;

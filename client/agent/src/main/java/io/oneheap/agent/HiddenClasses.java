@@ -3,6 +3,7 @@ package io.oneheap.agent;
 import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 
+import io.oneheap.agent.classfile.Reach;
 import java.util.function.Function;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;

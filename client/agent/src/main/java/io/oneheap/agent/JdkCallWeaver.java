@@ -5,6 +5,8 @@ import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 
+import io.oneheap.agent.classfile.Bracket;
+import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
 import java.util.List;

@@ -8,6 +8,8 @@ import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.SWAP;
 
+import io.oneheap.agent.classfile.ArrayCallees;
+import io.oneheap.agent.classfile.Code;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -75,15 +77,11 @@ final class KeeperWeaver {
         && (BYTE_READERS.contains(owner) || owner.equals(CHAR_READER));
   }
 
-  /** Tells whether a class's instances throw once their array is shared. */
-  static boolean refuses(String owner) {
-    return owner.startsWith("java/nio/") || owner.equals(PACKET);
-  }
-
   static void weave(ClassNode node) {
     for (MethodNode method : node.methods) {
       boolean mayWrite =
-          refuses(node.name) || (node.name.equals(LIST) && LIST_WRITERS.contains(method.name));
+          ArrayCallees.refusesOnceShared(node.name)
+              || (node.name.equals(LIST) && LIST_WRITERS.contains(method.name));
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
         if (instruction instanceof FieldInsnNode field
             && field.getOpcode() == GETFIELD

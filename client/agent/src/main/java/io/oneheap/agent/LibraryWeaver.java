@@ -3,6 +3,7 @@ package io.oneheap.agent;
 import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.V1_7;
 
+import io.oneheap.agent.classfile.Hierarchy;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Set;

@@ -13,6 +13,8 @@ import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 
+import io.oneheap.agent.classfile.ArrayCallees;
+import io.oneheap.agent.classfile.Hierarchy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;

@@ -1,6 +1,6 @@
 package io.oneheap.agent;
 
-import static io.oneheap.agent.Code.OBJECT;
+import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.ALOAD;
@@ -11,7 +11,8 @@ import static org.objectweb.asm.Opcodes.MONITORENTER;
 import static org.objectweb.asm.Opcodes.MONITOREXIT;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
-import io.oneheap.agent.Code.Temporary;
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.runtime.coordination.QueuedThreads;
 import io.oneheap.runtime.monitors.Monitors;
 import io.oneheap.runtime.monitors.Unwinding;

@@ -8,6 +8,9 @@ import static org.objectweb.asm.Opcodes.ASM9;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;

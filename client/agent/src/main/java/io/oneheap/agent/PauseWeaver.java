@@ -8,6 +8,10 @@ import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.classfile.Outline;
+import io.oneheap.agent.classfile.Reach;
 import io.oneheap.runtime.calls.CallMoments;
 import java.util.List;
 import java.util.Set;

@@ -1,13 +1,14 @@
 package io.oneheap.agent;
 
-import static io.oneheap.agent.Code.OBJECT;
+import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Type.INT_TYPE;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
-import io.oneheap.agent.Code.Temporary;
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.fields.Lookups;
 import io.oneheap.runtime.fields.ReflectiveAccess;

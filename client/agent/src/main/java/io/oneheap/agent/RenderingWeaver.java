@@ -1,5 +1,7 @@
 package io.oneheap.agent;
 
+import io.oneheap.agent.classfile.Bracket;
+import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.calls.CallMoments;
 import java.util.Map;
 import java.util.Set;

@@ -12,6 +12,7 @@ import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.SALOAD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
+import io.oneheap.agent.classfile.Code;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;

@@ -29,6 +29,7 @@ import static org.objectweb.asm.Opcodes.SASTORE;
 import static org.objectweb.asm.Opcodes.SIPUSH;
 import static org.objectweb.asm.Opcodes.TABLESWITCH;
 
+import io.oneheap.agent.classfile.ArrayCallees;
 import java.util.HashSet;
 import java.util.Set;
 import org.objectweb.asm.ClassReader;

@@ -6,7 +6,9 @@ import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.SWAP;
 
-import io.oneheap.agent.Code.Temporary;
+import io.oneheap.agent.classfile.Bracket;
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.runtime.calls.TaskHooks;
 import java.util.ArrayList;
 import java.util.List;

@@ -1,5 +1,6 @@
 package io.oneheap.agent;
 
+import io.oneheap.agent.classfile.Reach;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import java.lang.instrument.ClassFileTransformer;

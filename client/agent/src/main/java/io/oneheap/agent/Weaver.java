@@ -1,5 +1,9 @@
 package io.oneheap.agent;
 
+import io.oneheap.agent.classfile.Checksum;
+import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.classfile.Outline;
+import io.oneheap.agent.classfile.Reach;
 import io.oneheap.runtime.jvm.Packages;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,5 +1,7 @@
 package io.oneheap.agent;
 
+import io.oneheap.agent.classfile.Checksum;
+import io.oneheap.agent.classfile.Hierarchy;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;

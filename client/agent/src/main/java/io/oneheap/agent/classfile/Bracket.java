@@ -1,4 +1,4 @@
-package io.oneheap.agent;
+package io.oneheap.agent.classfile;
 
 import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
 import static org.objectweb.asm.Opcodes.ATHROW;
@@ -9,7 +9,7 @@ import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.RETURN;
 
-import io.oneheap.agent.Code.Temporary;
+import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.runtime.calls.CallMoments;
 import java.util.List;
 import java.util.Set;
@@ -35,20 +35,20 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
  *
  * <p>The handler makes no call, so it cannot overflow the stack. See {@link CallMoments}.
  */
-final class Bracket {
-  static final Type CELL = Type.getType(boolean[].class);
+public final class Bracket {
+  public static final Type CELL = Type.getType(boolean[].class);
 
   private Bracket() {}
 
   /** Returns the methods of these names that have code. */
-  static List<MethodNode> methodsOf(ClassNode node, Set<String> names) {
+  public static List<MethodNode> methodsOf(ClassNode node, Set<String> names) {
     return node.methods.stream()
         .filter(method -> names.contains(method.name) && (method.access & ACC_ABSTRACT) == 0)
         .toList();
   }
 
   /** Takes code that pushes the cell. */
-  static void weave(MethodNode method, InsnList enter) {
+  public static void weave(MethodNode method, InsnList enter) {
     weave(
         method,
         CELL,
@@ -59,12 +59,12 @@ final class Bracket {
   }
 
   /** The JDK cannot see the runtime, so it also leaves by itself. Its frames are computed later. */
-  static void weaveInJdk(MethodNode method, InsnList enter) {
+  public static void weaveInJdk(MethodNode method, InsnList enter) {
     weave(method, CELL, enter, Bracket::clear, Bracket::clear);
   }
 
   /** Keeps what {@code enter} pushes, for the code that runs on a return or on a throw. */
-  static void weave(
+  public static void weave(
       MethodNode method,
       Type kept,
       InsnList enter,

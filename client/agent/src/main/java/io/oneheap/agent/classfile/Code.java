@@ -1,4 +1,4 @@
-package io.oneheap.agent;
+package io.oneheap.agent.classfile;
 
 import static org.objectweb.asm.Opcodes.ILOAD;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
@@ -19,24 +19,24 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** Small pieces of bytecode that the passes have in common. */
-final class Code {
-  static final Type OBJECT = Type.getType(Object.class);
+public final class Code {
+  public static final Type OBJECT = Type.getType(Object.class);
 
   private Code() {}
 
-  static MethodInsnNode hook(Class<?> owner, String name, Type result, Type... parameters) {
+  public static MethodInsnNode hook(Class<?> owner, String name, Type result, Type... parameters) {
     String descriptor = Type.getMethodDescriptor(result, parameters);
     return new MethodInsnNode(INVOKESTATIC, Type.getInternalName(owner), name, descriptor, false);
   }
 
   /** Has a call go to the hook of the same name, whose first parameter is the receiver. */
-  static void replaceWithHook(MethodInsnNode call, Class<?> hooks) {
+  public static void replaceWithHook(MethodInsnNode call, Class<?> hooks) {
     call.setOpcode(INVOKESTATIC);
     call.desc = "(L" + call.owner + ";" + call.desc.substring(1);
     call.owner = Type.getInternalName(hooks);
   }
 
-  static InsnList listOf(AbstractInsnNode... instructions) {
+  public static InsnList listOf(AbstractInsnNode... instructions) {
     InsnList list = new InsnList();
     for (AbstractInsnNode instruction : instructions) {
       list.add(instruction);
@@ -44,22 +44,22 @@ final class Code {
     return list;
   }
 
-  static boolean isReference(Type type) {
+  public static boolean isReference(Type type) {
     return type.getSort() >= Type.ARRAY;
   }
 
-  static Type erased(Type type) {
+  public static Type erased(Type type) {
     return isReference(type) ? OBJECT : type;
   }
 
   /** Returns how the name of a hook for this type ends: {@code Int}, {@code Object} and so on. */
-  static String suffix(Type type) {
+  public static String suffix(Type type) {
     String name = isReference(type) ? "object" : type.getClassName();
     return name.substring(0, 1).toUpperCase(Locale.ROOT) + name.substring(1);
   }
 
   /** Returns a type as a stack map frame spells it. */
-  static Object inFrame(Type type) {
+  public static Object inFrame(Type type) {
     return switch (type.getSort()) {
       case Type.ARRAY, Type.OBJECT -> type.getInternalName();
       case Type.LONG -> Opcodes.LONG;
@@ -70,7 +70,7 @@ final class Code {
   }
 
   /** Returns the first instruction from here on, skipping labels, frames and line numbers. */
-  static @Nullable AbstractInsnNode firstReal(@Nullable AbstractInsnNode from) {
+  public static @Nullable AbstractInsnNode firstReal(@Nullable AbstractInsnNode from) {
     while (from != null && from.getOpcode() < 0) {
       from = from.getNext();
     }
@@ -78,16 +78,16 @@ final class Code {
   }
 
   /** A local variable that a pass has added. */
-  record Temporary(Type type, int index) {
+  public record Temporary(Type type, int index) {
     /** Returns a variable that no frame knows, so it must not live across a jump target. */
-    static Temporary in(MethodNode method, Type type) {
+    public static Temporary in(MethodNode method, Type type) {
       Temporary temporary = new Temporary(type, method.maxLocals);
       method.maxLocals += type.getSize();
       return temporary;
     }
 
     /** Returns a variable for any object that every frame knows, and so may live anywhere. */
-    static Temporary everywhereIn(MethodNode method) {
+    public static Temporary everywhereIn(MethodNode method) {
       Temporary variable = inEveryFrame(method, OBJECT);
       method.instructions.insert(listOf(new InsnNode(Opcodes.ACONST_NULL), variable.store()));
       return variable;
@@ -117,11 +117,11 @@ final class Code {
       frame.local = locals;
     }
 
-    VarInsnNode load() {
+    public VarInsnNode load() {
       return new VarInsnNode(type.getOpcode(ILOAD), index);
     }
 
-    VarInsnNode store() {
+    public VarInsnNode store() {
       return new VarInsnNode(type.getOpcode(ISTORE), index);
     }
   }

@@ -1,4 +1,4 @@
-package io.oneheap.agent;
+package io.oneheap.agent.classfile;
 
 import io.oneheap.runtime.jvm.Packages;
 import java.io.IOException;
@@ -16,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Answers questions about the classes that one loader sees, without loading any. */
-final class Hierarchy {
+public final class Hierarchy {
   private final Packages packages;
   private final Set<String> early;
   private final ClassLoader loader;
@@ -34,7 +34,7 @@ final class Hierarchy {
   private Set<String> ownNatives = Set.of();
 
   /** For a library it reads far fewer class files, which would slow an application's start. */
-  Hierarchy(
+  public Hierarchy(
       Packages packages,
       Set<String> early,
       ClassLoader loader,
@@ -53,7 +53,7 @@ final class Hierarchy {
    * Prefers the loader's class file to the bytes at hand, which another agent may have changed: a
    * class and all that use it must agree on its fields. A generated class has only the bytes.
    */
-  Outline outlineOfLoading(String name, byte[] classFile) {
+  public Outline outlineOfLoading(String name, byte[] classFile) {
     if (keepsMembers) {
       own = Outline.of(classFile, Reach.CODE);
       return own;
@@ -64,14 +64,14 @@ final class Hierarchy {
   }
 
   /** Spares the loader a search for the library class that it is loading. */
-  void noteLibrary(String name, byte[] classFile, Set<String> natives) {
+  public void noteLibrary(String name, byte[] classFile, Set<String> natives) {
     libraryName = name;
     libraryFile = classFile;
     ownNatives = natives;
   }
 
   /** Returns a class and its superclasses, nearest first, as far as they can be found. */
-  List<Outline> lineage(@Nullable String name) {
+  public List<Outline> lineage(@Nullable String name) {
     List<Outline> lineage = new ArrayList<>();
     while (name != null) {
       Optional<Outline> outline = outline(name);
@@ -82,7 +82,7 @@ final class Hierarchy {
   }
 
   /** Finds the first match among a class and its superclasses, then among their interfaces. */
-  Optional<Outline> findSupertype(String name, Predicate<Outline> matches) {
+  public Optional<Outline> findSupertype(String name, Predicate<Outline> matches) {
     Optional<Outline> own = outline(name).filter(matches);
     if (own.isPresent()) {
       return own; // The usual case, which needs no more class files.
@@ -110,13 +110,13 @@ final class Hierarchy {
   }
 
   /** Tells whether a class is a collection of any library, or a map's entry. */
-  boolean isContainer(Outline outline) {
+  public boolean isContainer(Outline outline) {
     return hasSupertype(
         outline, each -> each.isCollectionInterface() || each.name().equals("java/util/Map$Entry"));
   }
 
   /** Returns the class that declares a called method, unless that class's code is woven. */
-  Optional<String> unwovenDeclarer(MethodInsnNode call) {
+  public Optional<String> unwovenDeclarer(MethodInsnNode call) {
     if (Reach.isNeverWoven(call.owner) || call.owner.startsWith("[")) {
       return Optional.of(call.owner);
     } else if (call.name.equals("<init>")
@@ -133,7 +133,7 @@ final class Hierarchy {
   }
 
   /** Tells whether a call goes to native code that is not the JDK's. */
-  boolean callsNative(MethodInsnNode call) {
+  public boolean callsNative(MethodInsnNode call) {
     if (call.owner.equals(libraryName)) {
       return ownNatives.contains(call.name + call.desc);
     } else if (call.itf
@@ -159,26 +159,26 @@ final class Hierarchy {
   }
 
   /** Tells whether the class at hand must keep its fields, methods and their modifiers. */
-  boolean keepsMembers() {
+  public boolean keepsMembers() {
     return keepsMembers;
   }
 
   /** Returns the checksums of the class files that a library's weaving has depended on. */
-  Map<String, Long> consulted() {
+  public Map<String, Long> consulted() {
     return Map.copyOf(consulted);
   }
 
   /** Returns 0 for a class that cannot be found. */
-  long checksumOf(String name) {
+  public long checksumOf(String name) {
     return outline(name).map(Outline::checksum).orElse(0L);
   }
 
-  boolean isForLibrary() {
+  public boolean isForLibrary() {
     return forLibrary;
   }
 
   /** Tells whether a class is in the named packages. */
-  boolean isNamed(String name) {
+  public boolean isNamed(String name) {
     return packages.contain(name);
   }
 

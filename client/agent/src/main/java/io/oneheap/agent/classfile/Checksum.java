@@ -1,17 +1,17 @@
-package io.oneheap.agent;
+package io.oneheap.agent.classfile;
 
 import java.util.zip.CRC32;
 import java.util.zip.CRC32C;
 
 /** Tells one class file from another. A digest would be slow in a JVM that has just started. */
-final class Checksum {
+public final class Checksum {
   private Checksum() {}
 
-  static long of(byte[] bytes) {
+  public static long of(byte[] bytes) {
     return of(bytes, bytes.length);
   }
 
-  static long of(byte[] bytes, int length) {
+  public static long of(byte[] bytes, int length) {
     CRC32 high = new CRC32();
     CRC32C low = new CRC32C();
     high.update(bytes, 0, length);

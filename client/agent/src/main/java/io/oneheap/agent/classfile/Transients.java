@@ -1,4 +1,4 @@
-package io.oneheap.agent;
+package io.oneheap.agent.classfile;
 
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;

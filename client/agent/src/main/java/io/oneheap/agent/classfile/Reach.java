@@ -1,4 +1,4 @@
-package io.oneheap.agent;
+package io.oneheap.agent.classfile;
 
 import io.oneheap.runtime.jvm.Packages;
 import java.nio.charset.StandardCharsets;
@@ -6,7 +6,7 @@ import java.util.HashSet;
 import java.util.Set;
 
 /** How much of a class is woven. Each level includes those before it. */
-enum Reach {
+public enum Reach {
   /** The JDK, and OneHeap itself. */
   NOTHING,
   /** Any other class may be handed shared objects. Its arrays, monitors and reflection change. */
@@ -24,7 +24,7 @@ enum Reach {
 
   private static final Set<String> JDK_PACKAGES = jdkPackages();
 
-  static Reach of(Packages packages, String name, byte[] classFile) {
+  public static Reach of(Packages packages, String name, byte[] classFile) {
     if (isNeverWoven(name)) {
       return NOTHING;
     }
@@ -44,16 +44,16 @@ enum Reach {
     return name.startsWith("kotlin/collections/") && name.contains("Kt_");
   }
 
-  static boolean isNeverWoven(String name) {
+  public static boolean isNeverWoven(String name) {
     return Packages.isReserved(name)
         || JDK_PACKAGES.contains(name.substring(0, Math.max(0, name.lastIndexOf('/'))));
   }
 
-  Reach atMost(Reach limit) {
+  public Reach atMost(Reach limit) {
     return includes(limit) ? limit : this;
   }
 
-  boolean includes(Reach other) {
+  public boolean includes(Reach other) {
     return compareTo(other) >= 0;
   }
 

@@ -1,4 +1,4 @@
-package io.oneheap.agent;
+package io.oneheap.agent.classfile;
 
 import static org.objectweb.asm.Opcodes.ACC_ENUM;
 import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
@@ -21,7 +21,7 @@ import org.objectweb.asm.tree.FieldNode;
  * @param methods access flags, by name and descriptor
  * @param sharedTransients see {@link Transients}
  */
-record Outline(
+public record Outline(
     String name,
     @Nullable String superName,
     List<String> interfaces,
@@ -32,7 +32,7 @@ record Outline(
     long checksum,
     Set<String> sharedTransients) {
 
-  static Outline of(byte[] classFile, Reach reach) {
+  public static Outline of(byte[] classFile, Reach reach) {
     ClassNode node = new ClassNode();
     new ClassReader(classFile).accept(node, ClassReader.SKIP_CODE | ClassReader.SKIP_DEBUG);
     return new Outline(
@@ -61,12 +61,12 @@ record Outline(
         && methods.keySet().stream().anyMatch(method -> method.startsWith("contains"));
   }
 
-  boolean isInterface() {
+  public boolean isInterface() {
     return (access & ACC_INTERFACE) != 0;
   }
 
   /** Tells whether instances can be shared. An enum constant is a value, and needs no handle. */
-  boolean shareable() {
+  public boolean shareable() {
     return reach == Reach.INSTANCES && (access & (ACC_INTERFACE | ACC_ENUM)) == 0;
   }
 
@@ -75,17 +75,17 @@ record Outline(
   }
 
   /** Returns the fields that live in slots once an instance is shared. */
-  List<FieldNode> sharedFields() {
+  public List<FieldNode> sharedFields() {
     return fields.stream().filter(this::isShared).toList();
   }
 
-  boolean isShared(FieldNode field) {
+  public boolean isShared(FieldNode field) {
     return shareable()
         && ((field.access & (ACC_STATIC | ACC_TRANSIENT)) == 0
             || sharedTransients.contains(field.name));
   }
 
-  @Nullable FieldNode field(String fieldName, String descriptor) {
+  public @Nullable FieldNode field(String fieldName, String descriptor) {
     for (FieldNode field : fields) {
       if (field.name.equals(fieldName) && field.desc.equals(descriptor)) {
         return field;

@@ -1,4 +1,4 @@
-package io.oneheap.agent;
+package io.oneheap.agent.classfile;
 
 import java.util.List;
 import java.util.Set;
@@ -9,7 +9,7 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * lent a copy of a shared array: one that keeps it, like {@code ByteBuffer.wrap}, would go on to
  * read and write the copy.
  */
-final class ArrayCallees {
+public final class ArrayCallees {
   private static final String VAR_HANDLE = "java/lang/invoke/VarHandle";
   private static final String UNSAFE = "sun/misc/Unsafe";
   private static final Set<String> CLASSES =
@@ -68,14 +68,14 @@ final class ArrayCallees {
   private ArrayCallees() {}
 
   /** Tells whether a callee might read the elements of an array that it takes as an object. */
-  static boolean mayLookInside(String owner, String method) {
+  public static boolean mayLookInside(String owner, String method) {
     return !owner.startsWith("java/")
         || owner.startsWith("java/io/")
         || method.equals("deepEquals");
   }
 
   /** Tells whether a JDK method is made for arrays, though its parameter is an {@code Object}. */
-  static boolean takesArrayAsObject(String owner, String method, String descriptor) {
+  public static boolean takesArrayAsObject(String owner, String method, String descriptor) {
     return switch (method) {
       case "arraycopy", "deepEquals", "writeObject", "writeUnshared" -> owner.startsWith("java/");
       default -> owner.equals(UNSAFE) || indexesObject(owner, descriptor);
@@ -86,7 +86,7 @@ final class ArrayCallees {
    * Tells, without reading the owner's class file, whether a call could take an array to code that
    * is not woven: the JDK's, a native method, or what a stream or collection inherits from the JDK.
    */
-  static boolean mayBeUnwoven(String owner, String method, String descriptor) {
+  public static boolean mayBeUnwoven(String owner, String method, String descriptor) {
     if (!takesArray(descriptor)) {
       return false;
     } else if (method.equals("<init>")) {
@@ -100,40 +100,43 @@ final class ArrayCallees {
     return method.equals("toArray") || Reach.isNeverWoven(owner);
   }
 
-  static boolean takesArray(String descriptor) {
+  public static boolean takesArray(String descriptor) {
     return descriptor.lastIndexOf('[', descriptor.lastIndexOf(')')) >= 0;
   }
 
   /** Tells whether a call's first argument, if it is an array, is where a VarHandle will work. */
-  static boolean indexesObject(String owner, String descriptor) {
+  public static boolean indexesObject(String owner, String descriptor) {
     return owner.equals(VAR_HANDLE) && descriptor.startsWith("(Ljava/lang/Object;I");
   }
 
   /** Tells whether a method may write to an array that it takes as an object. */
-  static boolean mayWriteInside(String owner, String method) {
+  public static boolean mayWriteInside(String owner, String method) {
     return owner.equals(UNSAFE) && !method.startsWith("get");
   }
 
-  /**
-   * Tells whether a JDK method may keep an array in an object that no {@link KeeperWeaver} guards.
-   */
-  static boolean mayKeepUnguarded(MethodInsnNode call, String declarer) {
+  /** Tells whether a class's instances throw once their array is shared. */
+  public static boolean refusesOnceShared(String owner) {
+    return owner.startsWith("java/nio/") || owner.equals("java/net/DatagramPacket");
+  }
+
+  /** Tells whether a JDK method may keep an array in an object that has no guard for that. */
+  public static boolean mayKeepUnguarded(MethodInsnNode call, String declarer) {
     if (declarer.startsWith("java/awt/") || declarer.contains("/foreign/")) {
       return true;
     }
     boolean stores = call.name.equals("<init>") || (call.name.startsWith("set") && !call.itf);
     return stores
         && declarer.startsWith("java")
-        && !KeeperWeaver.refuses(declarer)
+        && !refusesOnceShared(declarer)
         && COPYING_PACKAGES.stream().noneMatch(declarer::startsWith);
   }
 
   /** Tells whether a JDK method returns an array that its object goes on using, unguarded. */
-  static boolean returnsKeptArray(String owner, String method) {
+  public static boolean returnsKeptArray(String owner, String method) {
     return owner.startsWith("java/awt/image/DataBuffer") && method.equals("getData");
   }
 
-  static boolean letsGo(String owner, String method) {
+  public static boolean letsGo(String owner, String method) {
     return CLASSES.contains(owner) || (owner.startsWith("java/") && METHODS.contains(method));
   }
 }
