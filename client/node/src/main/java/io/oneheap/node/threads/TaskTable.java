@@ -5,6 +5,7 @@ import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BinaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -13,19 +14,38 @@ final class TaskTable<V> {
   private final Map<Key, V> entries = new ConcurrentHashMap<>();
   private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
 
+  /** Never below the number of entries. The map's own count can be, while others change it. */
+  private final AtomicInteger count = new AtomicInteger();
+
   void merge(Object task, V value, BinaryOperator<V> merger) {
     for (Reference<?> gone; (gone = collected.poll()) != null; ) {
-      entries.remove(gone);
+      removeKey(gone);
     }
-    entries.merge(new Key(task, collected), value, merger);
+    entries.compute(
+        new Key(task, collected),
+        (key, earlier) -> {
+          if (earlier != null) {
+            return merger.apply(earlier, value);
+          }
+          count.incrementAndGet();
+          return value;
+        });
   }
 
   @Nullable V get(Object task) {
-    return entries.isEmpty() ? null : entries.get(new Key(task, null));
+    return count.get() == 0 ? null : entries.get(new Key(task, null));
   }
 
   @Nullable V remove(Object task) {
-    return get(task) == null ? null : entries.remove(new Key(task, null));
+    return get(task) == null ? null : removeKey(new Key(task, null));
+  }
+
+  private @Nullable V removeKey(Reference<?> key) {
+    V removed = entries.remove(key);
+    if (removed != null) {
+      count.decrementAndGet();
+    }
+    return removed;
   }
 
   private static final class Key extends WeakReference<Object> {
