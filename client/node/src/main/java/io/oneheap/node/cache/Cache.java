@@ -102,7 +102,7 @@ public final class Cache {
 
   /** Recounts a cached handle whose copy has changed. */
   void reweigh(Handle handle) {
-    Slots copy = handle.copy;
+    Slots copy = handle.shape();
     WireLeaf leaf = copy == null || handle.uses < REGULAR_USES ? null : copy.wireLeaf();
     if (leaf != null) {
       leaf.settle();
@@ -198,7 +198,8 @@ public final class Cache {
   private static void watch(Handle handle) {
     handle.watched = true;
     handle.close();
-    WireLeaf leaf = handle.copy == null ? null : handle.copy.wireLeaf();
+    Slots copy = handle.shape();
+    WireLeaf leaf = copy == null ? null : copy.wireLeaf();
     if (leaf != null) {
       leaf.shrink();
     }

@@ -3,9 +3,11 @@ package io.oneheap.node.cache;
 import io.oneheap.node.link.Lease;
 import io.oneheap.node.link.StripeLink;
 import io.oneheap.node.link.Timeline;
+import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Overlays;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
@@ -14,11 +16,14 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Patches;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.ToStripe;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
@@ -46,6 +51,9 @@ public final class Copies {
 
   /** The strands that wait for each object to change. */
   private final Map<Handle, List<Strand>> watchers = new LinkedHashMap<>();
+
+  /** By id. Storing them in their handles, which are old, would lengthen young collections. */
+  private final Long2ObjectMap<Overlays> overlays = new Long2ObjectOpenHashMap<>();
 
   private long faults;
 
@@ -89,7 +97,7 @@ public final class Copies {
     if (!fetches.containsKey(handle)) {
       faults++;
       fetch(Wants.around(handle));
-      if (handle.copy != null) {
+      if (handle.hasCopy()) {
         subscriptions.fetchedAgain(handle.id());
       }
     }
@@ -138,7 +146,7 @@ public final class Copies {
   public void fetch(List<Handle> handles) {
     List<Want> wants = new ArrayList<>();
     for (Handle handle : handles) {
-      if (handle.goodCopy() == null && fetches.putIfAbsent(handle, new ArrayList<>()) == null) {
+      if (!handle.hasGoodCopy() && fetches.putIfAbsent(handle, new ArrayList<>()) == null) {
         cache.admit(handle);
         handle.pins++;
         wants.add(Wants.of(handle));
@@ -157,7 +165,7 @@ public final class Copies {
     Handle handle = cache.handle(id);
     handle.type = slots == Slots.COLLECTED ? handle.type : type; // Its instance still needs that.
     handle.creation = Creation.SAVED;
-    if (handle.copy == null) {
+    if (!handle.hasCopy()) {
       cache.use(handle); // Somebody is about to read it, and need not take the slow path to say so.
     }
     replace(handle, slots, stamp);
@@ -166,7 +174,7 @@ public final class Copies {
 
   public void onUnchanged(long id, long stamp) {
     Handle handle = cache.peek(id);
-    if (handle != null && handle.copy != null && handle.stamp == stamp) {
+    if (handle != null && handle.hasCopy() && handle.stamp == stamp) {
       follow(handle);
     } else {
       decline(id, handle);
@@ -176,13 +184,13 @@ public final class Copies {
   /** Returns the stamp that the copy has reached, or 0 if the patch was of no use. */
   public long onPatch(long id, long fromStamp, Input changes) {
     Handle handle = cache.peek(id);
-    if (handle == null || handle.copy == null || handle.stamp < fromStamp) {
+    if (handle == null || !handle.hasCopy() || handle.stamp < fromStamp) {
       decline(id, handle);
       return 0;
     }
     // This node's own batches may have moved the copy on since it asked.
     long reached = Patches.skipThrough(changes, fromStamp, handle.stamp);
-    Patcher patcher = new Patcher(handle.copy, cache.handles);
+    Patcher patcher = new Patcher(Objects.requireNonNull(handle.copy()), cache.handles);
     long stamp = reached + Patches.read(changes, patcher);
     replace(handle, patcher.result(), stamp);
     follow(handle);
@@ -239,7 +247,7 @@ public final class Copies {
       }
       handle.creation = Creation.SAVED;
       handle.followed = followed;
-      replace(handle, followed ? handle.copy : null, stamp);
+      replace(handle, followed ? handle.copy() : null, stamp);
     }
   }
 
@@ -252,14 +260,15 @@ public final class Copies {
     for (Strand strand : dependents) {
       strand.inherited.edited(handle, edit, timeline.through());
     }
-    if (handle.followed && handle.copy != null) {
-      replace(handle, edit.over(handle.copy), stamp);
+    Slots copy = handle.followed ? handle.copy() : null;
+    if (copy != null) {
+      replace(handle, edit.over(copy), stamp);
     }
   }
 
   /** Opens or closes the lock-free path. Call it after any change to what a thread would read. */
   public void refresh(Handle handle) {
-    boolean same = handle.drafts == 0 && handle.copy != Slots.COLLECTED && handle.overlays == null;
+    boolean same = handle.drafts == 0 && handle.shape() != Slots.COLLECTED && !handle.hasOverlays;
     Slots clean = same && !handle.watched && !lease.isSuspended() ? handle.goodCopy() : null;
     if (clean == null) {
       handle.close();
@@ -275,7 +284,7 @@ public final class Copies {
       dropped.add(handle.id());
     }
     if (handle.creation == Creation.SAVED) {
-      handle.copy = null;
+      handle.copy(null);
     }
   }
 
@@ -294,7 +303,7 @@ public final class Copies {
   }
 
   private void replace(Handle handle, @Nullable Slots copy, long stamp) {
-    handle.copy = copy;
+    handle.copy(copy);
     handle.stamp = stamp;
     handle.since = stamp == 0 ? timeline.through() : stamp;
     handle.goodThrough = 0;
@@ -323,9 +332,32 @@ public final class Copies {
     }
   }
 
-  public static Slots withOverlays(Strand strand, Handle handle, Slots copy) {
-    return handle.overlays == null || copy == Slots.COLLECTED
+  public Slots withOverlays(Strand strand, Handle handle, Slots copy) {
+    return !handle.hasOverlays || copy == Slots.COLLECTED
         ? copy
-        : handle.overlays.over(copy, strand.dependencies);
+        : overlays(handle).over(copy, strand.dependencies);
+  }
+
+  /** Returns the unacknowledged edits of an object that {@link Handle#hasOverlays}. */
+  public Overlays overlays(Handle handle) {
+    return overlays.get(handle.id());
+  }
+
+  public void addOverlay(Handle handle, Batch batch, Edit edit) {
+    if (!handle.hasOverlays) {
+      handle.hasOverlays = true;
+      overlays.put(handle.id(), new Overlays());
+    }
+    overlays(handle).add(batch, edit);
+  }
+
+  public Edit removeOldestOverlay(Handle handle) {
+    Overlays chain = overlays(handle);
+    Edit edit = chain.removeOldest();
+    if (chain.isEmpty()) {
+      handle.hasOverlays = false;
+      overlays.remove(handle.id());
+    }
+    return edit;
   }
 }

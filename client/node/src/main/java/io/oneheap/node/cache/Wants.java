@@ -29,7 +29,7 @@ public final class Wants {
 
   public static boolean anyOutdated(List<Handle> handles) {
     for (Handle handle : handles) {
-      if (handle.copy != null && !handle.followed) {
+      if (handle.hasCopy() && !handle.followed) {
         return true;
       }
     }
@@ -43,7 +43,7 @@ public final class Wants {
   }
 
   static Want of(Handle handle) {
-    return new Want(handle.id(), handle.copy == null ? Want.NO_COPY : handle.stamp);
+    return new Want(handle.id(), handle.hasCopy() ? handle.stamp : Want.NO_COPY);
   }
 
   /** Returns {@code start} and then the nearest objects that have copies, good or not. */
@@ -51,9 +51,9 @@ public final class Wants {
     List<Handle> found = new ArrayList<>();
     found.add(start);
     for (int i = 0; i < found.size(); i++) {
-      Slots slots = found.get(i).copy;
+      Slots slots = found.get(i).shape();
       for (Handle neighbour : slots == null ? List.<Handle>of() : slots.references()) {
-        if (found.size() < MAX_NEIGHBOURS && neighbour.copy != null && !found.contains(neighbour)) {
+        if (found.size() < MAX_NEIGHBOURS && neighbour.hasCopy() && !found.contains(neighbour)) {
           found.add(neighbour);
         }
       }

@@ -61,7 +61,7 @@ final class BatchEncoder {
   private void write(Handle handle, @Nullable Edit edit) {
     Changes.begin(out, handle.id());
     if (found.contains(handle)) {
-      Slots image = Objects.requireNonNull(handle.copy, "a new object has an image");
+      Slots image = Objects.requireNonNull(handle.copy(), "a new object has an image");
       Output body = new Output();
       image.write(body);
       Changes.create(out, handle.type, body.toInput());

@@ -14,7 +14,6 @@ import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Overlays;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Dependents;
 import io.oneheap.node.strand.Failures;
@@ -32,7 +31,6 @@ import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -185,10 +183,7 @@ public final class Batches {
     }
     strand.drafts.forEach(
         (handle, edit) -> {
-          if (handle.overlays == null) {
-            handle.overlays = new Overlays();
-          }
-          handle.overlays.add(batch, edit);
+          copies.addOverlay(handle, batch, edit);
           handle.pins++;
         });
     Pending pending =
@@ -288,11 +283,7 @@ public final class Batches {
     List<Strand> readers = dependents.of(pending.batch());
     Change change = recent.settled(pending.batch());
     for (Handle handle : pending.edited()) {
-      Overlays overlays = Objects.requireNonNull(handle.overlays);
-      Edit edit = overlays.removeOldest();
-      if (overlays.isEmpty()) {
-        handle.overlays = null;
-      }
+      Edit edit = copies.removeOldestOverlay(handle);
       if (failure == null) {
         recent.saved(handle, edit, change);
         copies.saved(handle, edit, stamp, readers);

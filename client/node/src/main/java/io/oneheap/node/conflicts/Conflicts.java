@@ -37,10 +37,12 @@ public final class Conflicts {
   private static final int MAX_NAMED = 4;
 
   private final Cache cache;
+  private final Copies copies;
   private final RecentChanges recent;
   public Names names = Names.NUMBERS;
 
-  public Conflicts(Cache cache, RecentChanges recent) {
+  public Conflicts(Cache cache, Copies copies, RecentChanges recent) {
+    this.copies = copies;
     this.cache = cache;
     this.recent = recent;
   }
@@ -66,7 +68,7 @@ public final class Conflicts {
     }
     Slots copy = handle.goodCopy();
     Slots present =
-        copy == null || copy == Slots.COLLECTED ? null : Copies.withOverlays(strand, handle, copy);
+        copy == null || copy == Slots.COLLECTED ? null : copies.withOverlays(strand, handle, copy);
     return draft.findConflict(
         (slot, basis) -> {
           Change missed = missedChange(strand, handle, slot, basis.locks());
@@ -80,7 +82,7 @@ public final class Conflicts {
   }
 
   private @Nullable Change missedChange(Strand strand, Handle handle, int slot, Horizon locks) {
-    if (handle.overlays == null && !recent.hasAny(handle)) {
+    if (!handle.hasOverlays && !recent.hasAny(handle)) {
       return null;
     }
     Predicate<Change> seen =
@@ -89,7 +91,9 @@ public final class Conflicts {
                 || strand.reads.knows(change.batch())
                 || strand.reads.first(handle.id()).covers(change);
     Change saved = recent.unseen(handle, slot, seen);
-    return saved != null || handle.overlays == null ? saved : handle.overlays.unseen(slot, seen);
+    return saved != null || !handle.hasOverlays
+        ? saved
+        : copies.overlays(handle).unseen(slot, seen);
   }
 
   private static boolean isSame(Slots seen, Slots present, int slot, Scope scope) {
@@ -112,7 +116,7 @@ public final class Conflicts {
     List<Handle> lacking = new ArrayList<>(0);
     strand.drafts.forEach(
         (handle, draft) -> {
-          if (draft.isResizing() && handle.goodCopy() == null && !Ids.isBucket(handle.id())) {
+          if (draft.isResizing() && !handle.hasGoodCopy() && !Ids.isBucket(handle.id())) {
             lacking.add(handle);
           }
         });
@@ -126,7 +130,7 @@ public final class Conflicts {
           if (handle.creation != Creation.PRIVATE
               && !Ids.isBucket(handle.id())
               && !draft.isEmpty()) {
-            long stamp = handle.goodCopy() == null ? Premises.OUTDATED : handle.stamp;
+            long stamp = handle.hasGoodCopy() ? handle.stamp : Premises.OUTDATED;
             bases.add(draft.base(handle.id(), stamp));
           }
         });
@@ -147,8 +151,8 @@ public final class Conflicts {
     List<String> slots = new ArrayList<>();
     List<String> others = new ArrayList<>();
     for (Handle handle : edited) {
-      if (handle.overlays != null && !Ids.isBucket(handle.id())) {
-        Edit edit = handle.overlays.oldest();
+      if (handle.hasOverlays && !Ids.isBucket(handle.id())) {
+        Edit edit = copies.overlays(handle).oldest();
         boolean suspect =
             !handle.followed
                 || recent.unseen(handle, Edit.ANY_SLOT, change -> change.batch() != null) != null;

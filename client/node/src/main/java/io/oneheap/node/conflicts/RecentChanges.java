@@ -113,12 +113,12 @@ public final class RecentChanges {
   public void outdating(@Nullable Handle handle) {
     if (!strands.isEmpty()
         && handle != null
-        && handle.goodCopy() != null
+        && handle.hasGoodCopy()
         && !Ids.isBucket(handle.id())) {
       Change change = new Change(time.now() + 1, null);
       Entry entry = touch(handle, change);
       entry.outdating = change;
-      entry.expected = handle.copy;
+      entry.expected = handle.copy();
       entry.encoded = null;
     }
   }

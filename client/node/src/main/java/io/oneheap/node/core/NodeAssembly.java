@@ -75,7 +75,7 @@ final class NodeAssembly {
     copies = new Copies(link, cache, subscriptions, timeline, lease, this::versionFor);
     occupants = new Occupants(clock);
     recent = new RecentChanges(cache, changes, occupants.strands());
-    conflicts = new Conflicts(cache, recent);
+    conflicts = new Conflicts(cache, copies, recent);
     batches = new Batches(link, cache, copies, dependents, recent, conflicts);
     locks = new Locks(link, cache, occupants, dependents, changes, clock, this::servesCalls);
     hotLocks = new HotLocks(clock.getAsLong());

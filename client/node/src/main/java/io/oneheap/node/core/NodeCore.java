@@ -126,7 +126,7 @@ public final class NodeCore {
             && node.locks.isFreeFor(strand, lock, Mode.READ)
             && lock.lock != null
             && !lock.lock.isInUse()
-            && lock.lock.dependencies.newestUnsettled() == null;
+            && lock.lock.dependencies().newestUnsettled() == null;
     if (!quiet) {
       return null;
     }

@@ -88,7 +88,7 @@ public final class CallExecutors {
   /** Returns whether a local thread had better take the lock than send its call. */
   boolean runsHere(Handle lock) {
     Lock grant = lock.lock;
-    if (grant == null || grant.granted != Mode.WRITE || grant.isRecalled()) {
+    if (grant == null || grant.granted() != Mode.WRITE || grant.isRecalled()) {
       return false;
     }
     Flow flow = flowOf(lock.id());

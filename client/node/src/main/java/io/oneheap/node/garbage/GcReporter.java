@@ -124,7 +124,7 @@ public final class GcReporter {
 
   /** A followed copy of a live object refers only to live ones. A bucket may be a dead map's. */
   private boolean pinsGarbage(Handle handle) {
-    Slots copy = handle.copy;
+    Slots copy = handle.shape();
     if (unreachableCount == 0
         || copy == null
         || copy.width() != Body.VALUES
@@ -149,7 +149,8 @@ public final class GcReporter {
    * An absent key is no object, so it never becomes garbage. It goes if a cycle finds it unused.
    */
   private static boolean hasAgedOut(Handle handle) {
-    if (!Ids.isBucket(handle.id()) || (handle.copy != null && handle.copy.length() > 0)) {
+    Slots copy = handle.shape();
+    if (!Ids.isBucket(handle.id()) || (copy != null && copy.length() > 0)) {
       return false;
     }
     boolean unused = handle.watched;

@@ -5,6 +5,7 @@ import io.oneheap.node.cache.Wants;
 import io.oneheap.node.link.StripeLink;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Creation;
+import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Horizon;
 import io.oneheap.node.state.Lock;
@@ -15,6 +16,8 @@ import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.message.ToStripe;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +30,10 @@ import org.jspecify.annotations.Nullable;
  * the lock on among themselves without waiting for one another's batches to be saved.
  */
 public final class Locks {
+  /** A lock stays until its handle is evicted, since a grant that was lent soon comes back. */
   private final Set<Lock> all = new LinkedHashSet<>();
+
+  private final Long2ObjectMap<Dependencies> unsettled = new Long2ObjectOpenHashMap<>();
   private final Occupants occupants;
   private final Dependents dependents;
   private final ChangeClock changes;
@@ -77,8 +83,8 @@ public final class Locks {
       lock.enter(strand.waiter, mode);
       strand.waiter.endProbe();
       strand.holds.add(hold(strand, lock, mode));
-      if (lock.dependencies.newestUnsettled() != null) {
-        strand.dependencies = strand.dependencies.plus(lock.dependencies);
+      if (lock.dependencies().newestUnsettled() != null) {
+        strand.dependencies = strand.dependencies.plus(lock.dependencies());
         dependents.addHeir(strand);
       }
       writeAcquisitions += mode == Mode.WRITE ? 1 : 0;
@@ -89,7 +95,7 @@ public final class Locks {
       strand.waiter.standsBy = strand.waiter.roused;
     }
     advance(lock);
-    if (strand.waiter.probes && strand.waiter.probeNumber == 0 && lock.requested != Mode.NONE) {
+    if (strand.waiter.probes && strand.waiter.probeNumber == 0 && lock.requested() != Mode.NONE) {
       lastProbe = lastProbe % Integer.MAX_VALUE + 1;
       strand.waiter.probeNumber = lastProbe;
       link.send(stripe -> stripe.probe(handle.id(), lastProbe));
@@ -105,8 +111,8 @@ public final class Locks {
     Hold hold = new Hold(lock, mode, occupants.tickedAtNanos);
     hold.writesBefore = strand.writes().count();
     if (mode == Mode.WRITE) {
-      long handedOnAt = Math.max(lock.handedOnAt, lock.dependencies.settledAt());
-      hold.horizon = new Horizon(handedOnAt, lock.dependencies, null);
+      long handedOnAt = Math.max(lock.handedOnAt, lock.dependencies().settledAt());
+      hold.horizon = new Horizon(handedOnAt, lock.dependencies(), null);
     }
     return hold;
   }
@@ -149,7 +155,7 @@ public final class Locks {
 
   private void handOn(Strand strand, Hold hold) {
     // These include all that the lock had, and batches published under inner locks too.
-    hold.lock.dependencies = strand.dependencies;
+    hold.lock.dependencies(strand.dependencies);
     hold.lock.handedOnAt = changes.now();
   }
 
@@ -158,9 +164,9 @@ public final class Locks {
     Lock lock = handle.lock;
     if (lock != null) {
       lock.dequeue(strand.waiter);
-      if (lock.requested == Mode.WRITE && !lock.isAwaitedForWriting()) {
+      if (lock.requested() == Mode.WRITE && !lock.isAwaitedForWriting()) {
         // Left in the stripe's queue, the request would hold up readers on every node.
-        lock.requested = Mode.NONE;
+        lock.requested(Mode.NONE);
         link.send(stripe -> stripe.withdraw(handle.id()));
       }
       advance(lock);
@@ -218,8 +224,13 @@ public final class Locks {
   public boolean letGo(Handle handle) {
     Lock lock = handle.lock;
     if (lock != null && !lock.isInUse()) {
-      giveBack(lock, Mode.NONE);
-      advance(lock);
+      if (lock.granted() != Mode.NONE) {
+        giveBack(lock, Mode.NONE);
+      }
+      lock.dependencies(Dependencies.NONE);
+      handle.disturb();
+      all.remove(lock);
+      handle.lock = null;
     }
     return handle.lock == null;
   }
@@ -227,8 +238,8 @@ public final class Locks {
   /** Declares every grant, idle ones too: the stripe takes back the rest. */
   public void claimAll(ToStripe stripe) {
     for (Lock lock : all) {
-      if (lock.granted != Mode.NONE) {
-        stripe.claim(lock.handle.id(), lock.granted, lock.token);
+      if (lock.granted() != Mode.NONE) {
+        stripe.claim(lock.handle.id(), lock.granted(), lock.token);
       }
     }
     occupants.forEachHold(hold -> PartlySaved.tell(stripe, hold));
@@ -237,7 +248,7 @@ public final class Locks {
   /** Asks again for what threads wait for, since requests and recalls die with their connection. */
   public void requestAgain() {
     for (Lock lock : all.stream().filter(Lock::isInUse).toList()) {
-      lock.requested = Mode.NONE;
+      lock.requested(Mode.NONE);
       lock.recall(Mode.WRITE, clock.getAsLong());
       advance(lock);
     }
@@ -251,7 +262,7 @@ public final class Locks {
     for (Lock lock : List.copyOf(all)) {
       if (lock.handle.creation != Creation.PRIVATE) {
         lock.reduce(Mode.NONE);
-        lock.requested = Mode.NONE;
+        lock.requested(Mode.NONE);
         advance(lock);
       }
     }
@@ -259,21 +270,21 @@ public final class Locks {
 
   private @Nullable Lock find(long id) {
     Handle handle = cache.peek(id);
-    return handle == null ? null : handle.lock;
+    return handle == null || handle.lock == null || handle.lock.isVacant() ? null : handle.lock;
   }
 
   private Lock lockOf(Handle handle) {
     Lock lock = handle.lock;
     if (lock == null) {
-      lock = new Lock(handle);
+      lock = new Lock(handle, unsettled);
       handle.lock = lock;
       all.add(lock);
-      if (handle.creation == Creation.PRIVATE) {
-        // Nobody else can want it yet, and the claim goes ahead of any batch that reveals the id.
-        lock.grant(Mode.WRITE, 0, clock.getAsLong());
-        lock.handedOnAt = changes.now();
-        link.send(stripe -> stripe.claim(handle.id(), Mode.WRITE, 0));
-      }
+    }
+    if (handle.creation == Creation.PRIVATE && lock.isVacant()) {
+      // Nobody else can want it yet, and the claim goes ahead of any batch that reveals the id.
+      lock.grant(Mode.WRITE, 0, clock.getAsLong());
+      lock.handedOnAt = changes.now();
+      link.send(stripe -> stripe.claim(handle.id(), Mode.WRITE, 0));
     }
     return lock;
   }
@@ -293,15 +304,12 @@ public final class Locks {
       next.wake();
     } else if (next != null) {
       request(lock, next.queuedFor);
-    } else if (lock.granted == Mode.NONE && !lock.isInUse()) {
-      all.remove(lock);
-      lock.handle.lock = null;
     }
   }
 
   private void request(Lock lock, Mode mode) {
-    if (!lock.granted.covers(mode) && !lock.requested.covers(mode)) {
-      lock.requested = mode;
+    if (!lock.granted().covers(mode) && !lock.requested().covers(mode)) {
+      lock.requested(mode);
       for (Waiter waiter : lock.waiters()) {
         if (waiter.probes) { // A probe belongs to a request, so each of these must send a new one.
           waiter.probeNumber = 0;
@@ -318,7 +326,7 @@ public final class Locks {
   /** A lock that belongs here is only lent, so that it is back before a thread needs it. */
   private void answerRecall(Lock lock, Mode keep) {
     Handle handle = lock.handle;
-    if (lock.granted == Mode.WRITE) {
+    if (lock.granted() == Mode.WRITE) {
       if (keep == Mode.NONE && !lock.isInUse() && Affinity.isAtHome(handle)) {
         link.send(stripe -> stripe.lend(handle.id(), Wants.of(Wants.underLock(handle))));
       }
@@ -329,7 +337,7 @@ public final class Locks {
 
   /** The return is sent behind the lock's unacknowledged batches, which saves a round trip. */
   private void giveBack(Lock lock, Mode keep) {
-    Batch newest = lock.dependencies.newestUnsettled();
+    Batch newest = lock.dependencies().newestUnsettled();
     long afterBatch = newest == null ? 0 : newest.number;
     link.send(stripe -> stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch));
     lock.reduce(keep);

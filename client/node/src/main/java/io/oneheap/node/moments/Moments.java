@@ -236,24 +236,24 @@ public final class Moments {
     Slots copy = handle.goodCopy();
     if (copy != null && (!view.isInMoment() || suits(strand, handle))) {
       view.shown |= Timeline.bitOf(handle.id());
-      return Copies.withOverlays(strand, handle, copy);
+      return copies.withOverlays(strand, handle, copy);
     }
     Slots past = moveOn(strand) ? null : past(strand, handle);
     return past == null
         ? null
-        : Copies.withOverlays(strand, handle, strand.inherited.over(past, handle, view.stamp));
+        : copies.withOverlays(strand, handle, strand.inherited.over(past, handle, view.stamp));
   }
 
   private boolean suits(Strand strand, Handle handle) {
-    return handle.copy == Slots.COLLECTED
+    return handle.shape() == Slots.COLLECTED
         || strand.inherited.since(handle) <= strand.viewpoint().stamp
         || moveOn(strand);
   }
 
   private static @Nullable Slots past(Strand strand, Handle handle) {
     Viewpoint view = strand.viewpoint();
-    if (handle.copy != null && handle.since <= view.stamp && view.stamp <= handle.goodThrough) {
-      return handle.copy;
+    if (handle.hasCopy() && handle.since <= view.stamp && view.stamp <= handle.goodThrough) {
+      return handle.copy();
     }
     Slots fetched = view.moment == null ? null : view.moment.versions.get(handle);
     return fetched != null ? fetched : strand.inherited.imageOf(handle, view.stamp);

@@ -83,10 +83,6 @@ public final class Sections {
         throw e;
       }
       locks.exit(strand, hold);
-      Batch newest = hold.lock.dependencies.newestUnsettled();
-      if (newest != null) {
-        newest.leftBehind(hold.lock);
-      }
       if (!vouches) {
         return true;
       }

@@ -26,7 +26,7 @@ public final class Batch {
   public long settledAt;
 
   private @Nullable List<Waiter> waiters;
-  private @Nullable Lock lock;
+  private final List<Lock> leftLocks = new ArrayList<>(1);
   private boolean settled;
   private @Nullable Supplier<HeapException> failure;
 
@@ -54,8 +54,8 @@ public final class Batch {
   }
 
   /** Notes a lock whose next holder would depend on this and on nothing newer. */
-  public void leftBehind(Lock left) {
-    lock = left;
+  void leftBehind(Lock lock) {
+    leftLocks.add(lock);
   }
 
   /** Notes that the stripe is sure to refuse this batch, before it has said so. */
@@ -67,11 +67,13 @@ public final class Batch {
     settled = true;
     failure = cause;
     dependencies = Dependencies.NONE;
-    if (lock != null && lock.dependencies.newestUnsettled() == null) {
-      lock.handedOnAt = Math.max(lock.handedOnAt, settledAt);
-      lock.dependencies = Dependencies.NONE; // An idle lock then keeps no young objects alive.
+    for (Lock lock : leftLocks) {
+      if (lock.dependencies().newestUnsettled() == null) {
+        lock.handedOnAt = Math.max(lock.handedOnAt, settledAt);
+        lock.dependencies(Dependencies.NONE);
+      }
     }
-    lock = null;
+    leftLocks.clear();
     if (waiters != null) {
       waiters.forEach(Waiter::wake);
       waiters = null;

@@ -11,7 +11,7 @@ public abstract class CopyFields extends LockFreeFields {
   public @Nullable Batch carrier;
 
   /** The version of {@link #stamp} or, until the creation is saved, the first image. */
-  public @Nullable Slots copy;
+  private @Nullable Slots copy;
 
   public long stamp;
 
@@ -30,7 +30,8 @@ public abstract class CopyFields extends LockFreeFields {
   /** How much of the object a write to one slot relies on. */
   public Scope scope = Scope.FIELDS;
 
-  public @Nullable Overlays overlays;
+  /** Whether this node has unacknowledged edits of the object. */
+  public boolean hasOverlays;
 
   /** How many strands have a draft of the object. */
   public int drafts;
@@ -45,8 +46,30 @@ public abstract class CopyFields extends LockFreeFields {
     scope = reliedOn;
   }
 
+  /** Returns the copy, good or not. */
+  public @Nullable Slots copy() {
+    return copy;
+  }
+
+  public void copy(@Nullable Slots version) {
+    copy = version;
+  }
+
+  public boolean hasCopy() {
+    return copy != null;
+  }
+
+  /** Returns the copy for a look at its length or references. Its numbers may be older. */
+  public @Nullable Slots shape() {
+    return copy;
+  }
+
+  public boolean hasGoodCopy() {
+    return copy != null && (followed || creation != Creation.SAVED);
+  }
+
   /** Returns the copy if it is known to lack no change that this node has heard of. */
   public @Nullable Slots goodCopy() {
-    return followed || creation != Creation.SAVED ? copy : null;
+    return hasGoodCopy() ? copy() : null;
   }
 }

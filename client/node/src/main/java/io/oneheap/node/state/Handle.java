@@ -26,7 +26,7 @@ public final class Handle extends LockFields {
 
   /** Gives a new object its first image, before any other thread can know of its handle. */
   public void define(Slots image) {
-    copy = image;
+    copy(image);
     open(image);
   }
 

@@ -1,11 +1,17 @@
 package io.oneheap.node.state;
 
 import io.oneheap.protocol.Mode;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import java.util.ArrayDeque;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
-/** One shared lock on this node: its grant, its local holders and the threads that wait for it. */
+/**
+ * One shared lock on this node: its grant, its local holders and the threads that wait for it.
+ *
+ * <p>A lock soon belongs to the JVM's old generation, where each stored reference is work for the
+ * next young collection. So its modes are numbers, and its dependencies are in a table.
+ */
 public final class Lock {
   /** A turn after a recall serves at most this many of the threads that were waiting... */
   private static final int TURN_ENTRIES = 256;
@@ -19,13 +25,17 @@ public final class Lock {
   /** A running thread may pass sleeping ones this often in a row, which avoids convoys. */
   private static final int MAX_BYPASSES = 64;
 
-  public final Handle handle;
-  public Mode granted = Mode.NONE;
-  public long token;
-  public Mode requested = Mode.NONE;
+  private static final Mode[] MODES = Mode.values();
 
-  /** What the next holder will depend on. */
-  public Dependencies dependencies = Dependencies.NONE;
+  public final Handle handle;
+  public long token;
+  private byte granted = code(Mode.NONE);
+  private byte requested = code(Mode.NONE);
+
+  /** The node's table of {@link #dependencies}, by lock. */
+  private final Long2ObjectMap<Dependencies> unsettled;
+
+  private boolean hasDependencies;
 
   /** By this count of the node's changes, all else that was published under it was saved. */
   public long handedOnAt;
@@ -34,7 +44,7 @@ public final class Lock {
   public boolean passesOn;
 
   /** What the stripe lets this node keep; WRITE while there is no recall. */
-  private Mode keep = Mode.WRITE;
+  private byte keep = code(Mode.WRITE);
 
   private boolean usedSinceGrant;
 
@@ -52,8 +62,52 @@ public final class Lock {
   /** Whether the queue may hold a strand that waits only for messages. */
   private boolean probed;
 
-  public Lock(Handle handle) {
+  public Lock(Handle handle, Long2ObjectMap<Dependencies> unsettled) {
     this.handle = handle;
+    this.unsettled = unsettled;
+  }
+
+  public Mode granted() {
+    return MODES[granted];
+  }
+
+  public Mode requested() {
+    return MODES[requested];
+  }
+
+  public void requested(Mode mode) {
+    requested = code(mode);
+  }
+
+  private Mode keep() {
+    return MODES[keep];
+  }
+
+  @SuppressWarnings("EnumOrdinal") // The number never leaves this class.
+  private static byte code(Mode mode) {
+    return (byte) mode.ordinal();
+  }
+
+  /** Returns what the next holder will depend on. */
+  public Dependencies dependencies() {
+    return hasDependencies ? unsettled.get(handle.id()) : Dependencies.NONE;
+  }
+
+  /** Keeps the dependencies until they are all settled. Then {@link #handedOnAt} covers them. */
+  public void dependencies(Dependencies next) {
+    Batch newest = next.newestUnsettled();
+    if (newest != null) {
+      unsettled.put(handle.id(), next);
+      newest.leftBehind(this);
+    } else if (hasDependencies) {
+      unsettled.remove(handle.id());
+    }
+    hasDependencies = newest != null;
+  }
+
+  /** Returns whether the node has no grant, and no use for one. */
+  public boolean isVacant() {
+    return granted() == Mode.NONE && !isInUse();
   }
 
   public boolean isHeld() {
@@ -61,7 +115,7 @@ public final class Lock {
   }
 
   public boolean isInUse() {
-    return isHeld() || queue != null || requested != Mode.NONE;
+    return isHeld() || queue != null || requested() != Mode.NONE;
   }
 
   public @Nullable Waiter next() {
@@ -130,7 +184,7 @@ public final class Lock {
   }
 
   public boolean mayEnter(Waiter waiter, Mode mode) {
-    if (!granted.covers(mode) || (mode == Mode.WRITE ? holders != 0 : holders < 0)) {
+    if (!granted().covers(mode) || (mode == Mode.WRITE ? holders != 0 : holders < 0)) {
       return false;
     }
     return (queue == null || waiter == next() || bypasses < MAX_BYPASSES)
@@ -139,7 +193,7 @@ public final class Lock {
 
   /** Returns whether a queued strand may well have the lock sooner than it could sleep and wake. */
   public boolean isAboutToServe(Waiter waiter) {
-    return granted.covers(waiter.queuedFor) && isAmongFirst(Math.min(AWAKE, turnEntries), waiter);
+    return granted().covers(waiter.queuedFor) && isAmongFirst(Math.min(AWAKE, turnEntries), waiter);
   }
 
   /** Returns whether more threads will use the lock before it leaves. */
@@ -152,7 +206,7 @@ public final class Lock {
    * also offered to a thread that stands by, in case the first in the queue is still waking.
    */
   public void wakeAhead() {
-    if (queue == null || granted == Mode.NONE) {
+    if (queue == null || granted() == Mode.NONE) {
       return;
     }
     boolean free = !isHeld();
@@ -195,11 +249,11 @@ public final class Lock {
   }
 
   public void grant(Mode mode, long newToken, long nowNanos) {
-    granted = mode;
+    granted = code(mode);
     token = newToken;
     usedSinceGrant = false;
-    if (mode.covers(requested)) {
-      requested = Mode.NONE;
+    if (mode.covers(requested())) {
+      requested = code(Mode.NONE);
     }
     startTurn(nowNanos);
   }
@@ -208,37 +262,39 @@ public final class Lock {
     if (!isRecalled()) {
       startTurn(nowNanos);
     }
-    if (mode == Mode.WRITE || (!mode.covers(granted) && keep.covers(mode))) {
-      keep = mode;
+    if (mode == Mode.WRITE || (!mode.covers(granted()) && keep().covers(mode))) {
+      keep = code(mode);
     }
   }
 
   public boolean isRecalled() {
-    return keep != Mode.WRITE;
+    return keep() != Mode.WRITE;
   }
 
   /** Ends the turn if it is over. Returns what to keep if the grant must go back now. */
   public @Nullable Mode dueBack(long nowNanos) {
     Waiter next = next();
     boolean inTime = !usedSinceGrant || nowNanos - turnEndNanos < 0;
-    if (next == null || !granted.covers(next.queuedFor) || !inTime) {
+    if (next == null || !granted().covers(next.queuedFor) || !inTime) {
       turnEntries = 0;
     }
-    return turnEntries == 0 && (holders == 0 || (holders > 0 && keep == Mode.READ)) ? keep : null;
+    return turnEntries == 0 && (holders == 0 || (holders > 0 && keep() == Mode.READ))
+        ? keep()
+        : null;
   }
 
   /** Returns whether the grant has done what it came for, and had better not await a recall. */
   public boolean isSpent() {
-    return passesOn && granted == Mode.WRITE && usedSinceGrant && !isInUse();
+    return passesOn && granted() == Mode.WRITE && usedSinceGrant && !isInUse();
   }
 
   /** Notes that the grant is now only {@code kept}. */
   public void reduce(Mode kept) {
-    granted = kept;
+    granted = code(kept);
     passesOn = false;
-    keep = Mode.WRITE;
+    keep = code(Mode.WRITE);
     if (kept == Mode.NONE) {
-      dependencies = Dependencies.NONE;
+      dependencies(Dependencies.NONE);
     }
   }
 

@@ -4,7 +4,7 @@ import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Handle} that makes it a shared lock. */
 public abstract class LockFields extends CacheFields {
-  /** Null unless the lock is granted, requested or in use on this node. */
+  /** Null until the lock is first granted or requested, and again once the handle is evicted. */
   public @Nullable Lock lock;
 
   /** Scores how likely this node is to use the lock next. It outlasts the grant. */

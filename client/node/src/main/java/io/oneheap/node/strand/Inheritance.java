@@ -25,7 +25,7 @@ public final class Inheritance implements Timeline.Inherited {
   }
 
   public void created(Handle handle, boolean followed, long stamp) {
-    add(handle, new Saved(stamp, followed ? 0 : stamp, null, handle.copy));
+    add(handle, new Saved(stamp, followed ? 0 : stamp, null, handle.copy()));
   }
 
   public void copy(Inheritance other) {

@@ -107,7 +107,7 @@ public final class Parents {
     int publications = 0;
     for (Link link : links) {
       Strand parent = strandOf(link);
-      if (parent != null && handle.overlays != null) {
+      if (parent != null && handle.hasOverlays) {
         task.dependencies = task.dependencies.plus(parent.dependencies);
       }
       publications += link.parent.publications();

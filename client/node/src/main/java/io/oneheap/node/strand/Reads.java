@@ -94,7 +94,7 @@ public final class Reads {
 
   /** Notes a read that shows those of the object's unsaved edits that are in {@code visible}. */
   public void add(Handle handle, Dependencies visible) {
-    if (add(handle.id()) && handle.overlays != null) {
+    if (add(handle.id()) && handle.hasOverlays) {
       if (unsaved == null || unsaved.length < count) {
         unsaved =
             unsaved == null ? new Dependencies[ids.length] : Arrays.copyOf(unsaved, ids.length);
