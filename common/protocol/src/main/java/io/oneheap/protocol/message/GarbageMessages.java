@@ -13,8 +13,8 @@ public final class GarbageMessages {
   /** From a server to a node. */
   public interface ToNode {
     /**
-     * Asks for every {@linkplain Ids#isMortal mortal} id that the node could use at this point in
-     * the stream. It answers with {@link ToStripe#holds}.
+     * Asks for every {@linkplain io.oneheap.protocol.Ids#isMortal mortal} id that the node could
+     * use at this point in the stream. It answers with {@link ToStripe#holds}.
      *
      * @param pieceIds the most ids in one answer
      * @param gainBytes what the stripe hopes to gain if nodes let go of what no root reaches

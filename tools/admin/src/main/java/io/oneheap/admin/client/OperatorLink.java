@@ -55,7 +55,7 @@ public final class OperatorLink implements Closeable {
   /**
    * Sends a request, and returns its result.
    *
-   * @throws RefusedException if the server will not do it
+   * @throws io.oneheap.protocol.operator.RefusedException if the server will not do it
    */
   public <T> T ask(Request<T> request) throws IOException {
     send(request.frame());
