@@ -2,9 +2,9 @@ package io.oneheap.node.threads;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import java.util.ArrayList;
+import java.lang.ref.Reference;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicReference;
 import org.junit.jupiter.api.Test;
 
@@ -15,28 +15,36 @@ class TaskTableTest {
   @Test
   void aTaskIsFoundWhileOthersComeAndGo() throws InterruptedException {
     TaskTable<String> table = new TaskTable<>();
+    Object waiting = new Object();
+    table.merge(waiting, "moment", (earlier, later) -> later);
     AtomicReference<Object> passed = new AtomicReference<>();
-    AtomicLong missed = new AtomicLong();
-    long endNanos = System.nanoTime() + RACE_NANOS;
-    Runnable race =
+    AtomicBoolean over = new AtomicBoolean();
+    Runnable churn =
         () -> {
-          while (System.nanoTime() - endNanos < 0) {
-            Object task = new Object();
-            table.merge(task, "moment", (earlier, later) -> later);
-            Object taken = passed.getAndSet(task);
-            if (taken != null && table.remove(taken) == null) {
-              missed.incrementAndGet();
+          while (!over.get()) {
+            Object taken = passed.getAndSet(null);
+            if (taken == null) {
+              Object task = new Object();
+              table.merge(task, "other", (earlier, later) -> later);
+              taken = passed.getAndSet(task);
+            }
+            if (taken != null) {
+              table.remove(taken);
+              Reference.reachabilityFence(taken); // A real task is still to run.
             }
           }
         };
-    List<Thread> threads = new ArrayList<>();
-    for (int i = 0; i < 4; i++) {
-      threads.add(new Thread(race));
-    }
+    List<Thread> threads = List.of(new Thread(churn), new Thread(churn), new Thread(churn));
     threads.forEach(Thread::start);
+    long missed = 0;
+    for (long start = System.nanoTime(); System.nanoTime() - start < RACE_NANOS; ) {
+      missed += table.get(waiting) == null ? 1 : 0;
+    }
+    over.set(true);
     for (Thread thread : threads) {
       thread.join();
     }
-    assertThat(missed).hasValue(0);
+    assertThat(missed).isZero();
+    assertThat(table.remove(waiting)).isEqualTo("moment");
   }
 }
