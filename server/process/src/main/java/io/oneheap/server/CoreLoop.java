@@ -58,6 +58,7 @@ final class CoreLoop implements Executor, AutoCloseable {
 
   void run(ServerCore driven, BooleanSupplier stopping) {
     core = driven;
+    WarmUp warmUp = new WarmUp(driven::status);
     driven.alsoWarnOf(
         () -> Stream.concat(security.warnings().stream(), failures.recent().stream()).toList());
     try {
@@ -67,6 +68,7 @@ final class CoreLoop implements Executor, AutoCloseable {
           throw new IllegalStateException("An event left the server's state broken", failure);
         }
         endPass(driven);
+        warmUp.check(tickAtNanos);
       }
     } finally {
       core = null;

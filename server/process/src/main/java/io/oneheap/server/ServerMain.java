@@ -1,18 +1,16 @@
 package io.oneheap.server;
 
-import com.sun.management.HotSpotDiagnosticMXBean;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.settings.Configuration;
+import io.oneheap.settings.ServerJvm;
 import io.oneheap.settings.Setting;
-import io.oneheap.stripe.settings.Capacity;
 import io.oneheap.stripe.settings.GarbageSettings;
 import io.oneheap.stripe.settings.ServerSettings;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -65,7 +63,7 @@ public final class ServerMain implements Callable<Integer> {
       paramLabel = "SIZE",
       description = {
         "The most memory that objects may take, such as 512m or 30g.",
-        "By default, and at most, half of the JVM's -XX:MaxDirectMemorySize."
+        "It sizes the JVM too. Default: an eighth of the machine's memory."
       })
   @Nullable String capacity;
 
@@ -80,6 +78,10 @@ public final class ServerMain implements Callable<Integer> {
       paramLabel = "HOST:PORT",
       description = "Where to serve metrics, probes and the console. By default, nowhere.")
   @Nullable String http;
+
+  /** The {@code oneheap} script asks this first, and starts the server with the answer. */
+  @Option(names = "--print-jvm-options", hidden = true)
+  boolean printJvmOptions;
 
   /** Exits with 1 if the server cannot run, and with 2 if the command is wrong. */
   public static void main(String[] args) {
@@ -120,6 +122,11 @@ public final class ServerMain implements Callable<Integer> {
     Security security;
     try {
       given = given();
+      if (printJvmOptions) {
+        ServerJvm.options(given.find(Setting.CAPACITY), List.of())
+            .forEach(command.commandLine().getOut()::println);
+        return 0;
+      }
       settings = settings(given);
       data = given.require(Setting.DATA_DIR, "--dir");
       security = security(given, settings);
@@ -176,8 +183,7 @@ public final class ServerMain implements Callable<Integer> {
     if (dial(given).size() != servers.size()) {
       throw new IllegalArgumentException("--dial needs one address for each of --servers.");
     }
-    // The other half is for the old versions that a snapshot keeps, and for the network's buffers.
-    long mostBytes = directMemoryBytes() / 2;
+    long mostBytes = ServerJvm.largestCapacityBytes();
     long capacityBytes = given.find(Setting.CAPACITY).orElse(mostBytes);
     if (capacityBytes > mostBytes) {
       throw new IllegalArgumentException(
@@ -188,19 +194,13 @@ public final class ServerMain implements Callable<Integer> {
         servers,
         index,
         capacityBytes,
-        Capacity.objectsIn(Runtime.getRuntime().maxMemory()),
+        ServerJvm.mostObjects(),
         given
             .find(Setting.LEASE)
             .map(TimeUnit.NANOSECONDS::convert)
             .orElse(ServerSettings.LEASE_NANOS),
         ReplicaSettings.DEFAULTS,
         GarbageSettings.DEFAULTS);
-  }
-
-  private static long directMemoryBytes() {
-    var jvm = ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class);
-    long bytes = Long.parseLong(jvm.getVMOption("MaxDirectMemorySize").getValue());
-    return bytes == 0 ? Runtime.getRuntime().maxMemory() : bytes;
   }
 
   /** Nothing acknowledged depends on a clean stop, so one that takes too long is abandoned. */

@@ -22,7 +22,6 @@ import picocli.CommandLine.Option;
 @SuppressWarnings("NullAway.Init") // picocli sets the required option
 final class UpCommand extends Subcommand {
   static final int DEFAULT_PORT = 7800;
-  private static final long MIN_DIRECT_BYTES = 1L << 30;
 
   @Option(
       names = "--dir",
@@ -111,9 +110,6 @@ final class UpCommand extends Subcommand {
       return spec;
     }
     long bytes = parse("--capacity", capacity, Units::parseBytes);
-    // A server gives objects at most half of its direct memory, and keeps the rest for buffers.
-    long directBytes = Math.max(2 * bytes, MIN_DIRECT_BYTES);
-    return spec.withJvm(spec.jvm().plusOptions("-XX:MaxDirectMemorySize=" + directBytes))
-        .withArguments(index -> List.of("--capacity=" + bytes + "b"));
+    return spec.withArguments(index -> List.of("--capacity=" + bytes + "b"));
   }
 }

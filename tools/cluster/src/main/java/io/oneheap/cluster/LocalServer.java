@@ -1,8 +1,10 @@
 package io.oneheap.cluster;
 
 import io.oneheap.admin.client.StatusClient;
+import io.oneheap.protocol.Units;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.operator.ServerStatus;
+import io.oneheap.settings.ServerJvm;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -16,9 +18,6 @@ import java.util.stream.Collectors;
 public final class LocalServer {
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
   private static final Duration STOP_LIMIT = Duration.ofSeconds(15);
-
-  /** A server's time goes mostly to cache misses, which huge pages make cheaper. */
-  private static final List<String> JVM_OPTIONS = List.of("-XX:+UseTransparentHugePages");
 
   private final int index;
   private final List<Address> addresses;
@@ -79,7 +78,7 @@ public final class LocalServer {
     String main = spec.detached() ? TetheredServer.SERVER_MAIN : TetheredServer.class.getName();
     ProcessBuilder launcher =
         spec.jvm()
-            .withDefaults(JVM_OPTIONS)
+            .withDefaults(ServerJvm.options(capacityBytes(), spec.jvm().options()))
             .launcher(Jvm.ownClassPath(), main, arguments())
             .redirectErrorStream(true)
             .redirectOutput(Processes.appendTo(log));
@@ -141,6 +140,14 @@ public final class LocalServer {
     } catch (IOException e) {
       return Optional.empty();
     }
+  }
+
+  private Optional<Long> capacityBytes() {
+    String option = "--capacity=";
+    return arguments().stream()
+        .filter(argument -> argument.startsWith(option))
+        .map(argument -> Units.parseBytes(argument.substring(option.length())))
+        .findFirst();
   }
 
   private List<String> arguments() {

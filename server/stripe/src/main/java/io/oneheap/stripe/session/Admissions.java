@@ -160,6 +160,7 @@ final class Admissions {
     if (node.awaited) {
       node.awaited = false;
       if (--awaited == 0) {
+        active.notices.info("Every node of the last view has checked in or expired");
         active.locks.allCheckedIn();
       }
     }

@@ -5,19 +5,7 @@ import java.util.Optional;
 
 /** The two things that a store can run out of: direct memory for bodies, and Java heap for ids. */
 public final class Capacity {
-  /** An id's table entry at its emptiest, with its share of the tables of copies and of marks. */
-  private static final int JAVA_BYTES_PER_OBJECT = 64;
-
-  /** For batches on their way, the log's cache and grants. */
-  private static final long MAX_RESERVED_JAVA_BYTES = 512 << 20;
-
   private Capacity() {}
-
-  /** Returns how many objects a Java heap of this size has room for. */
-  public static long objectsIn(long javaHeapBytes) {
-    long reservedBytes = Math.min(javaHeapBytes / 2, MAX_RESERVED_JAVA_BYTES);
-    return (javaHeapBytes - reservedBytes) / JAVA_BYTES_PER_OBJECT;
-  }
 
   /** Batches on their way count too, or a burst of large ones would all find room. */
   public static boolean isFull(ServerSettings settings, ObjectStore store, long unsavedBytes) {
@@ -36,7 +24,8 @@ public final class Capacity {
     return Optional.of(
         ofBytes >= ofObjects
             ? state + ". Remove data, or restart with a larger --capacity."
-            : "%s: the Java heap has room for %d objects. Remove data, or restart with a larger -Xmx."
+            : ("%s: the Java heap has room for %d objects. Remove data, or restart with a larger"
+                    + " -Xmx, or with no -Xmx and a larger --capacity.")
                 .formatted(state, settings.maxObjects()));
   }
 }

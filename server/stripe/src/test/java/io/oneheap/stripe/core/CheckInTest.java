@@ -12,6 +12,7 @@ import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.stripe.memory.Pipe;
 import org.junit.jupiter.api.Test;
 
 class CheckInTest {

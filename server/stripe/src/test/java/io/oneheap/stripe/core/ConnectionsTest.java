@@ -18,6 +18,7 @@ import io.oneheap.protocol.operator.RefusedException;
 import io.oneheap.protocol.operator.Reply;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.protocol.operator.ServerStatus;
+import io.oneheap.stripe.memory.Pipe;
 import java.util.List;
 import java.util.Random;
 import java.util.function.Consumer;

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.core;
 
+import io.oneheap.stripe.memory.MemoryDirectory;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.DirectoryStream;

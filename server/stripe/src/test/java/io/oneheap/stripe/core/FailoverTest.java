@@ -14,6 +14,7 @@ import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.operator.ServerStatus;
+import io.oneheap.stripe.memory.MemoryServer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -133,7 +134,7 @@ class FailoverTest {
   @Test
   void everyConnectedNodeHearsOfTheNewActive() {
     List<TestNode> watchers = new ArrayList<>();
-    for (TestServer server : stripe.servers) {
+    for (MemoryServer server : stripe.servers) {
       watchers.add(stripe.stranger());
       watchers.get(watchers.size() - 1).connect(server);
     }
@@ -146,8 +147,8 @@ class FailoverTest {
 
   @Test
   void anActiveThatLosesItsMirrorsRenewsNothingAndEndsItsCheckIns() {
-    TestServer active = stripe.active();
-    stripe.servers.stream().filter(server -> server != active).forEach(TestServer::kill);
+    MemoryServer active = stripe.active();
+    stripe.servers.stream().filter(server -> server != active).forEach(MemoryServer::kill);
     a.publish(edits().create(1));
     a.renewals.clear();
     stripe.pass(4 * LEASE_MILLIS);

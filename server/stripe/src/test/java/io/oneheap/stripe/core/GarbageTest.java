@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Ids;
 import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.stripe.memory.MemoryServer;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.util.HashSet;
 import java.util.List;
@@ -46,7 +47,7 @@ class GarbageTest {
 
     unlink();
     assertThat(objectsAfterCycles()).isEqualTo(ONLY_THE_ROOT);
-    for (TestServer server : stripe.servers) {
+    for (MemoryServer server : stripe.servers) {
       assertThat(server.core.status().counters().freedObjects()).isEqualTo(WHOLE - ONLY_THE_ROOT);
     }
   }

@@ -8,6 +8,8 @@ import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.replication.backup.Export.Piece;
+import io.oneheap.stripe.memory.MemoryServer;
+import io.oneheap.stripe.memory.Pipe;
 import java.io.IOException;
 import java.util.ArrayDeque;
 import java.util.Queue;
@@ -16,7 +18,7 @@ import org.junit.jupiter.api.Test;
 class OrdersTest {
   private final TestStripe stripe = new TestStripe(3);
   private final TestNode node = stripe.node();
-  private final TestServer mirror =
+  private final MemoryServer mirror =
       stripe.servers.get((stripe.active().settings.self() + 1) % stripe.servers.size());
 
   @Test
@@ -89,7 +91,7 @@ class OrdersTest {
     final Queue<Input> answers = new ArrayDeque<>();
     final Pipe pipe;
 
-    Operator(TestServer server) {
+    Operator(MemoryServer server) {
       pipe = stripe.dial(server, this);
       send(Greeting.OPERATOR.frame());
     }

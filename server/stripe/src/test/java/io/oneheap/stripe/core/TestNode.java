@@ -21,6 +21,8 @@ import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.stripe.memory.MemoryServer;
+import io.oneheap.stripe.memory.Pipe;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -64,7 +66,7 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   /** Opens a new connection, and leaves any old one as it is. */
-  void connect(TestServer server) {
+  void connect(MemoryServer server) {
     checkedIn = false;
     owesReport = false;
     pipe = stripe.dial(server, this);

@@ -7,10 +7,14 @@ import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.storage.DataDirectory;
+import io.oneheap.stripe.memory.MemoryDirectory;
+import io.oneheap.stripe.memory.MemoryServer;
+import io.oneheap.stripe.memory.Pipe;
 import io.oneheap.stripe.settings.GarbageSettings;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
@@ -24,7 +28,7 @@ final class TestStripe {
   private static final long HEAP = 42;
   private static final long RENEW_NANOS = 250_000_000;
 
-  final List<TestServer> servers = new ArrayList<>();
+  final List<MemoryServer> servers = new ArrayList<>();
   private final List<TestNode> nodes = new ArrayList<>();
   private final Queue<Runnable> events = new ArrayDeque<>();
   private final Random random = new Random(1);
@@ -65,20 +69,21 @@ final class TestStripe {
     awaitServing();
   }
 
-  private TestServer start(ServerSettings settings, MemoryDirectory directory) {
-    return new TestServer(
+  private MemoryServer start(ServerSettings settings, MemoryDirectory directory) {
+    return new MemoryServer(
         settings,
         directory,
         (address, listener) -> dial(servers.get(address.port() - 1), listener),
         () -> nowNanos,
-        random);
+        random,
+        ByteBuffer::allocate);
   }
 
-  Pipe dial(TestServer server, Connection.Listener listener) {
+  Pipe dial(MemoryServer server, Connection.Listener listener) {
     return Pipe.open(events::add, listener, server.port());
   }
 
-  TestServer active() {
+  MemoryServer active() {
     return servers.stream().filter(s -> s.core.status().isActive()).findFirst().orElseThrow();
   }
 
@@ -108,7 +113,7 @@ final class TestStripe {
 
   /** The same, with other settings. */
   void failOver(long maxObjects, long leaseNanos) {
-    TestServer old = active();
+    MemoryServer old = active();
     old.kill();
     disksHeld = false;
     ServerSettings was = old.settings;
@@ -173,7 +178,7 @@ final class TestStripe {
         event.run();
       }
       busy = false;
-      for (TestServer server : servers) {
+      for (MemoryServer server : servers) {
         server.core.flush();
         busy |= server.core.isBehind();
         busy |= !disksHeld && server.runDisk();

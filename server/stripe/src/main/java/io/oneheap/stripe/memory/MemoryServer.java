@@ -1,9 +1,11 @@
-package io.oneheap.stripe.core;
+package io.oneheap.stripe.memory;
 
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.disk.Directory;
 import io.oneheap.replication.disk.Disk;
+import io.oneheap.stripe.core.Host;
+import io.oneheap.stripe.core.ServerCore;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -14,24 +16,26 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
+import java.util.function.IntFunction;
 import java.util.function.LongSupplier;
 import java.util.random.RandomGenerator;
 
 /** One run of a server process, whose disk works only when it is told to. */
-final class TestServer implements Disk {
-  final ServerSettings settings;
-  final MemoryDirectory directory;
-  final ServerCore core;
+public final class MemoryServer implements Disk {
+  public final ServerSettings settings;
+  public final MemoryDirectory directory;
+  public final ServerCore core;
   private final Queue<Runnable> diskWork = new ArrayDeque<>();
   private final List<Connection> connections = new ArrayList<>();
   private boolean killed;
 
-  TestServer(
+  public MemoryServer(
       ServerSettings settings,
       MemoryDirectory directory,
       Network network,
       LongSupplier clock,
-      RandomGenerator random) {
+      RandomGenerator random,
+      IntFunction<ByteBuffer> memory) {
     this.settings = settings;
     this.directory = directory;
     Network dialler = (address, listener) -> network.dial(address, whileAlive(listener));
@@ -39,31 +43,23 @@ final class TestServer implements Disk {
       core =
           new ServerCore(
               settings,
-              new Host(
-                  this,
-                  dialler,
-                  clock,
-                  () -> Instant.EPOCH,
-                  random,
-                  ByteBuffer::allocate,
-                  1,
-                  clock));
+              new Host(this, dialler, clock, () -> Instant.EPOCH, random, memory, 1, clock));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  Connection.Listener port() {
+  public Connection.Listener port() {
     return whileAlive(core);
   }
 
-  void kill() {
+  public void kill() {
     killed = true;
     connections.forEach(Connection::close);
   }
 
   /** Finishes one task of the disk's, and returns whether there was one. */
-  boolean runDisk() {
+  public boolean runDisk() {
     Runnable task = diskWork.poll();
     if (task != null) {
       task.run();

@@ -1,4 +1,4 @@
-package io.oneheap.stripe.core;
+package io.oneheap.stripe.memory;
 
 import io.oneheap.protocol.net.Connection;
 import java.util.ArrayDeque;
@@ -6,14 +6,14 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 
 /** One end of a connection in memory. Its frames can be held up, as if the far end did not read. */
-final class Pipe implements Connection {
+public final class Pipe implements Connection {
   private final Executor events;
   private final Listener listener;
   private final Queue<byte[]> queued = new ArrayDeque<>();
   private long queuedBytes;
   private boolean held;
   private boolean closed;
-  Pipe farEnd;
+  public Pipe farEnd = this; // Until open() has made both ends.
 
   private Pipe(Executor events, Listener listener) {
     this.events = events;
@@ -21,7 +21,7 @@ final class Pipe implements Connection {
   }
 
   /** Returns the dialling end. */
-  static Pipe open(Executor events, Listener dialler, Listener acceptor) {
+  public static Pipe open(Executor events, Listener dialler, Listener acceptor) {
     Pipe near = new Pipe(events, dialler);
     Pipe far = new Pipe(events, acceptor);
     near.farEnd = far;
@@ -31,12 +31,12 @@ final class Pipe implements Connection {
     return near;
   }
 
-  void hold(boolean holding) {
+  public void hold(boolean holding) {
     held = holding;
     events.execute(this::deliver);
   }
 
-  boolean isClosed() {
+  public boolean isClosed() {
     return closed;
   }
 

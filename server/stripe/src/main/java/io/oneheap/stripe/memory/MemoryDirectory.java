@@ -1,4 +1,4 @@
-package io.oneheap.stripe.core;
+package io.oneheap.stripe.memory;
 
 import io.oneheap.replication.disk.Directory;
 import java.io.IOException;
@@ -9,7 +9,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** Files that never fail and never lose a write. */
-final class MemoryDirectory implements Directory {
+public final class MemoryDirectory implements Directory {
   private final SortedMap<String, ByteBuffer> files = new TreeMap<>();
 
   @Override
@@ -67,9 +67,10 @@ final class MemoryDirectory implements Directory {
   }
 
   private ByteBuffer open(String file) throws IOException {
-    if (!files.containsKey(file)) {
+    ByteBuffer bytes = files.get(file);
+    if (bytes == null) {
       throw new NoSuchFileException(file);
     }
-    return files.get(file);
+    return bytes;
   }
 }

@@ -1,0 +1,115 @@
+package io.oneheap.settings;
+
+import com.sun.management.HotSpotDiagnosticMXBean;
+import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.VMOption;
+import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+
+/** Sizes a server's JVM for its capacity, and tells a running server what its JVM has room for. */
+public final class ServerJvm {
+  private static final long MIB = 1 << 20;
+  private static final long LEAST_DIRECT_BYTES = 1024 * MIB;
+
+  /** With this, a saturated active is collected every few seconds. */
+  private static final long LARGEST_YOUNG_BYTES = 2048 * MIB;
+
+  private static final long SMALLEST_YOUNG_BYTES = 64 * MIB;
+
+  /** An id's table entry at its emptiest, with its share of the tables of copies and of marks. */
+  private static final int JAVA_BYTES_PER_OBJECT = 64;
+
+  /** For batches on their way, the log's cache and grants. */
+  private static final long RESERVED_JAVA_BYTES = 512 * MIB;
+
+  /** The Java heap has room for as many objects of this size as the capacity has. */
+  private static final int SMALL_OBJECT_BYTES = 128;
+
+  /** Options that size the heap, or that name a file of options, which may. */
+  private static final String HEAP_OPTIONS =
+      "-Xm[xsn].*|-XX:(\\w+RAM\\w*|\\w+HeapSize|\\w*NewSize|NewRatio|VMOptionsFile)=.*|@.*";
+
+  private ServerJvm() {}
+
+  /**
+   * Returns the options for a server on this machine.
+   *
+   * @param given options that it will have too. The result leaves alone what these set, and what
+   *     the environment's {@code JDK_JAVA_OPTIONS} do.
+   */
+  public static List<String> options(Optional<Long> capacityBytes, List<String> given) {
+    long machineBytes =
+        ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+    List<String> all = new ArrayList<>(given);
+    for (String variable : List.of("JDK_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS")) {
+      all.addAll(List.of(System.getenv().getOrDefault(variable, "").split("[\\s\"']+")));
+    }
+    return options(capacityBytes, all, machineBytes);
+  }
+
+  static List<String> options(Optional<Long> capacityBytes, List<String> given, long machineBytes) {
+    List<String> options = new ArrayList<>();
+    // A server's time goes mostly to cache misses, which huge pages make cheaper.
+    options.add("-XX:+UseTransparentHugePages");
+    // What outlives one collection is in a table for good, so copying it again is wasted.
+    options.add("-XX:MaxTenuringThreshold=1");
+    boolean sizesHeap = given.stream().noneMatch(option -> option.matches(HEAP_OPTIONS));
+    if (sizesHeap) {
+      options.addAll(heap(capacityBytes, machineBytes));
+    }
+    if (capacityBytes.isPresent()) {
+      long directBytes = Math.max(2 * capacityBytes.get(), LEAST_DIRECT_BYTES);
+      options.add("-XX:MaxDirectMemorySize=" + directBytes);
+    } else if (sizesHeap) {
+      options.add("-XX:MaxDirectMemorySize=" + machineBytes / 4);
+    }
+    options.removeIf(option -> given.stream().anyMatch(own -> name(own).equals(name(option))));
+    return options;
+  }
+
+  /** The old generation only grows as it is needed, so its limit can be generous. */
+  private static List<String> heap(Optional<Long> capacityBytes, long machineBytes) {
+    long needed =
+        capacityBytes
+            .map(bytes -> RESERVED_JAVA_BYTES + bytes / SMALL_OBJECT_BYTES * JAVA_BYTES_PER_OBJECT)
+            .orElse(0L);
+    long old = Math.max(machineBytes / 4, Math.min(needed, machineBytes / 2));
+    long young = Math.min(capacityBytes.orElse(machineBytes / 8) / 4, machineBytes / 16);
+    young = Math.min(young, LARGEST_YOUNG_BYTES);
+    if (young < SMALLEST_YOUNG_BYTES) {
+      return List.of("-Xmx" + old / MIB + "m");
+    }
+    return List.of(
+        "-Xmx" + (old + young) / MIB + "m",
+        "-Xms" + (young + young / 2) / MIB + "m",
+        "-Xmn" + young / MIB + "m");
+  }
+
+  private static String name(String option) {
+    return option.replaceFirst("^-XX:[+-]?(\\w+).*", "$1");
+  }
+
+  /**
+   * Returns the largest capacity that this JVM allows. The other half of its direct memory is for
+   * the old versions that a snapshot keeps, and for the network's buffers.
+   */
+  public static long largestCapacityBytes() {
+    long bytes = Long.parseLong(option("MaxDirectMemorySize").getValue());
+    return (bytes == 0 ? Runtime.getRuntime().maxMemory() : bytes) / 2;
+  }
+
+  /** Returns how many objects this JVM's heap has room for, beside a fixed young generation. */
+  public static long mostObjects() {
+    VMOption young = option("NewSize");
+    boolean isFixed = young.getOrigin() == VMOption.Origin.VM_CREATION;
+    long youngBytes = isFixed ? Long.parseLong(young.getValue()) : 0;
+    long oldBytes = Runtime.getRuntime().maxMemory() - youngBytes;
+    return (oldBytes - Math.min(oldBytes / 2, RESERVED_JAVA_BYTES)) / JAVA_BYTES_PER_OBJECT;
+  }
+
+  private static VMOption option(String name) {
+    return ManagementFactory.getPlatformMXBean(HotSpotDiagnosticMXBean.class).getVMOption(name);
+  }
+}

@@ -1,0 +1,43 @@
+package io.oneheap.settings;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class ServerJvmTest {
+  private static final long GIB = 1L << 30;
+
+  @Test
+  void theCapacityAloneSizesHeapAndDirectMemory() {
+    assertThat(ServerJvm.options(Optional.of(40 * GIB), List.of(), 64 * GIB))
+        .contains("-Xmx23040m", "-Xmn2048m", "-XX:MaxDirectMemorySize=" + 80 * GIB);
+  }
+
+  @Test
+  void aSmallMachineGetsWhatTheJvmWouldChoose() {
+    assertThat(ServerJvm.options(Optional.empty(), List.of(), GIB))
+        .contains("-Xmx256m", "-XX:MaxDirectMemorySize=" + GIB / 4)
+        .noneMatch(option -> option.startsWith("-Xmn") || option.startsWith("-Xms"));
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-Xmx64m", "-Xms8g", "-XX:MaxRAMPercentage=50", "@options"})
+  void aUserWhoSizesTheHeapSizesAllOfIt(String own) {
+    assertThat(ServerJvm.options(Optional.of(GIB), List.of(own), 64 * GIB))
+        .contains("-XX:MaxDirectMemorySize=" + 2 * GIB)
+        .noneMatch(option -> option.startsWith("-Xm"));
+  }
+
+  @Test
+  void noOptionOfTheUsersIsOverridden() {
+    List<String> own = List.of("-XX:-UseTransparentHugePages", "-XX:MaxDirectMemorySize=60g");
+
+    assertThat(ServerJvm.options(Optional.of(GIB), own, 64 * GIB))
+        .contains("-Xmn256m")
+        .noneMatch(option -> option.contains("HugePages") || option.contains("Direct"));
+  }
+}

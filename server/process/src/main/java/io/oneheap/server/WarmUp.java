@@ -1,0 +1,112 @@
+package io.oneheap.server;
+
+import io.oneheap.protocol.operator.ServerStatus;
+import io.oneheap.stripe.warmup.ScratchStripe;
+import java.io.IOException;
+import java.io.PrintStream;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Readies a mirror to take over under load. A mirror never runs the active's code, and would start
+ * it in the interpreter. So once the stripe is busy, it runs a {@link ScratchStripe} on another
+ * thread until the JVM has compiled that code. A quiet stripe needs no such thing, and pays
+ * nothing.
+ */
+final class WarmUp {
+  private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);
+  private static final long CHECK_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+  /** An active that has yet to compile keeps up with several times this. */
+  private static final long BUSY_BATCHES_PER_CHECK = 2_000;
+
+  /** On a smaller machine, the scratch stripe would slow the real one. */
+  private static final int LEAST_PROCESSORS = 4;
+
+  private static final long LEAST_HEAP_BYTES = 900 << 20;
+
+  private static final int ROUNDS = 5;
+  private static final int TICKS_PER_ROUND = 400;
+
+  private final Supplier<ServerStatus> status;
+  private final Thread thread = new Thread(this::run, "oneheap-warm-up");
+  private long checkedNanos = System.nanoTime();
+  private long batches;
+  private boolean due;
+  private volatile boolean cancelled;
+
+  WarmUp(Supplier<ServerStatus> status) {
+    this.status = status;
+    Runtime jvm = Runtime.getRuntime();
+    this.due = jvm.availableProcessors() >= LEAST_PROCESSORS && jvm.maxMemory() >= LEAST_HEAP_BYTES;
+  }
+
+  /** Called by the core's thread, often. */
+  void check(long nowNanos) {
+    if (nowNanos - checkedNanos < CHECK_NANOS || !(due || thread.isAlive())) {
+      return;
+    }
+    checkedNanos = nowNanos;
+    ServerStatus now = status.get();
+    boolean busy = now.counters().batches() - batches >= BUSY_BATCHES_PER_CHECK;
+    batches = now.counters().batches();
+    if (busy && now.isActive()) {
+      due = false; // Real work warms it.
+      cancelled = true;
+    } else if (busy && due && now.isInStep()) {
+      due = false;
+      thread.setDaemon(true);
+      thread.start();
+    }
+  }
+
+  private void run() {
+    PrintStream err = System.err;
+    System.setErr(new OthersOnly(err, thread));
+    long startNanos = System.nanoTime();
+    try {
+      try {
+        exercise();
+      } finally {
+        System.setErr(err);
+      }
+      LOG.info(
+          "Warmed up for the active's role in {} s",
+          TimeUnit.NANOSECONDS.toSeconds(System.nanoTime() - startNanos));
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      LOG.warn("Could not warm up for the active's role, so taking over will be slower", e);
+    }
+  }
+
+  private void exercise() throws IOException {
+    ScratchStripe stripe = new ScratchStripe();
+    for (int tick = 1; tick < ROUNDS * TICKS_PER_ROUND && !cancelled; tick++) {
+      long startNanos = System.nanoTime();
+      stripe.tick();
+      if (tick % TICKS_PER_ROUND == 0) {
+        stripe.failOver();
+      }
+      LockSupport.parkNanos(System.nanoTime() - startNanos); // Half of one processor at most.
+    }
+  }
+
+  /** Keeps what the scratch servers log out of the real server's log. */
+  private static final class OthersOnly extends PrintStream {
+    private final Thread muted;
+
+    OthersOnly(PrintStream out, Thread muted) {
+      super(out, true);
+      this.muted = muted;
+    }
+
+    @Override
+    public void write(byte[] bytes, int offset, int length) {
+      if (!Thread.currentThread().equals(muted)) {
+        super.write(bytes, offset, length);
+      }
+    }
+  }
+}

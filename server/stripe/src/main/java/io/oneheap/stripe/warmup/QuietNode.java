@@ -1,0 +1,37 @@
+package io.oneheap.stripe.warmup;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.message.ToNode;
+
+/** Ignores the messages that a {@link SyntheticNode} has no use for. */
+abstract class QuietNode implements ToNode {
+  @Override
+  public void renewed(long sentAt) {}
+
+  @Override
+  public void inspect(long ticket, boolean threads) {}
+
+  @Override
+  public void probe(long lock, long ticket) {}
+
+  @Override
+  public void busy(long lock, int number) {}
+
+  @Override
+  public void page(long request, long entries, long[] buckets, boolean more) {}
+
+  @Override
+  public void answersForgotten() {}
+
+  @Override
+  public void unreachable(long[] ids) {}
+
+  @Override
+  public void momentOpened(long moment) {}
+
+  @Override
+  public void pastCopy(long moment, long id, long stamp, int type, Input body) {}
+
+  @Override
+  public void momentLost(long moment) {}
+}

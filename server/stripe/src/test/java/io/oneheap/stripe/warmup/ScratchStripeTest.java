@@ -1,0 +1,29 @@
+package io.oneheap.stripe.warmup;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.IOException;
+import org.junit.jupiter.api.Test;
+
+class ScratchStripeTest {
+  /** A synthetic node that broke the protocol would be cut off, and warm nothing from then on. */
+  @Test
+  void theLoadGoesOnThroughAFailover() throws IOException {
+    ScratchStripe stripe = new ScratchStripe();
+    for (int view = 0; view < 2; view++) {
+      run(stripe, 100);
+      long before = stripe.savedBatches();
+      run(stripe, 10);
+
+      // Four nodes make about 3,000 requests in ten ticks.
+      assertThat(stripe.savedBatches() - before).isGreaterThan(2_200);
+      stripe.failOver();
+    }
+  }
+
+  private static void run(ScratchStripe stripe, int ticks) {
+    for (int tick = 0; tick < ticks; tick++) {
+      stripe.tick();
+    }
+  }
+}
