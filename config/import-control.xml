@@ -252,4 +252,31 @@
       <allow pkg="io.oneheap.node"/>
     </subpackage>
   </subpackage>
+  <!-- world < trace < model < cluster < faults, workload < simulator itself -->
+  <subpackage name="simulator">
+    <subpackage name="world">
+      <allow pkg="io\.oneheap\.simulator\.(world)" regex="true"/>
+      <disallow pkg="io.oneheap.simulator"/>
+    </subpackage>
+    <subpackage name="trace">
+      <allow pkg="io\.oneheap\.simulator\.(world|trace)" regex="true"/>
+      <disallow pkg="io.oneheap.simulator"/>
+    </subpackage>
+    <subpackage name="model">
+      <allow pkg="io\.oneheap\.simulator\.(world|trace|model)" regex="true"/>
+      <disallow pkg="io.oneheap.simulator"/>
+    </subpackage>
+    <subpackage name="cluster">
+      <allow pkg="io\.oneheap\.simulator\.(world|trace|model|cluster)" regex="true"/>
+      <disallow pkg="io.oneheap.simulator"/>
+    </subpackage>
+    <subpackage name="faults">
+      <allow pkg="io\.oneheap\.simulator\.(world|trace|model|cluster|faults)" regex="true"/>
+      <disallow pkg="io.oneheap.simulator"/>
+    </subpackage>
+    <subpackage name="workload">
+      <allow pkg="io\.oneheap\.simulator\.(world|trace|model|cluster|workload)" regex="true"/>
+      <disallow pkg="io.oneheap.simulator"/>
+    </subpackage>
+  </subpackage>
 </import-control>

@@ -1,4 +1,4 @@
-# The layout of protocol, store and replication
+# The layout of protocol, store, replication and the simulator
 
 **Problem.** `ToStripe` and `ToNode` each listed every feature's messages, so no feature could
 take its own part. `protocol` and `protocol.net` needed each other. The bucket layout was written in six classes
@@ -30,3 +30,15 @@ nested in higher ones, now `StoredVersion` and `Fate`.
 
 `Replica`'s settings, status and state machine are in `base`, since every layer uses them.
 `Link` and `Links` refer to each other, inside one package.
+
+## The simulator
+
+```
+world < trace < model < cluster < faults, workload < Simulation, the random run and the audit
+```
+
+`Simulation` held both the machines and the faults and workloads that use them, so nearly every class
+was on one cycle. `SimulatedCluster` now has the machines, and `Simulation` extends it with the rest.
+Nodes and their threads still refer to each other, inside `cluster`: the scenarios are written as `node.thread()`.
+
+To show that nothing else changed, we compared the whole traces of 12 seeds before and after.

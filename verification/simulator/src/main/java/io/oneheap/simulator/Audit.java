@@ -1,6 +1,12 @@
 package io.oneheap.simulator;
 
 import io.oneheap.protocol.operator.ServerStatus;
+import io.oneheap.simulator.cluster.Census;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.cluster.SimulatedThread;
+import io.oneheap.simulator.model.LockedCell;
+import io.oneheap.simulator.trace.Promise;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.World;
 import java.util.ArrayList;
@@ -67,7 +73,7 @@ final class Audit {
   private void readEverything() {
     SimulatedNode node = simulation.node("auditor");
     SimulatedThread thread = node.thread();
-    for (Cell cell : simulation.layout.cells) {
+    for (LockedCell cell : simulation.layout.cells) {
       if (!simulation.layout.isNew(cell) || cell.first().next != null) {
         thread.readLocked(cell);
       }

@@ -1,5 +1,7 @@
 package io.oneheap.simulator;
 
+import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.cluster.SimulatedServer;
 import io.oneheap.simulator.world.World;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.util.List;
@@ -32,12 +34,12 @@ final class RandomRun {
     if (world.oneIn(2)) {
       simulation.races.open();
     }
-    Workload workload = new Workload(simulation);
+    RandomWorkload workload = new RandomWorkload(simulation);
     for (long count = world.between(2, 4); count > 0; count--) {
       workload.startNode("n" + count);
     }
     workload.rush(20 * World.MILLISECOND);
-    Nemesis nemesis = new Nemesis(simulation, workload, normalNetwork);
+    RandomFaults nemesis = new RandomFaults(simulation, workload, normalNetwork);
     world.runFor(world.between(World.SECOND, 8 * World.SECOND));
     if (!world.oneIn(4)) {
       nemesis.relent();

@@ -3,10 +3,10 @@
  * against what threads did and saw and what disks hold. A seed decides everything: nothing here may
  * depend on real time, the garbage collector or identity hashes.
  *
- * <p>{@code Simulation} holds the machines, {@code SimulatedThread} runs programs on them, and
- * {@code Faults} harms them. {@code History}, {@code Viewpoint}, {@code Claims} and {@code Excuses}
- * are the checker; they share no logic with the cores. {@code RandomRun} draws a whole run from a
- * seed, and the scenario tests script one by hand.
+ * <p>{@code SimulatedCluster} holds the machines, {@code SimulatedThread} runs programs on them,
+ * and {@code Faults} harms them. {@code BatchHistory}, {@code ThreadView}, {@code Claims} and
+ * {@code Excuses} are the checker; they share no logic with the cores. {@code RandomRun} draws a
+ * whole run from a seed, and the scenario tests script one by hand.
  */
 @NullMarked
 package io.oneheap.simulator;

@@ -4,6 +4,7 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.world.FakeProcess;
 import org.junit.jupiter.api.Test;
 

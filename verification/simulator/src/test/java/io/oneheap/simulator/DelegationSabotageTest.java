@@ -2,6 +2,7 @@ package io.oneheap.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.simulator.trace.Promise;
 import org.junit.jupiter.api.Test;
 
 /** Switches off one safeguard of delegated calls at a time, as {@link SabotageTest} does. */

@@ -8,6 +8,9 @@ import io.oneheap.node.delegation.Run;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.workload.TillWorker;
+import io.oneheap.simulator.workload.Tills;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -60,7 +63,7 @@ class DelegationScenariosTest extends Story {
     private long beganNanos;
 
     Adder(SimulatedNode node) {
-      super(sim, node);
+      super(sim, node, sim.tills);
       counter = node.handle(COUNTER);
     }
 
@@ -112,7 +115,7 @@ class DelegationScenariosTest extends Story {
     }
 
     @Override
-    void failed(HeapException failure, long sinceNanos) {
+    public void failed(HeapException failure, long sinceNanos) {
       throw failure;
     }
   }

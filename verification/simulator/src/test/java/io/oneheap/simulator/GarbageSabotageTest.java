@@ -2,6 +2,7 @@ package io.oneheap.simulator;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.simulator.trace.Promise;
 import org.junit.jupiter.api.Test;
 
 /** Switches off one safeguard of garbage collection at a time, and sees the garden suffer. */

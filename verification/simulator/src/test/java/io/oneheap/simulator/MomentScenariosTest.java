@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.state.Handle;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.faults.Faults;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 

@@ -4,6 +4,9 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedThread;
+import io.oneheap.simulator.model.HeapLayout;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -175,12 +178,12 @@ class MovingLockScenariosTest extends Story {
   }
 
   /** Makes a node the lock's home, with three writes. */
-  private SimulatedThread settle(SimulatedNode node, Layout.Group group) {
+  private SimulatedThread settle(SimulatedNode node, HeapLayout.Group group) {
     IntStream.range(0, 3).forEach(each -> use(node, group));
     return node.thread();
   }
 
-  private void use(SimulatedNode node, Layout.Group group) {
+  private void use(SimulatedNode node, HeapLayout.Group group) {
     succeeds(node.thread().increment(group.field()));
     aWhile();
   }

@@ -6,6 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.protocol.Limits;
+import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedThread;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.util.List;
 import java.util.Map;
@@ -17,8 +22,8 @@ class NodeExpectationsTest extends Story {
   @Test
   void afterAFailoverHoldersKeepTheirLocksAndEveryWaiterIsServed() {
     begin(Setup.PLAIN.withGroups(1000));
-    List<Layout.Group> held = sim.layout.groups.subList(0, 500);
-    List<Layout.Group> cached = sim.layout.groups.subList(500, 1000);
+    List<HeapLayout.Group> held = sim.layout.groups.subList(0, 500);
+    List<HeapLayout.Group> cached = sim.layout.groups.subList(500, 1000);
     SimulatedNode c = join("c");
     List<SimulatedThread> holders =
         held.stream().map(group -> a.thread().lock(group.lock()).write(group.field())).toList();

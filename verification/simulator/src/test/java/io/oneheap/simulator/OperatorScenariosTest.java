@@ -4,6 +4,8 @@ import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.faults.SimulatedOperator;
 import org.junit.jupiter.api.Test;
 
 /** Planned switchovers and evictions. */
@@ -16,7 +18,7 @@ class OperatorScenariosTest extends Story {
     for (int round = 1; round <= 6; round++) {
       int successor = (sim.active().index + 1 + round % 2) % 3;
       var writer = b.thread().increment(two.field());
-      Operator.switchOver(sim, successor);
+      SimulatedOperator.switchOver(sim, successor);
       aWhile();
       aWhile();
 
@@ -34,7 +36,7 @@ class OperatorScenariosTest extends Story {
   void batchesThatAreUnsavedAtASwitchoverTakeEffectOnce() {
     Runnable save = holdSaves();
     var writer = waits(a.thread().increment(one.field()));
-    Operator.switchOver(sim, -1);
+    SimulatedOperator.switchOver(sim, -1);
     aWhile();
     save.run();
 
@@ -53,9 +55,9 @@ class OperatorScenariosTest extends Story {
     sim.faults.cut(hidden, sim.nodes, true, true);
     sim.world.runFor(2 * SECOND);
 
-    Operator.switchOver(sim, down.index);
-    Operator.switchOver(sim, hidden.index);
-    Operator.switchOver(sim, -1);
+    SimulatedOperator.switchOver(sim, down.index);
+    SimulatedOperator.switchOver(sim, hidden.index);
+    SimulatedOperator.switchOver(sim, -1);
     aWhile();
 
     assertThat(sim.trace.count("switchover refused")).isEqualTo(3);
@@ -67,7 +69,7 @@ class OperatorScenariosTest extends Story {
   void serviceReturnsIfTheSuccessorFreezesAsItIsChosen() {
     SimulatedServer successor = sim.mirrors().get(0);
     sim.faults.pause(successor);
-    Operator.switchOver(sim, successor.index);
+    SimulatedOperator.switchOver(sim, successor.index);
     aWhile();
 
     assertThat(sim.trace.count("switchover begins")).isOne();
@@ -80,7 +82,7 @@ class OperatorScenariosTest extends Story {
     var stuck = ran(a.thread().lock(one.lock()).write(one.field()));
     var waiter = waitsFor(one, b.thread().increment(one.field()));
 
-    Operator.evict(sim, a);
+    SimulatedOperator.evict(sim, a);
     sim.world.runFor(2 * SECOND);
     waitsFor(one, waiter);
     succeeds(waiter);

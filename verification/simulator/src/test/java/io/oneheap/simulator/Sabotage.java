@@ -1,5 +1,6 @@
 package io.oneheap.simulator;
 
+import io.oneheap.simulator.trace.Promise;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.reflect.InvocationTargetException;

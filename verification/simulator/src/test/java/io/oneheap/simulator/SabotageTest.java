@@ -3,6 +3,7 @@ package io.oneheap.simulator;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.simulator.trace.Promise;
 import org.junit.jupiter.api.Test;
 
 /** Switches off one safeguard at a time, and sees that the random runs or a script catch it. */

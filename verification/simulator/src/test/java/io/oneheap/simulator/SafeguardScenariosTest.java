@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.model.LockedCell;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -14,7 +16,7 @@ import org.junit.jupiter.api.Test;
 class SafeguardScenariosTest extends Story {
   @Test
   void aPatchSkipsTheSpliceThatItsReceiverMadeSinceItAsked() {
-    Cell list = two.list();
+    LockedCell list = two.list();
     succeeds(b.thread().read(list)); // From now the stripe keeps the list's changes.
     var writer = ran(a.thread().lock(two.lock()).write(list));
 
@@ -38,7 +40,7 @@ class SafeguardScenariosTest extends Story {
 
   @Test
   void aNodeThatWakesPastItsLeaseDoesNotRepeatALockFreeRead() {
-    Cell flag = sim.layout.volatiles.get(0);
+    LockedCell flag = sim.layout.volatiles.get(0);
     sees(a.thread().readLocked(flag), flag, 0);
     aWhile();
     a.core.tryReadLocked(a.core.newStrand(() -> {}), a.handle(flag.lock), a.handle(flag.object));
@@ -53,7 +55,7 @@ class SafeguardScenariosTest extends Story {
     pause.heal();
   }
 
-  private Slots readWithNoLock(Cell cell) {
+  private Slots readWithNoLock(LockedCell cell) {
     return a.core.readIfQuiet(a.core.newStrand(() -> {}), cell.lock, a.handle(cell.object));
   }
 }

@@ -7,6 +7,10 @@ import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.replication.disk.Disk;
+import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.world.FakeDirectory;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.stripe.settings.ServerSettings;
@@ -119,8 +123,8 @@ class ServerExpectationsTest extends Story {
   @Test
   void aFullStoreRefusesByNameAndRemovingDataRestoresService() {
     begin(Setup.PLAIN.withSpareBytes(1));
-    Cell first = sim.layout.buckets.get(0);
-    Cell second = sim.layout.buckets.get(1);
+    LockedCell first = sim.layout.buckets.get(0);
+    LockedCell second = sim.layout.buckets.get(1);
     var writer = ran(a.thread().increment(first));
 
     assertThat(fails(writer.increment(second), BatchRefusedException.class))

@@ -4,6 +4,13 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapException;
+import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.cluster.SimulatedThread;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.model.HeapLayout;
+import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.world.World;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,8 +46,8 @@ abstract class Story {
   Simulation sim;
   SimulatedNode a;
   SimulatedNode b;
-  Layout.Group one;
-  Layout.Group two;
+  HeapLayout.Group one;
+  HeapLayout.Group two;
 
   @BeforeEach
   void beginPlainly() {
@@ -72,7 +79,7 @@ abstract class Story {
   }
 
   /** Writes a link to a new object, which a full store refuses. */
-  static SimulatedThread grow(SimulatedThread thread, Layout.Group group) {
+  static SimulatedThread grow(SimulatedThread thread, HeapLayout.Group group) {
     return thread.link(group.link(), thread.node.newObject(null));
   }
 
@@ -83,13 +90,13 @@ abstract class Story {
     }
   }
 
-  void sees(SimulatedThread thread, Cell cell, int count) {
+  void sees(SimulatedThread thread, LockedCell cell, int count) {
     succeeds(thread);
     assertThat(thread.saw(cell)).as("%s as %s saw it", cell, thread).isEqualTo(count);
   }
 
   /** Reads a cell under its lock, on a node that has cached nothing. */
-  void heapHas(Cell cell, int count) {
+  void heapHas(LockedCell cell, int count) {
     sees(sim.node("reader" + sim.world.eventCount()).thread().readLocked(cell), cell, count);
   }
 
@@ -105,7 +112,7 @@ abstract class Story {
     return thread;
   }
 
-  SimulatedThread waitsFor(Layout.Group group, SimulatedThread thread) {
+  SimulatedThread waitsFor(HeapLayout.Group group, SimulatedThread thread) {
     assertThat(waits(thread).holds(group.lock())).as("%s has the lock", thread).isFalse();
     return thread;
   }

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.model.LockedCell;
 import org.junit.jupiter.api.Test;
 
 /** What a thread is shown while batches are unsaved, refused, or race with copies. */
@@ -157,9 +160,9 @@ class VersionScenariosTest extends Story {
   @Test
   void aNewObjectIsCreatedByWhicheverOfTwoBatchesThatReferToItIsSaved() {
     begin(Setup.PLAIN.withSpareBytes(1));
-    Cell bucket = sim.layout.buckets.get(0);
+    LockedCell bucket = sim.layout.buckets.get(0);
     var filler = ran(b.thread().increment(bucket));
-    Cell created = a.newObject(null);
+    LockedCell created = a.newObject(null);
     var first = ran(a.thread().lock(one.lock()).link(one.link(), created));
     var second = ran(a.thread().lock(two.lock()).link(two.link(), created));
     holdMessagesTo(a);

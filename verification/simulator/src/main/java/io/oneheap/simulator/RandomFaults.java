@@ -1,0 +1,306 @@
+package io.oneheap.simulator;
+
+import io.oneheap.replication.disk.Disk;
+import io.oneheap.simulator.cluster.Cues;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.cluster.Wire;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.faults.SimulatedOperator;
+import io.oneheap.simulator.world.FakeDirectory;
+import io.oneheap.simulator.world.FakeProcess;
+import io.oneheap.simulator.world.World;
+import io.oneheap.stripe.settings.ServerSettings;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Draws faults. Each seed uses only some kinds, so that rare combinations get runs to themselves,
+ * and aims some of its faults at a delicate moment.
+ */
+final class RandomFaults {
+  private static final List<String> NODE_CUES =
+      List.of(
+          ("batch saved refused grant recall giveBack claim acquire copy invalidate checkIn welcome"
+                  + " expired leave report holds call serve answered decline lend lent patch subscribe")
+              .split(" ", -1));
+  private static final List<String> DISK_CUES =
+      Arrays.stream(Disk.Lane.values()).map(Disk.Lane::name).toList();
+
+  /** A fault, given the node and the server that it should strike if it needs one. */
+  private interface Blow {
+    void strike(SimulatedNode node, SimulatedServer server);
+  }
+
+  private final Simulation simulation;
+  private final World world;
+  private final Faults faults;
+  private final RandomWorkload workload;
+  private final Runnable normalNetwork;
+  private final List<Blow> blows = new ArrayList<>();
+  private final List<FakeDirectory> backups = new ArrayList<>();
+  private final long meanGapNanos;
+  private final long aimedOfFour;
+  private final long rushNanos;
+  private @Nullable SimulatedServer damaged;
+  private boolean relented;
+  private boolean stopped;
+  private boolean evicted;
+
+  RandomFaults(Simulation simulation, RandomWorkload workload, Runnable normalNetwork) {
+    this.simulation = simulation;
+    this.world = simulation.world;
+    this.faults = simulation.faults;
+    this.workload = workload;
+    this.normalNetwork = normalNetwork;
+    meanGapNanos = world.pick(List.of(150, 400, 1000)) * World.MILLISECOND;
+    aimedOfFour = world.between(0, 4);
+    rushNanos = world.pick(List.of(5, 20, 60)) * World.MILLISECOND;
+    simulation.servers.forEach(server -> backups.add(server.disk.files().backup()));
+    List<Blow> all =
+        List.of(
+            (node, server) -> healLater(faults.stop(server, drawDeath())),
+            (node, server) -> healLater(faults.pause(server)),
+            (node, server) -> cut(server, drawSome(simulation.servers)),
+            (node, server) -> cut(server, drawSome(everyone())),
+            (node, server) -> faults.reset(server, world.pick(simulation.servers)),
+            (node, server) -> damage(server), // Listed twice, since it stands for three faults.
+            (node, server) -> damage(server),
+            (node, server) -> healLater(faults.fillDisk(server)),
+            (node, server) -> healLater(faults.jamDisk(server)),
+            (node, server) -> failOverRepeatedly(world.between(2, 4)),
+            (node, server) -> stopTwoServers(server),
+            (node, server) -> cutAllPower(),
+            (node, server) -> killWithTheActive(node),
+            (node, server) -> kill(node),
+            (node, server) -> leave(node),
+            (node, server) -> healLater(standStill(node)),
+            (node, server) -> cut(node, world.oneIn(2) ? simulation.servers : List.of(server)),
+            (node, server) -> outlastLease(node),
+            (node, server) -> aim(Cues.INSIDE_A_LOCK, (holder, any) -> outlastLease(holder)),
+            (node, server) -> faults.reset(node, server),
+            (node, server) -> stall(node),
+            (node, server) -> slowNetwork(),
+            (node, server) -> SimulatedOperator.switchOver(simulation, (int) world.between(-1, 2)),
+            (node, server) -> evict(node));
+    for (long kinds = world.between(1, 10); kinds > 0; kinds--) {
+      blows.add(world.pick(all));
+    }
+    plan();
+  }
+
+  /** Strikes no more, and lets the faults that there are run their course. */
+  void relent() {
+    relented = true;
+    simulation.cues.clear();
+  }
+
+  void stop() {
+    stopped = true;
+    simulation.cues.clear();
+    faults.healAll();
+  }
+
+  /** An eviction cannot be healed. It takes a lease, of time in which the stripe can save. */
+  void outlastEvictions() {
+    if (evicted) {
+      simulation.awaitAllInStep();
+      world.runFor(ServerSettings.LEASE_NANOS + World.SECOND);
+    }
+  }
+
+  private void plan() {
+    later(
+        world.between(0, 2 * meanGapNanos),
+        () -> {
+          if (!relented) {
+            workload.rush(rushNanos);
+            later(world.between(0, rushNanos), this::aimOrStrike);
+            plan();
+          }
+        });
+  }
+
+  private void aimOrStrike() {
+    Blow blow = world.pick(blows);
+    if (world.between(1, 4) > aimedOfFour) {
+      strike(blow, "");
+    } else if (world.oneIn(8)) {
+      aim(Cues.INSIDE_A_LOCK, blow);
+    } else {
+      aim(world.pick(world.oneIn(5) ? DISK_CUES : NODE_CUES), blow);
+    }
+  }
+
+  private void aim(String cue, Blow blow) {
+    simulation.cues.atNext(
+        cue,
+        host -> {
+          simulation.trace.note(host, "fault aimed", cue);
+          // A core is in mid-call now. The blow comes next, before any frame gets anywhere.
+          later(0, () -> strike(blow, host));
+          SimulatedNode node = find(simulation.nodes, host);
+          if (node != null && world.oneIn(2)) {
+            stall(node);
+          }
+        });
+  }
+
+  private void strike(Blow blow, String host) {
+    SimulatedNode node = find(simulation.nodes, host);
+    SimulatedServer server = find(simulation.servers, host);
+    if (server == null) {
+      server = world.oneIn(3) ? world.pick(simulation.servers) : simulation.active();
+    }
+    workload.rush(2 * World.MILLISECOND);
+    blow.strike(node != null ? node : world.pick(simulation.nodes), server);
+  }
+
+  private void cut(Object host, List<?> others) {
+    long ways = world.between(0, 3);
+    healLater(faults.cut(host, others, ways != 0, ways != 1));
+  }
+
+  private void stall(SimulatedNode node) {
+    Wire wire = node.lastWire();
+    if (wire != null) {
+      long ways = world.between(0, 3);
+      healLater(faults.stall(node, ways != 0, ways != 1));
+      if (!world.oneIn(3)) {
+        Runnable end = world.oneIn(2) ? wire::lose : wire::breakAtNode;
+        later(world.between(0, 3 * World.MILLISECOND), end);
+      }
+    }
+  }
+
+  /** Keeps a node away for about a lease, so that its return races with its expiry. */
+  private void outlastLease(SimulatedNode node) {
+    healWithin(5500, world.oneIn(2) ? standStill(node) : faults.cutOff(node));
+  }
+
+  private Faults.Fault standStill(SimulatedNode node) {
+    return world.oneIn(2) ? faults.pause(node) : faults.suspend(node);
+  }
+
+  private void evict(SimulatedNode node) {
+    evicted = true;
+    SimulatedOperator.evict(simulation, node);
+  }
+
+  private void slowNetwork() {
+    healLater(
+        faults.slowNetwork(world.pick(List.of(5, 50, 400)) * World.MILLISECOND, normalNetwork));
+  }
+
+  /** Saved changes survive one bad disk, so the last must have caught up before the next. */
+  private void damage(SimulatedServer server) {
+    if (damaged != null && damaged != server && !damaged.isInStep()) {
+      return;
+    }
+    damaged = server;
+    FakeDirectory backup = backups.get(server.index);
+    if (world.oneIn(2)) {
+      backups.set(server.index, server.disk.files().backup());
+    }
+    healLater(
+        switch ((int) world.between(0, 2)) {
+          case 0 -> faults.damage(server, "emptied", FakeDirectory::wipe);
+          case 1 -> faults.damage(server, "rolled back", files -> files.rollBackTo(backup));
+          default -> faults.damage(server, "corrupted", FakeDirectory::corrupt);
+        });
+  }
+
+  /** Kills each new active as the first node checks in with it, or is welcomed. */
+  private void failOverRepeatedly(long times) {
+    simulation.trace.note("", "fault: failovers back to back", times);
+    Faults.Fault fault = faults.stop(simulation.active(), drawDeath());
+    later(world.between(0, 50 * World.MILLISECOND), fault::heal);
+    if (times > 1) {
+      simulation.cues.atNext(
+          world.oneIn(2) ? "checkIn" : "welcome",
+          host -> later(world.between(0, World.MILLISECOND), () -> failOverRepeatedly(times - 1)));
+    }
+  }
+
+  private void stopTwoServers(SimulatedServer first) {
+    simulation.trace.note("", "fault: two servers gone");
+    int other = (first.index + (int) world.between(1, 2)) % simulation.servers.size();
+    for (SimulatedServer server : List.of(first, simulation.servers.get(other))) {
+      Faults.Fault fault = faults.stop(server, drawDeath());
+      later(world.between(3 * World.SECOND, 7 * World.SECOND), fault::heal);
+    }
+  }
+
+  private void cutAllPower() {
+    simulation.trace.note("", "fault: all servers lose power");
+    for (SimulatedServer server : simulation.servers) {
+      healLater(faults.stop(server, FakeProcess.Death.POWER_LOSS));
+    }
+  }
+
+  private void killWithTheActive(SimulatedNode node) {
+    simulation.trace.note(node, "fault: node dies with the active");
+    healLater(faults.stop(simulation.active(), drawDeath()));
+    kill(node);
+  }
+
+  private void kill(SimulatedNode node) {
+    if (node.isAlive()) {
+      faults.kill(node, drawDeath());
+      workload.startNode(node.host());
+    }
+  }
+
+  /** As {@code Node.close} does, it gives the stripe a bounded time to answer. */
+  private void leave(SimulatedNode node) {
+    node.leave();
+    node.after(
+        world.pick(List.of(2L, 50L, 2000L)) * World.MILLISECOND,
+        () -> {
+          node.core.stop();
+          node.after(5 * World.MILLISECOND, () -> world.after(0, () -> kill(node)));
+        });
+  }
+
+  private void healLater(Faults.Fault fault) {
+    healWithin(world.pick(List.of(10, 100, 1000, 1000, 4000, 7000)), fault);
+  }
+
+  private void healWithin(long longestMillis, Faults.Fault fault) {
+    later(
+        world.between(longestMillis / 2, longestMillis) * World.MILLISECOND,
+        () -> {
+          fault.heal();
+          workload.rush(rushNanos);
+        });
+  }
+
+  private void later(long delayNanos, Runnable action) {
+    world.after(
+        delayNanos,
+        () -> {
+          if (!stopped) {
+            action.run();
+          }
+        });
+  }
+
+  private FakeProcess.Death drawDeath() {
+    return world.oneIn(2) ? FakeProcess.Death.KILL : FakeProcess.Death.POWER_LOSS;
+  }
+
+  private List<Object> everyone() {
+    return Stream.<Object>concat(simulation.servers.stream(), simulation.nodes.stream()).toList();
+  }
+
+  private List<?> drawSome(List<?> hosts) {
+    return world.oneIn(2) ? hosts : hosts.stream().filter(host -> world.oneIn(2)).toList();
+  }
+
+  private static <T> @Nullable T find(List<T> hosts, String name) {
+    return hosts.stream().filter(host -> host.toString().equals(name)).findFirst().orElse(null);
+  }
+}

@@ -1,0 +1,433 @@
+package io.oneheap.simulator.cluster;
+
+import io.oneheap.HeapException;
+import io.oneheap.OutcomeUnknownException;
+import io.oneheap.node.moments.MomentLostException;
+import io.oneheap.node.moments.Page;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Ref;
+import io.oneheap.simulator.model.HeapLayout;
+import io.oneheap.simulator.model.LockedCell;
+import io.oneheap.simulator.model.ThreadView;
+import io.oneheap.simulator.trace.Promise;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.function.BooleanSupplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes one thread's calls on the core, and shows the checker each result. As on the core, a call
+ * that returns false or null must be repeated after the strand's next wake-up.
+ */
+public final class Caller {
+  /** A lock that the thread holds, perhaps several times over. */
+  private static final class Held {
+    final Claims.Hold hold;
+    long writesBefore;
+    int depth = 1;
+
+    Held(Claims.Hold hold, long writesBefore) {
+      this.hold = hold;
+      this.writesBefore = writesBefore;
+    }
+  }
+
+  /** What a thread will wait for to get a lock. */
+  public enum Patience {
+    ENDLESS,
+    FOR_MESSAGES,
+    NONE
+  }
+
+  private record Asking(long lock, BooleanSupplier wasUsed) {}
+
+  final ThreadView viewpoint;
+  final Strand strand;
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
+  private final String name;
+  private final List<Held> held = new ArrayList<>();
+  private final Map<LockedCell, LockedCell.Version> lastSeen = new HashMap<>();
+  private int incarnation;
+  private boolean sectionFailed;
+  private boolean repeatingRead;
+  private boolean woken;
+  private @Nullable Asking asking;
+  private @Nullable MomentReads snapshot;
+  private @Nullable OpenCall call;
+  private Slots lastRead = Slots.of();
+
+  /** The lock that the release under way has already let go of. */
+  private Claims.@Nullable Hold leaving;
+
+  Caller(SimulatedCluster cluster, SimulatedNode node, String name, Runnable wake) {
+    this.cluster = cluster;
+    this.node = node;
+    this.name = name;
+    this.viewpoint = new ThreadView(cluster.history, name);
+    this.strand =
+        node.core.newStrand(
+            () -> {
+              woken = true;
+              wake.run();
+            });
+  }
+
+  boolean holds(long lock) {
+    return find(lock) != null;
+  }
+
+  /** Returns the lock that was taken last, or 0. */
+  long innermostLock() {
+    return held.isEmpty() ? 0 : held.get(held.size() - 1).hold.lock();
+  }
+
+  LockedCell.Version lastSeen(LockedCell cell) {
+    return Objects.requireNonNull(lastSeen.get(cell), "the thread has not read this cell");
+  }
+
+  /**
+   * Returns whether the call is over. With any patience but the first, it may not have the lock.
+   */
+  boolean acquire(long lock, Mode mode, Patience patience) {
+    Handle handle = lockHandle(lock);
+    if (asking == null) {
+      asking = new Asking(lock, cluster.claims.beginUse(lock));
+    }
+    Boolean taken =
+        switch (patience) {
+          case ENDLESS -> node.core.acquire(strand, handle, mode) ? Boolean.TRUE : null;
+          case FOR_MESSAGES -> node.core.acquireUnlessUsed(strand, handle, mode);
+          case NONE -> Boolean.valueOf(node.core.tryAcquire(strand, handle, mode));
+        };
+    if (taken == null) {
+      return false;
+    }
+    mayRenew();
+    if (taken && !holds(lock)) {
+      asking = null;
+      entered(lock, mode);
+    } else if (taken) {
+      Objects.requireNonNull(find(lock)).depth++;
+    } else if (patience == Patience.FOR_MESSAGES) {
+      cluster.trace.note(name, "thread finds a lock in use", lock);
+      Promise.NO_FAILURE_WITHOUT_CAUSE.check(
+          asking.wasUsed.getAsBoolean(), "%s found lock %d in use", name, lock);
+    }
+    stopAsking();
+    return true;
+  }
+
+  private Handle lockHandle(long lock) {
+    for (LockedCell cell : cluster.layout.volatiles) {
+      if (cell.lock == lock) {
+        return node.core.guardOf(node.handle(cell.object));
+      }
+    }
+    return node.handle(lock);
+  }
+
+  /** Withdraws a call that is waiting to take a lock. */
+  void cancel(long lock) {
+    cluster.trace.note(name, "thread gives up on a lock", lock);
+    node.core.cancel(strand, node.handle(lock));
+    mayRenew();
+    stopAsking();
+  }
+
+  private void stopAsking() {
+    if (asking != null) {
+      cluster.claims.endUse(asking.lock);
+      asking = null;
+    }
+  }
+
+  private void entered(long lock, Mode mode) {
+    cluster.trace.note(name, "thread takes", lock, mode);
+    cluster.checkServersWereThere(name);
+    if (call != null) {
+      call.renews();
+    }
+    if (held.isEmpty()) {
+      incarnation = node.incarnation();
+    }
+    Claims.Hold hold = new Claims.Hold(name, node, incarnation, lock, mode);
+    held.add(new Held(hold, viewpoint.writes()));
+    cluster.claims.enter(hold);
+    viewpoint.acquired(lock, node.behindLocks.getOrDefault(lock, List.of()));
+    if (mode == Mode.WRITE) {
+      cluster.claims.token(hold, node.core.fencingToken(strand, node.handle(lock)));
+    }
+  }
+
+  /** With {@code unchanged}, the thread says that it wrote nothing under this lock. */
+  boolean release(long lock, boolean unchanged) {
+    Handle handle = node.handle(lock);
+    Held mine = find(lock);
+    mayRenew();
+    if (mine != null && mine.depth > 1) {
+      mine.depth--;
+      return release(handle, unchanged);
+    }
+    try {
+      if (!release(handle, unchanged)) {
+        return false;
+      }
+    } finally {
+      if (mine != null && !strand.holds(handle)) {
+        letGo(mine, unchanged);
+      }
+    }
+    if (strand.holds(handle)) {
+      return true; // It is kept until the atomic stretch ends.
+    }
+    if ((Objects.requireNonNull(leaving).mode() == Mode.WRITE && !unchanged) || held.isEmpty()) {
+      Promise.HONEST_FAILURES.check(!sectionFailed, "%s failed, yet its release returned", name);
+      cluster.trace.note(name, "thread's release returns");
+      viewpoint.vouched();
+      endSectionIfLast();
+    }
+    return true;
+  }
+
+  private boolean release(Handle handle, boolean unchanged) {
+    return unchanged
+        ? node.core.releaseUnchanged(strand, handle)
+        : node.core.release(strand, handle);
+  }
+
+  /** Reads a cell, by the lock-free path if that is wanted and open. */
+  boolean read(LockedCell cell, boolean lockFree) {
+    return unlessSnapshotIsLost(cluster.layout.isNew(cell), () -> tryRead(cell, lockFree));
+  }
+
+  boolean scan(long afterBucket, int limit) {
+    return unlessSnapshotIsLost(false, () -> tryScan(afterBucket, limit));
+  }
+
+  void beginCall() {
+    call = new OpenCall(cluster, node, strand.viewpoint());
+  }
+
+  void endCall() {
+    if (call != null) {
+      cluster.trace.note(name, "thread ends a call");
+      call.end();
+      call = null;
+    }
+  }
+
+  private void mayRenew() {
+    if (call != null) {
+      call.mayRenew();
+    }
+  }
+
+  boolean openSnapshot() {
+    mayRenew();
+    if (snapshot == null) {
+      snapshot = new MomentReads(cluster, node);
+    }
+    return node.core.openMoment(strand);
+  }
+
+  void closeSnapshot() {
+    MomentReads reads = Objects.requireNonNull(snapshot);
+    snapshot = null;
+    boolean whole = node.core.closeMoment(strand);
+    cluster.trace.note(name, whole ? "thread ends a snapshot" : "thread loses a snapshot");
+    Promise.MOMENT_IS_ONE_STATE.check(whole != reads.isLost(), "%s was misinformed", name);
+    reads.check();
+  }
+
+  /** Waits for a change to the cell that was just read, or gives up if the time is up. */
+  boolean awaitChange(LockedCell cell, boolean first, boolean timeIsUp) {
+    Handle handle = node.handle(cell.object);
+    boolean mayKnow = first || woken;
+    woken = false;
+    mayRenew();
+    if (node.core.awaitChange(strand, handle, lastRead)) {
+      cluster.trace.note(name, "thread hears of a change", cell);
+      Promise.PROGRESS.check(mayKnow, "%s was not woken by a change to %s", name, cell);
+      return true;
+    }
+    if (timeIsUp) {
+      node.core.cancel(strand, handle);
+    }
+    return timeIsUp;
+  }
+
+  private boolean unlessSnapshotIsLost(boolean atNewObject, BooleanSupplier call) {
+    try {
+      return (snapshot != null && snapshot.isLost()) || call.getAsBoolean();
+    } catch (MomentLostException e) {
+      Objects.requireNonNull(snapshot).lose(atNewObject);
+      return true;
+    }
+  }
+
+  private boolean tryRead(LockedCell cell, boolean lockFree) {
+    Handle handle = node.handle(cell.object);
+    if (lockFree && !repeatingRead && QuietReads.check(node.core, lockHandle(cell.lock), handle)) {
+      cluster.trace.note(name, "thread could read under a quiet lock", cell);
+    }
+    Slots clean = lockFree && !repeatingRead ? strand.viewpoint().clean(handle) : null;
+    repeatingRead = false;
+    Slots slots = clean != null ? clean : node.core.read(strand, handle);
+    if (slots == null) {
+      repeatingRead = true;
+      return false;
+    }
+    lastRead = slots;
+    List<@Nullable Object> content = cell.contentIn(slots);
+    boolean locked = holds(cell.lock) && node.incarnation() == incarnation;
+    // The lease is checked once for each moment, and under a lock the release checks it.
+    boolean checksLease =
+        clean == null || (snapshot == null && (call == null ? held.isEmpty() : !call.hasRead()));
+    MomentReads moment = snapshot != null || call == null ? snapshot : call.afterRead(cell);
+    LockedCell.Version version;
+    if (cell.tally == null || !content.isEmpty()) {
+      version = viewpoint.identify(cell, content);
+    } else if (locked || (moment != null && moment.has(cell.tally))) {
+      version = Objects.requireNonNull(viewpoint.versionBy(lastSeen(cell.tally).batch, cell));
+    } else {
+      viewpoint.sawEmpty(cell);
+      lastSeen.putIfAbsent(cell, cell.first());
+      return true;
+    }
+    cluster.trace.note(name, clean == null ? "thread reads" : "thread reads lock-free", version);
+    viewpoint.saw(version, content, locked);
+    lastSeen.put(cell, version);
+    if (moment != null) {
+      moment.read(version);
+    }
+    if (checksLease || !node.hasJustResumed()) {
+      long atNanos = call == null ? cluster.world.nowNanos() : call.sinceNanos();
+      cluster.checkFresh(version, name, snapshot == null ? atNanos : snapshot.openedNanos);
+    }
+    if (cell.kind == LockedCell.Kind.LINK || cluster.layout.isNew(cell)) {
+      discover(slots.get(cell.slot + 1));
+    }
+    return true;
+  }
+
+  /** Returns what undoes the writes from now on. */
+  Runnable markDraft() {
+    Runnable undo = viewpoint.markDraft();
+    return () -> {
+      undo.run();
+      held.forEach(each -> each.writesBefore = Math.min(each.writesBefore, viewpoint.writes()));
+    };
+  }
+
+  void wrote(LockedCell.Version base, List<@Nullable Object> content) {
+    viewpoint.wrote(base, content);
+    cluster.trace.note(name, "thread writes", viewpoint.draft().versionOf(base.cell));
+  }
+
+  private boolean tryScan(long afterBucket, int limit) {
+    Page page = node.core.scan(strand, node.handle(HeapLayout.ROOT), afterBucket, limit);
+    if (page == null) {
+      return false;
+    }
+    cluster.trace.note(name, "thread scans", page);
+    MomentReads moment =
+        snapshot != null || call == null ? snapshot : call.afterRead(cluster.layout.buckets.get(0));
+    if (moment != null) {
+      if (held.isEmpty()) { // A scan leaves out the unsaved changes that reads under a lock show.
+        moment.scanned(afterBucket, limit, page);
+      }
+      return true;
+    }
+    int listed = 0;
+    for (LockedCell bucket : cluster.layout.buckets) {
+      if (bucket.object > afterBucket && (listed < page.buckets().size() || !page.more())) {
+        boolean next =
+            listed < page.buckets().size() && page.buckets().get(listed).id() == bucket.object;
+        viewpoint.scanned(bucket, next);
+        listed += next ? 1 : 0;
+      }
+    }
+    boolean whole = afterBucket == 0 && !page.more();
+    Promise.APPLIED_ONCE.check(
+        listed == page.buckets().size() && (!whole || page.entries() == listed),
+        "%s scanned %s",
+        name,
+        page);
+    return true;
+  }
+
+  /** A call that began at {@code sinceNanos} threw. Returns whether that is news to the thread. */
+  boolean failed(HeapException failure, long sinceNanos) {
+    boolean news = !sectionFailed;
+    if (news) {
+      cluster.trace.note(name, "thread gets " + failure.getClass().getSimpleName());
+      if (call == null || !call.excuses(failure)) {
+        cluster.excuses.checkFailure(failure, node, incarnation, sinceNanos);
+      }
+    }
+    endCall();
+    stopAsking();
+    while (strand.isAtomic()) {
+      node.core.endAtomic(strand, false);
+    }
+    node.core.closeMoment(strand);
+    snapshot = null;
+    viewpoint.failed(failure instanceof OutcomeUnknownException);
+    sectionFailed = true;
+    endSectionIfLast();
+    return news;
+  }
+
+  private void letGo(Held mine, boolean unchanged) {
+    leaving = mine.hold;
+    cluster.trace.note(name, "thread lets go", mine.hold.lock());
+    List<Long> writeLocks = new ArrayList<>(held.size());
+    for (Held each : held) {
+      if (each.hold.mode() == Mode.WRITE) {
+        writeLocks.add(each.hold.lock());
+      }
+    }
+    boolean innerAndUnwritten = writeLocks.size() > 1 && viewpoint.writes() == mine.writesBefore;
+    if (mine.hold.mode() == Mode.WRITE && (unchanged || innerAndUnwritten)) {
+      cluster.trace.note(name, "thread leaves a lock unchanged");
+      node.behindLocks.put(mine.hold.lock(), viewpoint.unsavedAhead());
+    } else if (mine.hold.mode() == Mode.WRITE) {
+      node.behindLocks.put(mine.hold.lock(), viewpoint.published(writeLocks));
+    }
+    held.remove(mine);
+    cluster.claims.exit(mine.hold);
+  }
+
+  private void endSectionIfLast() {
+    if (held.isEmpty()) {
+      sectionFailed = false;
+      viewpoint.sectionEnded();
+    }
+  }
+
+  private void discover(@Nullable Object value) {
+    if (value instanceof Ref ref) {
+      LockedCell cell = cluster.layout.newObject(ref.id());
+      if (!node.newObjects.contains(cell)) {
+        node.newObjects.add(cell);
+      }
+    }
+  }
+
+  private @Nullable Held find(long lock) {
+    for (Held each : held) {
+      if (each.hold.lock() == lock) {
+        return each;
+      }
+    }
+    return null;
+  }
+}

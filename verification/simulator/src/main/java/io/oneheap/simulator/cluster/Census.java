@@ -1,0 +1,116 @@
+package io.oneheap.simulator.cluster;
+
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds leaks without the cores' help: it walks the objects of a core's own module, and names each
+ * collection that still holds something.
+ */
+public final class Census {
+  /** What an idle core may keep: connections, cache, idle grants, scratch and old results. */
+  private static final Set<String> LASTING =
+      Set.of(
+          "Cache.probation",
+          "Cache.main",
+          "EvictionHistory.newer",
+          "EvictionHistory.older",
+          "Handles.places",
+          "Slots.references",
+          "WireLeaf.references",
+          "Locks.all",
+          "StripeLink.servers",
+          "Batches.recalledRefusals",
+          "ServerCore.callers",
+          "Neighbours.references",
+          "Shelf.byId",
+          "Subscriptions.paces",
+          "CallExecutors.flows",
+          "CallExecutors.idleWorkers",
+          "SavedAnswers.forgotten",
+          "Contention.tallies",
+          "Contention.hottest",
+          "Roster.expired",
+          "Incarnation.unconfirmed");
+
+  private final String home;
+  private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
+  private final SortedSet<String> leaks = new TreeSet<>();
+
+  private Census(Object core) {
+    home = moduleOf(core.getClass());
+  }
+
+  public static SortedSet<String> leaksOf(Object core) {
+    Census census = new Census(core);
+    census.visit(core);
+    return census.leaks;
+  }
+
+  private void visit(@Nullable Object object) {
+    if (object == null
+        || !home.equals(moduleOf(object.getClass()))
+        || object instanceof Record
+        || object instanceof Enum
+        || !visited.add(object)) {
+      return;
+    }
+    for (Field field : referenceFields(object.getClass())) {
+      Object value = valueOf(field, object);
+      if ((value instanceof Map<?, ?> map ? map.values() : value) instanceof Collection<?> items) {
+        String name = object.getClass().getSimpleName() + "." + field.getName();
+        if (!items.isEmpty() && !LASTING.contains(name)) {
+          leaks.add(name);
+        }
+        items.forEach(this::visit);
+      } else {
+        visit(value);
+      }
+    }
+  }
+
+  /** Returns the first three parts of a class's package, such as {@code io.oneheap.node}. */
+  static String moduleOf(Class<?> type) {
+    String name = type.getPackageName();
+    int end = name.indexOf('.', "io.oneheap.".length());
+    return end < 0 ? name : name.substring(0, end);
+  }
+
+  /** Returns the fields in which an instance can refer to objects, inherited ones included. */
+  static List<Field> referenceFields(Class<?> type) {
+    return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+        .filter(owner -> moduleOf(owner).equals(moduleOf(type)))
+        .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()))
+        .filter(field -> !field.getType().isPrimitive() && !Modifier.isStatic(field.getModifiers()))
+        .toList();
+  }
+
+  static @Nullable Object valueOf(Field field, Object object) {
+    try {
+      field.setAccessible(true);
+      return field.get(object);
+    } catch (IllegalAccessException e) {
+      throw new LinkageError("The cores are on the class path, so their fields are open.", e);
+    }
+  }
+
+  static Object valueOf(String field, Object object) {
+    try {
+      return Objects.requireNonNull(valueOf(object.getClass().getDeclaredField(field), object));
+    } catch (NoSuchFieldException e) {
+      throw new LinkageError("The product has changed.", e);
+    }
+  }
+}

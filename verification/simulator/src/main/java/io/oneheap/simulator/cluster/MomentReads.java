@@ -1,0 +1,99 @@
+package io.oneheap.simulator.cluster;
+
+import io.oneheap.node.moments.Page;
+import io.oneheap.node.state.Handle;
+import io.oneheap.simulator.model.KnownBatch;
+import io.oneheap.simulator.model.LockedCell;
+import io.oneheap.simulator.trace.Promise;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+
+/** What a thread read in one moment. All of it must be a single state of the heap. */
+final class MomentReads {
+  private record Scan(long afterBucket, int limit, Page page) {}
+
+  final long openedNanos;
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
+  private final Map<LockedCell, LockedCell.Version> versions = new LinkedHashMap<>();
+  private final List<Scan> scans = new ArrayList<>();
+  private boolean lost;
+
+  MomentReads(SimulatedCluster cluster, SimulatedNode node) {
+    this.cluster = cluster;
+    this.node = node;
+    this.openedNanos = cluster.world.nowNanos();
+  }
+
+  /** A server has no past from before a snapshot that it loaded, or beyond collected garbage. */
+  boolean mayBeLost() {
+    return cluster.trace.count("snapshots loaded") > 0
+        || cluster.trace.count("server condemns") > 0;
+  }
+
+  boolean isLost() {
+    return lost;
+  }
+
+  /**
+   * A snapshot ends when the servers forget its past, or at an object that may be younger than it.
+   */
+  void lose(boolean atNewObject) {
+    Promise.NO_FAILURE_WITHOUT_CAUSE.check(
+        atNewObject || mayBeLost(), "a snapshot on %s was lost", node);
+    lost = true;
+  }
+
+  boolean has(LockedCell cell) {
+    return versions.containsKey(cell);
+  }
+
+  void read(LockedCell.Version version) {
+    if (version.batch.fate == KnownBatch.Fate.DRAFT) {
+      return; // The thread's own writes lie over its moment.
+    }
+    LockedCell.Version before = versions.put(version.cell, version);
+    Promise.MOMENT_IS_ONE_STATE.check(
+        before == null || before == version, "it shows %s and %s", before, version);
+  }
+
+  void scanned(long afterBucket, int limit, Page page) {
+    scans.add(new Scan(afterBucket, limit, page));
+  }
+
+  void check() {
+    for (LockedCell.Version version : versions.values()) {
+      for (LockedCell.Version other : versions.values()) {
+        Promise.MOMENT_IS_ONE_STATE.check(
+            other.batch.floor.of(version.cell) <= version.count,
+            "it shows %s, which came after %s was replaced",
+            other,
+            version);
+      }
+    }
+    if (versions.keySet().containsAll(cluster.layout.buckets)) {
+      scans.forEach(this::check);
+    }
+  }
+
+  /** A page may list too many buckets, since its reader looks into each, but never too few. */
+  private void check(Scan scan) {
+    List<Long> filled =
+        cluster.layout.buckets.stream()
+            .filter(bucket -> !Objects.requireNonNull(versions.get(bucket)).content.isEmpty())
+            .map(bucket -> bucket.object)
+            .toList();
+    List<Long> listed = scan.page.buckets().stream().map(Handle::id).toList();
+    long last = listed.isEmpty() ? scan.afterBucket : listed.get(listed.size() - 1);
+    boolean whole =
+        scan.limit == 0
+            ? scan.page.entries() == filled.size()
+            : filled.stream()
+                .filter(id -> id > scan.afterBucket && (id <= last || !scan.page.more()))
+                .allMatch(listed::contains);
+    Promise.MOMENT_IS_ONE_STATE.check(whole, "it shows entries in %s, and %s", filled, scan);
+  }
+}

@@ -1,0 +1,41 @@
+package io.oneheap.simulator.cluster;
+
+import io.oneheap.node.core.NodeCore;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.trace.Promise;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the short cuts for a locked read against the long way, which the other checks vouch for.
+ * Whenever a short cut answers, the lock must be free, and a thread that took it must read the same
+ * version and wait for nothing.
+ */
+final class QuietReads {
+  private QuietReads() {}
+
+  /** Returns whether the short cut that needs no mutex answered. It leaves that one ready. */
+  static boolean check(NodeCore core, Handle lock, Handle object) {
+    Strand strand = core.newStrand(() -> {});
+    Slots unguarded = core.readIfQuiet(strand, lock.id(), object);
+    compare(core, strand, lock, object, unguarded);
+    if (core.hasLease()) {
+      compare(core, strand, lock, object, core.tryReadLocked(strand, lock, object));
+      core.tryReadLocked(strand, lock, object);
+    }
+    return unguarded != null;
+  }
+
+  private static void compare(
+      NodeCore core, Strand strand, Handle lock, Handle object, @Nullable Slots quick) {
+    Promise.ACQUIRER_SEES_EARLIER_RELEASES.check(
+        quick == null
+            || (core.tryAcquire(strand, lock, Mode.READ)
+                && core.read(strand, object) == quick
+                && core.release(strand, lock)),
+        "a short cut read %s under a lock that was not free and settled",
+        object);
+  }
+}

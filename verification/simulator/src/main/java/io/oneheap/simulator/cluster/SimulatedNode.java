@@ -1,0 +1,244 @@
+package io.oneheap.simulator.cluster;
+
+import io.oneheap.node.core.Environment;
+import io.oneheap.node.core.NodeCore;
+import io.oneheap.node.core.NodeSettings;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.net.Network;
+import io.oneheap.simulator.model.KnownBatch;
+import io.oneheap.simulator.model.LockedCell;
+import io.oneheap.simulator.trace.Promise;
+import io.oneheap.simulator.world.FakeProcess;
+import io.oneheap.transport.Security;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/** One process that runs the real node core. */
+public final class SimulatedNode {
+  public static final long ROOMY_CACHE_BYTES = 1 << 30;
+
+  /** Lock-free reads consult no clock, so after a pause they go on until the core's next tick. */
+  private static final long BLIND_NANOS = 2 * NodeCore.TICK_NANOS;
+
+  public final NodeCore core;
+  public final SimulatedCollector collector = new SimulatedCollector();
+  public final long cacheBytes;
+  public final List<SimulatedThread> threads = new ArrayList<>();
+
+  /** The new objects that this node's threads have made or come across. */
+  public final List<LockedCell> newObjects = new ArrayList<>();
+
+  /** For each lock, the unsaved batches of this node that its next holder is ordered after. */
+  final Map<Long, List<KnownBatch>> behindLocks = new HashMap<>();
+
+  /** Whether a batch of this node's was refused for naming a collected object. */
+  boolean storedGarbage;
+
+  private final SimulatedCluster cluster;
+  private final FakeProcess process;
+  private final Set<Wire> wires = new LinkedHashSet<>();
+
+  private final Map<Long, Handle> handles = new HashMap<>();
+
+  /** The grants that the node has, going by its messages. */
+  private final Map<Long, Mode> grants = new HashMap<>();
+
+  private @Nullable Wire checkedInOn;
+  private int incarnation;
+  private int dials;
+  private boolean leaving;
+  private long blindUntilNanos;
+  private long pausedNanos;
+
+  SimulatedNode(SimulatedCluster cluster, String host, long cacheBytes) {
+    this.cluster = cluster;
+    this.cacheBytes = cacheBytes;
+    this.process = new FakeProcess(cluster.world, host, cluster.setup.drift());
+    Network network = cluster.network.of(process);
+    Network tapped =
+        (address, listener) -> {
+          Wire wire = new Wire(cluster, this, network, address, listener);
+          wires.add(wire);
+          dials++;
+          return wire;
+        };
+    Duration limit = Duration.ofNanos(cluster.setup.timeLimitNanos());
+    core =
+        new NodeCore(
+            new NodeSettings(
+                SimulatedCluster.ADDRESSES, cacheBytes, limit, limit, host, Security.LOOPBACK),
+            new Environment(
+                tapped,
+                process::clockNanos,
+                process::wallMillis,
+                cluster.world.random().split(),
+                collector));
+    collector.addRoot(core);
+    process.afterEachPass(core::flush);
+    process.execute(core::tick);
+    process.every(NodeCore.TICK_NANOS, core::tick);
+  }
+
+  public SimulatedThread thread() {
+    SimulatedThread thread = new SimulatedThread(cluster, this, host() + "." + threads.size());
+    threads.add(thread);
+    return thread;
+  }
+
+  public Handle handle(long id) {
+    return handles.computeIfAbsent(id, core::handle);
+  }
+
+  Handle create(long id, Slots image) {
+    Handle handle = core.create(id, 1, image);
+    handles.put(id, handle);
+    return handle;
+  }
+
+  /** Makes an object that no batch refers to yet. It may itself refer to another new object. */
+  public LockedCell newObject(@Nullable LockedCell child) {
+    LockedCell cell = cluster.layout.addNewObject();
+    create(
+        cell.object,
+        Slots.of(cluster.history.origin.marker, child == null ? null : handle(child.object)));
+    newObjects.add(cell);
+    return cell;
+  }
+
+  public void leave() {
+    cluster.trace.note(this, "node leaves");
+    execute(
+        () -> {
+          leaving = true;
+          core.leave();
+        });
+  }
+
+  public void die(FakeProcess.Death death) {
+    if (isAlive()) {
+      cluster.trace.add("node evicts", core.statistics().evictions());
+      process.die(death);
+    }
+  }
+
+  /** Resumes with a clock that has stood still since the pause. */
+  public void resumeFromSuspension() {
+    process.miss(cluster.world.nowNanos() - pausedNanos);
+    pausedNanos = cluster.world.nowNanos();
+    resume();
+  }
+
+  public void pause() {
+    pausedNanos = cluster.world.nowNanos();
+    process.pause();
+  }
+
+  public void resume() {
+    blindUntilNanos = cluster.world.nowNanos() + BLIND_NANOS;
+    process.resume();
+  }
+
+  boolean hasJustResumed() {
+    return cluster.world.nowNanos() < blindUntilNanos;
+  }
+
+  public String host() {
+    return process.host();
+  }
+
+  public boolean isAlive() {
+    return process.isAlive();
+  }
+
+  public boolean isLeaving() {
+    return leaving;
+  }
+
+  public boolean hasLease() {
+    return isAlive() && core.hasLease();
+  }
+
+  /** Returns how often the node has heard that it has expired. */
+  public int incarnation() {
+    return incarnation;
+  }
+
+  public int dials() {
+    return dials;
+  }
+
+  /** Returns the connection of the latest check-in. */
+  public @Nullable Wire lastWire() {
+    return checkedInOn;
+  }
+
+  public void execute(Runnable task) {
+    process.execute(task);
+  }
+
+  public void after(long delayNanos, Runnable task) {
+    process.after(delayNanos, task);
+  }
+
+  void sends(Wire wire, Wire.Message message) {
+    switch (message.kind()) {
+      case "checkIn" -> {
+        checkedInOn = wire;
+        grants.clear();
+      }
+      case "claim" -> grants.put(message.id(), (Mode) message.arguments().get(1));
+      case "giveBack" -> grants.put(message.id(), (Mode) message.arguments().get(2));
+      default -> {}
+    }
+  }
+
+  void hears(Wire.Message message) {
+    switch (message.kind()) {
+      case "refused" -> storedGarbage |= message.arguments().contains(Refusal.COLLECTED);
+      case "grant" -> granted(message.id(), (Mode) message.arguments().get(1));
+      case "expired" -> {
+        incarnation++;
+        grants.clear();
+        cluster.excuses.checkExpiry(this);
+      }
+      case "rejected" ->
+          Promise.NO_FAILURE_WITHOUT_CAUSE.check(
+              false, "%s was rejected: %s", this, message.arguments());
+      default -> {}
+    }
+  }
+
+  /** Finds a clash of grants at once, even if no thread would have used them together. */
+  private void granted(long lock, Mode mode) {
+    grants.put(lock, mode);
+    for (SimulatedNode other : cluster.nodes) {
+      boolean clash =
+          other != this && !mode.leaves().covers(other.grants.getOrDefault(lock, Mode.NONE));
+      Promise.ONE_WRITER.check(
+          !clash || !hasLease() || !other.hasLease(),
+          "%s is granted lock %d, which %s has",
+          this,
+          lock,
+          other);
+    }
+  }
+
+  /** Returns whether the connection was still open. */
+  boolean forget(Wire wire) {
+    return wires.remove(wire);
+  }
+
+  @Override
+  public String toString() {
+    return host();
+  }
+}

@@ -1,0 +1,159 @@
+package io.oneheap.simulator.cluster;
+
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.operator.ServerStatus;
+import io.oneheap.replication.storage.DataDirectory;
+import io.oneheap.simulator.world.FakeDisk;
+import io.oneheap.simulator.world.FakeProcess;
+import io.oneheap.simulator.world.World;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.core.Host;
+import io.oneheap.stripe.core.ServerCore;
+import io.oneheap.stripe.settings.ServerSettings;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** A server's machine: a disk, and one process after another that runs the real core on it. */
+public final class SimulatedServer {
+  private static final long HEAP = 0x4EA9;
+
+  public final int index;
+  public final FakeDisk disk;
+
+  private final SimulatedCluster cluster;
+  private final Address address;
+  private @Nullable FakeProcess process;
+  private @Nullable ServerCore core;
+  private @Nullable ObjectStore store;
+  private long stoppedAtNanos;
+
+  SimulatedServer(SimulatedCluster cluster, int index) {
+    this.cluster = cluster;
+    this.index = index;
+    this.address = SimulatedCluster.ADDRESSES.get(index);
+    this.disk = new FakeDisk(cluster.world);
+    try {
+      DataDirectory.createHeap(disk.files(), HEAP);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  public String host() {
+    return address.host();
+  }
+
+  public boolean isAlive() {
+    return process != null && process.isAlive();
+  }
+
+  /** Starts a process unless one is alive. As a supervisor would, it retries one that cannot. */
+  public void start() {
+    if (isAlive()) {
+      return;
+    }
+    World world = cluster.world;
+    FakeProcess next = new FakeProcess(world, host(), cluster.setup.drift());
+    process = next;
+    ServerSettings settings =
+        new ServerSettings(
+            SimulatedCluster.ADDRESSES,
+            index,
+            cluster.capacityBytes,
+            cluster.setup.replica(),
+            cluster.setup.garbage());
+    try {
+      Host machine =
+          new Host(
+              new WatchedDisk(cluster, this, disk.mount(next)),
+              cluster.network.of(next),
+              next::clockNanos,
+              () -> Instant.EPOCH,
+              world.random().split(),
+              ByteBuffer::allocate,
+              0,
+              () -> 0);
+      ServerCore started = new ServerCore(settings, machine);
+      core = started;
+      store = (ObjectStore) Census.valueOf("store", Census.valueOf("saved", started));
+      cluster.network.listen(next, address, started);
+      next.afterEachPass(started::flush);
+      next.every(ServerCore.TICK_NANOS, started::tick);
+      cluster.trace.note(this, "server starts");
+    } catch (IOException e) {
+      cluster.trace.note(this, "server cannot start", e.getMessage());
+      next.die(FakeProcess.Death.KILL);
+      world.after(World.SECOND, () -> retryAfter(next));
+    }
+  }
+
+  public void die(FakeProcess.Death death) {
+    noteStop();
+    process().die(death);
+  }
+
+  public void pause() {
+    noteStop();
+    process().pause();
+  }
+
+  public void resume() {
+    process().resume();
+  }
+
+  /** Returns for how long the server has been dead or paused. */
+  long stoppedNanos() {
+    return isRunning() ? 0 : cluster.world.nowNanos() - stoppedAtNanos;
+  }
+
+  public ServerCore core() {
+    return Objects.requireNonNull(core);
+  }
+
+  /** Returns the core's own store, for checks that only read it. */
+  public ObjectStore store() {
+    return Objects.requireNonNull(store);
+  }
+
+  public ServerStatus status() {
+    return core().status();
+  }
+
+  public boolean isInStep() {
+    return isRunning() && status().isInStep();
+  }
+
+  /** Returns whether the server runs, and yet does not count as a copy. */
+  boolean isOutOfStep() {
+    return isRunning() && !status().isInStep();
+  }
+
+  @Override
+  public String toString() {
+    return host();
+  }
+
+  private void retryAfter(FakeProcess failed) {
+    if (process == failed) {
+      start();
+    }
+  }
+
+  private boolean isRunning() {
+    return isAlive() && !process().isPaused();
+  }
+
+  private void noteStop() {
+    if (isRunning()) {
+      stoppedAtNanos = cluster.world.nowNanos();
+    }
+  }
+
+  private FakeProcess process() {
+    return Objects.requireNonNull(process);
+  }
+}

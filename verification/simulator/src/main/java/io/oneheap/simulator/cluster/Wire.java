@@ -1,0 +1,199 @@
+package io.oneheap.simulator.cluster;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToNodeCodec;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.message.ToStripeCodec;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.Network;
+import java.lang.reflect.Proxy;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+
+/**
+ * A tap on one of a node's connections. It shows each message to the trace and to aimed faults. It
+ * can also hold up either direction of this connection alone, as a bad route would, so that a newer
+ * connection overtakes it.
+ */
+public final class Wire implements Connection, Connection.Listener {
+  /** One call on {@link ToNode} or {@link ToStripe}. */
+  record Message(String kind, List<Object> arguments) {
+    long id() {
+      return (Long) arguments.get(0);
+    }
+  }
+
+  /** One direction. While it is held, whatever enters it waits. */
+  public static final class Valve {
+    private final Queue<Runnable> waiting = new ArrayDeque<>();
+    private boolean held;
+
+    public void hold() {
+      held = true;
+    }
+
+    private void open() {
+      held = false;
+      while (!held && !waiting.isEmpty()) {
+        waiting.remove().run();
+      }
+    }
+
+    private void pass(Runnable event) {
+      if (held) {
+        waiting.add(event);
+      } else {
+        event.run();
+      }
+    }
+  }
+
+  /** Turns frames into messages. */
+  static final class Decoder {
+    private final List<Message> messages = new ArrayList<>();
+    private final Object receiver =
+        Proxy.newProxyInstance(
+            Wire.class.getClassLoader(),
+            new Class<?>[] {ToNode.class, ToStripe.class},
+            (proxy, method, arguments) -> {
+              messages.add(
+                  new Message(
+                      method.getName(), arguments == null ? List.of() : Arrays.asList(arguments)));
+              return null;
+            });
+
+    private List<Message> decode(byte[] frame, boolean toNode) {
+      messages.clear();
+      for (Input in = new Input(frame); in.hasRemaining(); ) {
+        if (toNode) {
+          ToNodeCodec.read(in, (ToNode) receiver);
+        } else {
+          ToStripeCodec.read(in, (ToStripe) receiver);
+        }
+      }
+      return List.copyOf(messages);
+    }
+  }
+
+  /** These would bury the rest of a trace. */
+  private static final Set<String> UPKEEP = Set.of("ping", "role", "renew", "renewed");
+
+  final String server;
+  public final Valve toServer = new Valve();
+  public final Valve toNode = new Valve();
+
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
+  private final Listener listener;
+  private final Connection socket;
+  private final String name;
+  private boolean greeted;
+  private boolean closed;
+
+  Wire(
+      SimulatedCluster cluster,
+      SimulatedNode node,
+      Network network,
+      Address to,
+      Listener listener) {
+    this.cluster = cluster;
+    this.node = node;
+    this.listener = listener;
+    this.server = to.host();
+    this.name = node + "-" + server;
+    this.socket = network.dial(to, this);
+  }
+
+  /** Lets through whatever has been held. */
+  public void resume() {
+    toServer.open();
+    node.execute(toNode::open);
+  }
+
+  /** The node finds the connection broken. The server hears of it behind what is held for it. */
+  public void breakAtNode() {
+    node.execute(this::tellClosed);
+  }
+
+  /** Breaks the connection, and loses whatever is held. */
+  public void lose() {
+    toServer.waiting.clear();
+    socket.close();
+    breakAtNode();
+  }
+
+  @Override
+  public void send(byte[] frame) {
+    if (greeted) {
+      List<Message> messages = cluster.decoder.decode(frame, false);
+      note(messages);
+      messages.forEach(message -> node.sends(this, message));
+      reach(messages);
+    }
+    greeted = true;
+    toServer.pass(() -> socket.send(frame));
+  }
+
+  @Override
+  public long queuedBytes() {
+    return socket.queuedBytes();
+  }
+
+  @Override
+  public void close() {
+    toServer.pass(socket::close);
+    breakAtNode();
+    closed = true;
+  }
+
+  @Override
+  public void opened(Connection connection) {
+    toNode.pass(() -> listener.opened(this));
+  }
+
+  @Override
+  public void received(Connection connection, byte[] frame) {
+    List<Message> messages = cluster.decoder.decode(frame, true);
+    reach(messages);
+    toNode.pass(() -> deliver(messages, frame));
+  }
+
+  @Override
+  public void closed(Connection connection) {
+    toNode.pass(this::breakAtNode);
+  }
+
+  private void deliver(List<Message> messages, byte[] frame) {
+    if (!closed && node.isAlive()) {
+      note(messages);
+      messages.forEach(node::hears);
+      listener.received(this, frame);
+      node.core.flush();
+    }
+  }
+
+  private void tellClosed() {
+    closed = true;
+    if (node.forget(this)) {
+      listener.closed(this);
+    }
+  }
+
+  private void note(List<Message> messages) {
+    for (Message message : messages) {
+      if (!UPKEEP.contains(message.kind)) {
+        cluster.trace.note(name, message.kind, message.arguments.toArray());
+      }
+    }
+  }
+
+  private void reach(List<Message> messages) {
+    messages.forEach(message -> cluster.cues.reach(message.kind, node.host()));
+  }
+}

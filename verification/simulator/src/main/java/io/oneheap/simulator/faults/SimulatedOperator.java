@@ -1,0 +1,54 @@
+package io.oneheap.simulator.faults;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.operator.Request;
+import io.oneheap.simulator.cluster.SimulatedCluster;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.world.FakeProcess;
+
+/** Gives the active one order over the network, and notes whether it was accepted. */
+public final class SimulatedOperator implements Connection.Listener {
+  private final SimulatedCluster cluster;
+  private final String what;
+  private final Request<?> order;
+
+  private SimulatedOperator(SimulatedCluster cluster, String what, Request<?> order) {
+    this.cluster = cluster;
+    this.what = what;
+    this.order = order;
+  }
+
+  /** Orders a switchover to a server, or to any for -1. */
+  public static void switchOver(SimulatedCluster cluster, int successor) {
+    new SimulatedOperator(cluster, "switchover", Request.switchOver(successor)).dial();
+  }
+
+  /** The order is the cause of the node's expiry, and of whatever its threads then get. */
+  public static void evict(SimulatedCluster cluster, SimulatedNode node) {
+    cluster.excuses.excuseExpiry(node);
+    new SimulatedOperator(cluster, "eviction", Request.evict(node.host())).dial();
+  }
+
+  private void dial() {
+    FakeProcess process = new FakeProcess(cluster.world, "operator", 0);
+    cluster.network.of(process).dial(SimulatedCluster.ADDRESSES.get(cluster.active().index), this);
+  }
+
+  @Override
+  public void opened(Connection connection) {
+    connection.send(Greeting.OPERATOR.frame());
+    connection.send(order.frame());
+  }
+
+  @Override
+  public void received(Connection connection, byte[] frame) {
+    cluster.trace.note(
+        "operator", what + (new Input(frame).readBoolean() ? " begins" : " refused"));
+    connection.close();
+  }
+
+  @Override
+  public void closed(Connection connection) {}
+}

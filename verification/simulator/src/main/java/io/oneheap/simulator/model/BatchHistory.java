@@ -1,0 +1,97 @@
+package io.oneheap.simulator.model;
+
+import io.oneheap.simulator.trace.Promise;
+import io.oneheap.simulator.world.World;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Every batch, and what is known to have become of it. It takes no server's word. A batch counts as
+ * saved from the moment that a thread was entitled to believe so, and must then really be saved.
+ */
+public final class BatchHistory {
+  /** Stands for whatever made an object's first image. */
+  public final KnownBatch origin = new KnownBatch(0);
+
+  private final World world;
+  private final Map<String, KnownBatch> batches = new HashMap<>(Map.of(origin.marker, origin));
+  private final Map<Long, Floor> floorsOfLocks = new HashMap<>();
+  private long instants;
+
+  public BatchHistory(World world) {
+    this.world = world;
+    origin.fate = KnownBatch.Fate.SAVED;
+  }
+
+  /** Returns a number above all earlier ones. Unlike the time, it never ties. */
+  long instant() {
+    return ++instants;
+  }
+
+  public KnownBatch newBatch() {
+    KnownBatch batch = new KnownBatch(batches.size());
+    batches.put(batch.marker, batch);
+    return batch;
+  }
+
+  public @Nullable KnownBatch batchOf(@Nullable Object marker) {
+    return marker instanceof String text ? batches.get(text) : null;
+  }
+
+  /** Returns what the lock's next holder must see. */
+  Floor floorOf(long lock) {
+    return floorsOfLocks.computeIfAbsent(lock, unused -> new Floor());
+  }
+
+  /** Notes that a thread was told that the batch is saved, or was shown it as if it were. */
+  public void saved(KnownBatch batch, String thread) {
+    if (batch.fate == KnownBatch.Fate.SAVED) {
+      return;
+    }
+    Promise.HONEST_FAILURES.check(
+        batch.fate != KnownBatch.Fate.FAILED, "%s relies on %s, which had failed", thread, batch);
+    Promise.SAVED_ON_TWO_DISKS.check(
+        Integer.bitCount(batch.forcedOn) >= 2,
+        "%s relies on %s, which %d servers have forced",
+        thread,
+        batch,
+        Integer.bitCount(batch.forcedOn));
+    batch.builtOn.forEach(earlier -> saved(earlier, thread));
+    batch.fate = KnownBatch.Fate.SAVED;
+    batch.savedByNanos = world.nowNanos();
+    for (LockedCell.Version version : batch.versions) {
+      LockedCell.Version parent = Objects.requireNonNull(version.parent);
+      Promise.ONE_WRITER.check(
+          parent.next == null, "%s and %s both replace %s", parent.next, version, parent);
+      parent.next = version;
+      checkNotMissed(parent);
+    }
+    batch.locks.forEach(lock -> floorOf(lock).raise(batch.floor));
+  }
+
+  /** Notes that a thread was told that the batch is not saved. */
+  void failed(KnownBatch batch, String thread) {
+    Promise.HONEST_FAILURES.check(
+        batch.fate != KnownBatch.Fate.SAVED,
+        "%s was told that %s failed, but it is saved",
+        thread,
+        batch);
+    batch.fate = KnownBatch.Fate.FAILED;
+  }
+
+  /** Notes that a thread was shown a version while it held the cell's lock. */
+  void wasCurrent(LockedCell.Version version, long instant) {
+    version.currentAt = Math.max(version.currentAt, instant);
+    checkNotMissed(version);
+  }
+
+  private static void checkNotMissed(LockedCell.Version version) {
+    Promise.ACQUIRER_SEES_EARLIER_RELEASES.check(
+        version.next == null || version.currentAt < version.next.batch.publishedAt,
+        "a holder of the lock was shown %s after the release of %s",
+        version,
+        version.next);
+  }
+}

@@ -1,0 +1,150 @@
+package io.oneheap.simulator.model;
+
+import io.oneheap.protocol.Ids;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.stream.LongStream;
+import org.jspecify.annotations.Nullable;
+
+/** The objects that programs work on, divided into cells. */
+public final class HeapLayout {
+  /** What the data that threads update under the wrong locks holds at first. */
+  public static final String FIRST_RACED_VALUE = "R100000";
+
+  /** Refers to every object that is not new, and is the map of every bucket. */
+  public static final long ROOT = Ids.of(1, 0);
+
+  /** Pads lock objects and lists, since only objects of some size are refreshed by patches. */
+  private static final int[] BALLAST_BYTES = {1100, 300, 0};
+
+  /**
+   * A lock and the cells that it guards.
+   *
+   * @param field in the lock's own object
+   * @param neighbour in the next group's lock object, so two locks guard parts of that object
+   * @param detail in an object of its own
+   */
+  public record Group(
+      long lock,
+      LockedCell field,
+      LockedCell neighbour,
+      LockedCell detail,
+      LockedCell link,
+      LockedCell list) {}
+
+  public final List<Group> groups = new ArrayList<>();
+  public final List<LockedCell> buckets = new ArrayList<>();
+
+  /** One in each group's lock object. The object's guard is its lock. */
+  public final List<LockedCell> volatiles = new ArrayList<>();
+
+  public final List<LockedCell> cells = new ArrayList<>();
+
+  /** The first image of each object that exists before any program runs. */
+  public final Map<Long, List<@Nullable Object>> images = new LinkedHashMap<>();
+
+  // What no lock guards: a slot in the first group's lock object, and a list of one item.
+  public final int racedSlot;
+  public final long racedList;
+
+  private final Map<Long, LockedCell> newObjects = new HashMap<>();
+  private final Map<Long, List<LockedCell>> guarded = new HashMap<>();
+  private final KnownBatch origin;
+  private long lastSerial = 1;
+
+  public HeapLayout(KnownBatch origin, int groupCount, int bucketCount) {
+    this.origin = origin;
+    long[] locks = LongStream.generate(this::newId).limit(groupCount).toArray();
+    for (int i = 0; i < groupCount; i++) {
+      addBallast(locks[i], i + bucketCount);
+    }
+    for (int i = 0; i < groupCount; i++) {
+      long lock = locks[i];
+      groups.add(
+          new Group(
+              lock,
+              append("field" + i, LockedCell.Kind.FIELD, lock, lock),
+              append("neighbour" + i, LockedCell.Kind.FIELD, locks[(i + 1) % groupCount], lock),
+              append("detail" + i, LockedCell.Kind.FIELD, newId(), lock),
+              append("link" + i, LockedCell.Kind.LINK, lock, lock),
+              append(
+                  "list" + i, LockedCell.Kind.LIST, addBallast(newId(), i + bucketCount), lock)));
+    }
+    for (int i = 0; i < groupCount; i++) {
+      volatiles.add(append("volatile" + i, LockedCell.Kind.FIELD, locks[i], Ids.guard(locks[i])));
+    }
+    long tallies = newId();
+    for (int i = 0; i < bucketCount; i++) {
+      long id = Ids.bucket((i + 1L) << 40);
+      LockedCell bucket = add("bucket" + i, LockedCell.Kind.BUCKET, id, 0, id);
+      bucket.tally = append("tally" + i, LockedCell.Kind.FIELD, tallies, id);
+      guarded.put(id, List.of(bucket)); // The tally is only ever written with it.
+      buckets.add(bucket);
+    }
+    List<@Nullable Object> raced = Objects.requireNonNull(images.get(locks[0]));
+    racedSlot = raced.size();
+    raced.add(FIRST_RACED_VALUE);
+    racedList = newId();
+    images.put(racedList, new ArrayList<>(List.of(FIRST_RACED_VALUE)));
+  }
+
+  /** Adds the one cell of an object that a thread makes. The object's own lock guards it. */
+  public LockedCell addNewObject() {
+    long id = newId();
+    LockedCell cell = add("new" + newObjects.size(), LockedCell.Kind.FIELD, id, 0, id);
+    newObjects.put(id, cell);
+    return cell;
+  }
+
+  public List<LockedCell> guardedBy(long lock) {
+    return Objects.requireNonNull(guarded.get(lock));
+  }
+
+  public int newObjectCount() {
+    return newObjects.size();
+  }
+
+  public LockedCell newObject(long id) {
+    return Objects.requireNonNull(newObjects.get(id));
+  }
+
+  public boolean isNew(LockedCell cell) {
+    return newObjects.containsKey(cell.object);
+  }
+
+  private long addBallast(long object, int kind) {
+    String ballast = "x".repeat(BALLAST_BYTES[kind % BALLAST_BYTES.length]);
+    images.put(object, new ArrayList<>(List.of(ballast)));
+    return object;
+  }
+
+  private LockedCell append(String name, LockedCell.Kind kind, long object, long lock) {
+    List<@Nullable Object> image = images.computeIfAbsent(object, unused -> new ArrayList<>());
+    LockedCell cell = add(name, kind, object, image.size(), lock);
+    image.addAll(cell.first().content);
+    return cell;
+  }
+
+  private LockedCell add(String name, LockedCell.Kind kind, long object, int slot, long lock) {
+    LockedCell cell = new LockedCell(cells.size(), name, kind, object, slot, lock);
+    List<@Nullable Object> content =
+        switch (kind) {
+          case FIELD, LIST -> Arrays.asList(origin.marker);
+          case LINK -> Arrays.asList(origin.marker, null);
+          case BUCKET -> Arrays.asList();
+        };
+    cell.addVersion(origin, null, content);
+    cells.add(cell);
+    guarded.computeIfAbsent(lock, unused -> new ArrayList<>()).add(cell);
+    return cell;
+  }
+
+  private long newId() {
+    return Ids.of(++lastSerial, 0);
+  }
+}

@@ -1,0 +1,40 @@
+package io.oneheap.simulator.workload;
+
+import io.oneheap.simulator.cluster.SimulatedCluster;
+import io.oneheap.simulator.cluster.SimulatedNode;
+
+/**
+ * Numbers the stretches throughout which the stripe must keep what a node holds. One ends only if
+ * the node expires, and has no lease again within the grace.
+ */
+final class Tenure {
+  private final SimulatedCluster cluster;
+  private final SimulatedNode node;
+  private final long safeNanos;
+  private int number;
+  private int incarnation;
+  private long leasedAtNanos;
+
+  Tenure(SimulatedCluster cluster, SimulatedNode node) {
+    this.cluster = cluster;
+    this.node = node;
+    this.safeNanos = cluster.setup.garbage().graceNanos() * 9 / 10; // Clocks drift.
+  }
+
+  /** Must be asked after every event, since it watches the lease. */
+  int number() {
+    long nowNanos = cluster.world.nowNanos();
+    if (incarnation != node.incarnation() && nowNanos - leasedAtNanos >= safeNanos) {
+      number++;
+      incarnation = node.incarnation();
+    }
+    if (node.hasLease()) {
+      if (incarnation != node.incarnation()) {
+        cluster.trace.note(node, "node rejoins within the grace");
+      }
+      incarnation = node.incarnation();
+      leasedAtNanos = nowNanos;
+    }
+    return number;
+  }
+}

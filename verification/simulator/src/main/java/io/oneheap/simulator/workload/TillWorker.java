@@ -1,0 +1,38 @@
+package io.oneheap.simulator.workload;
+
+import io.oneheap.node.strand.Strand;
+import io.oneheap.simulator.cluster.Cues;
+import io.oneheap.simulator.cluster.SimulatedCluster;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.world.World;
+import java.util.function.Consumer;
+
+/** A thread that can run the body of a call on one of the {@link Tills}. */
+public abstract class TillWorker extends Worker {
+  final Tills tills;
+
+  public TillWorker(SimulatedCluster cluster, SimulatedNode node, Tills tills) {
+    super(cluster, node);
+    this.tills = tills;
+  }
+
+  /** Runs a body as a strand that holds the till's lock. */
+  final void runBody(Strand holder, Tills.Call call, Consumer<Tills.Body> then) {
+    read(
+        holder,
+        call.till,
+        till -> {
+          Tills.Body body = tills.newBody(call, till);
+          cluster.trace.note(node, "body runs", body);
+          if (call.purse != 0) {
+            read(holder, call.purse, purse -> body.purseHeld = purse.get(0));
+          }
+          steps.add(() -> core.set(holder, node.handle(call.till), 0, body.batch.marker));
+          if (world.oneIn(10)) {
+            run(() -> cluster.cues.reach(Cues.INSIDE_A_LOCK, node.host()));
+            sleep(world.oneIn(200) ? 4 * World.SECOND : World.MILLISECOND);
+          }
+          run(() -> then.accept(body));
+        });
+  }
+}

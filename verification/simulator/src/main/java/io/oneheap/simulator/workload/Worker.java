@@ -1,0 +1,78 @@
+package io.oneheap.simulator.workload;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.core.NodeCore;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.simulator.cluster.SimulatedCluster;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.Steps;
+import io.oneheap.simulator.world.World;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A thread with no cells, whose program is a chain of steps. */
+public abstract class Worker {
+  final SimulatedNode node;
+  final SimulatedCluster cluster;
+  public final World world;
+  public final NodeCore core;
+  public final Steps steps;
+  public final Strand strand;
+
+  /** What the node's collector must see this thread holding. */
+  final List<Object> inHand = new ArrayList<>();
+
+  Worker(SimulatedCluster cluster, SimulatedNode node) {
+    this.cluster = cluster;
+    this.world = cluster.world;
+    this.node = node;
+    this.core = node.core;
+    this.steps = new Steps(world, node, this::failed);
+    this.strand = core.newStrand(steps::wake);
+    node.collector.addRoot(List.of(inHand, strand));
+  }
+
+  public abstract void failed(HeapException failure, long sinceNanos);
+
+  /** Reads as woven code does: by the lock-free path if it is open. */
+  public final void read(Strand reader, long id, Consumer<Slots> then) {
+    boolean[] first = {true};
+    await(
+        () -> {
+          Slots clean = first[0] ? reader.viewpoint().clean(node.handle(id)) : null;
+          first[0] = false;
+          return clean != null ? clean : core.read(reader, node.handle(id));
+        },
+        then);
+  }
+
+  /** Repeats a call on the core until it has a result, and puts the steps that follow first. */
+  public final <T> void await(Supplier<@Nullable T> call, Consumer<T> then) {
+    steps.add(
+        () -> {
+          T result = call.get();
+          if (result != null) {
+            steps.insert(() -> then.accept(result));
+          }
+          return result != null;
+        });
+  }
+
+  public final void run(Runnable action) {
+    await(() -> action, Runnable::run);
+  }
+
+  final void sleep(long maxNanos) {
+    run(
+        () -> {
+          long nanos = world.between(1, maxNanos);
+          long untilNanos = world.nowNanos() + nanos;
+          world.after(nanos, steps::wake);
+          steps.add(() -> world.nowNanos() >= untilNanos);
+        });
+  }
+}
