@@ -29,7 +29,7 @@ directory's contents, `Bytes` joined blocks, and the store's lower classes used 
 nested in higher ones, now `StoredVersion` and `Fate`.
 
 `Replica`'s settings, status and state machine are in `base`, since every layer uses them.
-`Link` and `Links` refer to each other, inside one package.
+`Link` and `LinkTable` refer to each other, inside one package.
 
 ## The simulator
 

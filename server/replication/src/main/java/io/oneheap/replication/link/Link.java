@@ -31,7 +31,7 @@ public final class Link implements Connection.Listener {
 
   private final Pings pings;
   private final ReplicaContext context;
-  private final Links peers;
+  private final LinkTable peers;
   private final Handler handler;
   private @Nullable Connection connection;
   private int peer = UNKNOWN;
@@ -42,7 +42,7 @@ public final class Link implements Connection.Listener {
   private @Nullable SelfReport told;
   private long toldNanos;
 
-  Link(ReplicaContext context, Links peers, Handler handler) {
+  Link(ReplicaContext context, LinkTable peers, Handler handler) {
     this.context = context;
     this.peers = peers;
     this.handler = handler;

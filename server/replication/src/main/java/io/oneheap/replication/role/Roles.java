@@ -11,7 +11,7 @@ import io.oneheap.replication.election.ElectionTrigger;
 import io.oneheap.replication.election.SlowActiveDetector;
 import io.oneheap.replication.election.VotingRight;
 import io.oneheap.replication.link.Link;
-import io.oneheap.replication.link.Links;
+import io.oneheap.replication.link.LinkTable;
 import io.oneheap.replication.link.Message;
 import io.oneheap.replication.link.Message.Invite;
 import io.oneheap.replication.link.Message.Offer;
@@ -52,7 +52,7 @@ public final class Roles implements Link.Handler {
   private final ReplicaStorage storage;
   private final ReplicaContext context;
   private final IdentityWriter identity;
-  private final Links peers;
+  private final LinkTable peers;
   private final VotingRight votingRight = new VotingRight();
   private final ElectionTrigger trigger;
   private final SlowActiveDetector slowActive;
@@ -72,7 +72,7 @@ public final class Roles implements Link.Handler {
     this.storage = storage;
     this.hasNodes = hasNodes;
     this.identity = storage.identity();
-    this.peers = new Links(context, identity::heap, this);
+    this.peers = new LinkTable(context, identity::heap, this);
     this.trigger = new ElectionTrigger(context);
     this.slowActive = new SlowActiveDetector(context.timing());
   }

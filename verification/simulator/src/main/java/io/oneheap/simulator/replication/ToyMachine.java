@@ -20,7 +20,7 @@ final class ToyMachine implements StateMachine {
   private static final int MAX_CHUNK_BYTES = 700;
 
   private final String server;
-  private final Ledger ledger;
+  private final ToyLedger ledger;
   private final int paddingChunks;
   private final Queue<Long> awaited = new ArrayDeque<>();
   private int count;
@@ -31,7 +31,7 @@ final class ToyMachine implements StateMachine {
   private boolean snapshotOpen;
   private int restores;
 
-  ToyMachine(String server, Ledger ledger, int paddingChunks) {
+  ToyMachine(String server, ToyLedger ledger, int paddingChunks) {
     this.server = server;
     this.ledger = ledger;
     this.paddingChunks = paddingChunks;
@@ -138,6 +138,6 @@ final class ToyMachine implements StateMachine {
   }
 
   private void require(boolean holds, String promise) {
-    Ledger.require(holds, () -> server + " broke the promise that " + promise);
+    ToyLedger.require(holds, () -> server + " broke the promise that " + promise);
   }
 }

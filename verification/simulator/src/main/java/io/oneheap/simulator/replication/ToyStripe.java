@@ -19,7 +19,7 @@ final class ToyStripe {
 
   final World world;
   final FakeNetwork network;
-  final Ledger ledger = new Ledger();
+  final ToyLedger ledger = new ToyLedger();
   final ReplicaSettings settings;
   final int paddingChunks;
   final List<Address> addresses;
@@ -69,7 +69,7 @@ final class ToyStripe {
   /** Runs until a condition holds, and fails if that takes too long. Returns the time taken. */
   long await(String what, long limitNanos, BooleanSupplier condition) {
     long startNanos = world.nowNanos();
-    Ledger.require(
+    ToyLedger.require(
         world.runUntil(condition, limitNanos),
         () -> "no progress: waited in vain until " + what + " " + servers);
     return world.nowNanos() - startNanos;

@@ -15,7 +15,7 @@ import java.util.stream.IntStream;
  * connection at a time. The other side closes its old link when it answers a greeting, and believes
  * only what comes after that answer, which a dead process never sends.
  */
-public final class Links {
+public final class LinkTable {
   private static final int MAX_LINKS = 16;
 
   private final ReplicaContext context;
@@ -24,7 +24,7 @@ public final class Links {
   private final List<Link> links = new ArrayList<>();
   private long nextDialNanos;
 
-  public Links(ReplicaContext context, LongSupplier heap, Link.Handler handler) {
+  public LinkTable(ReplicaContext context, LongSupplier heap, Link.Handler handler) {
     this.context = context;
     this.heap = heap;
     this.handler = handler;

@@ -9,7 +9,7 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** The one true log, as first applied anywhere. Every server must agree with it, for ever. */
-final class Ledger {
+final class ToyLedger {
   private record Entry(long position, long digest) {}
 
   private final List<Entry> entries = new ArrayList<>();
