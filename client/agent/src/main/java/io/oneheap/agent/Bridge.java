@@ -40,6 +40,7 @@ enum Bridge {
   DEFINED(Consumer.class),
   HAND_OVER(BiConsumer.class),
   FORK(Consumer.class),
+  INVOKED(Runnable.class),
   BEGIN_TASK(Function.class),
   RUN_IN_POOL(Consumer.class),
   HOOKS(Function.class);

@@ -95,10 +95,10 @@ final class CallWeaver {
 
   /** Comes after the other passes, so that the bracket is outermost and reads the real fields. */
   static void weave(Outline outline, MethodNode method) {
-    Bracket.weave(method, enter(outline));
+    Bracket.weave(method, enter(outline, method));
   }
 
-  private static InsnList enter(Outline outline) {
+  private static InsnList enter(Outline outline, MethodNode method) {
     InsnList code = Code.listOf(new VarInsnNode(ALOAD, 0));
     if (outline.isInterface()) {
       code.add(Code.hook(CallMoments.class, "enterCallOn", Bracket.CELL, OBJECT));
@@ -114,7 +114,10 @@ final class CallWeaver {
         return code;
       }
     }
-    code.add(Code.hook(CallMoments.class, "enterCall", Bracket.CELL, OBJECT));
+    boolean renders = method.name.equals("toString") && method.desc.startsWith("()");
+    code.add(
+        Code.hook(
+            CallMoments.class, renders ? "enterToString" : "enterCall", Bracket.CELL, OBJECT));
     return code;
   }
 

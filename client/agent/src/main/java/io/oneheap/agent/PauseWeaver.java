@@ -24,8 +24,8 @@ import org.objectweb.asm.tree.MethodNode;
 
 /**
  * Starts a new moment where a thread expects to see what others have done: where it pauses, in any
- * woven class, and where the application itself locks or reads a volatile. A library's own locks,
- * such as a logger's, leave the moment alone.
+ * woven class, and where the application itself locks, reads a volatile or has {@link
+ * WaitingLoops}. A library's own locks, such as a logger's, leave the moment alone.
  *
  * <p>The hook comes first, and the next read opens the moment. So it also serves a wait that
  * throws.
@@ -104,6 +104,9 @@ final class PauseWeaver {
 
   /** Precedes the passes that replace calls, fields and monitors. */
   static void weaveApplication(MethodNode method, Hierarchy hierarchy) {
+    for (AbstractInsnNode place : WaitingLoops.renewalsIn(method)) {
+      method.instructions.insertBefore(place, renewal());
+    }
     if ((method.access & ACC_SYNCHRONIZED) != 0) {
       method.instructions.insert(renewal());
     }

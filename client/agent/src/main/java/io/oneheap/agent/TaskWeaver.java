@@ -61,6 +61,7 @@ final class TaskWeaver {
     TaskHooks.begin(TaskWeaver.class).run(); // Links it, since loading a class may run a task.
     Bridge.HAND_OVER.set((BiConsumer<Object, Object>) TaskHooks::handOver);
     Bridge.FORK.set((Consumer<Object>) TaskHooks::fork);
+    Bridge.INVOKED.set((Runnable) TaskHooks::invoked);
     Bridge.BEGIN_TASK.set((Function<Object, Runnable>) TaskHooks::begin);
     Bridge.RUN_IN_POOL.set((Consumer<Runnable>) TaskHooks::runInPool);
   }
@@ -104,6 +105,13 @@ final class TaskWeaver {
       case FORK_JOIN_TASK + ".fork" ->
           method.instructions.insert(
               Code.listOf(Bridge.FORK.load(), new VarInsnNode(ALOAD, 0), accept()));
+      case FORK_JOIN_TASK + ".invoke" ->
+          Bracket.weave(
+              method,
+              Code.OBJECT,
+              Code.listOf(Bridge.INVOKED.load()),
+              TaskWeaver::run,
+              TaskWeaver::run);
       case POOL + ".execute", TOMCATS_POOL + ".execute", TIMER + ".sched" ->
           method.instructions.insert(handOver(1));
       // A future may go to any executor, or be run by whichever thread completes its source.

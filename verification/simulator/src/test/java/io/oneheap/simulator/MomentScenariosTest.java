@@ -63,6 +63,25 @@ class MomentScenariosTest extends Story {
   }
 
   @Test
+  void aCallKeepsItsMomentForHalfAMinuteAndThenThrowsAtWhatHasChanged() {
+    var reader = a.thread();
+    reader.call(
+        () ->
+            reader
+                .read(one.field())
+                .sleep(29 * SECOND)
+                .read(one.detail())
+                .sleep(5 * SECOND)
+                .read(one.field()));
+    aWhile();
+    succeeds(b.thread().increment(one.field(), one.detail()));
+    sim.world.runFor(31 * SECOND);
+    assertThat(reader.isIdle()).isFalse();
+
+    assertThat(fails(reader, HeapUnavailableException.class)).hasMessageContaining("over 30 s");
+  }
+
+  @Test
   void aPausedNodeReadsNothingStaleWhenItResumes() {
     assertFreshAfter(sim.faults::pause);
   }

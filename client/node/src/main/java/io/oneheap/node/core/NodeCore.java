@@ -226,7 +226,7 @@ public final class NodeCore {
    * since it relies on nothing.
    */
   public boolean awaitChange(Strand strand, Handle handle, Slots seen) {
-    strand.viewpoint().renew();
+    strand.restartMoment(); // Even in a rendering, which could never see the change.
     return membership.isLeaving() || node.copies.hasChanged(strand, handle, seen);
   }
 

@@ -2,8 +2,6 @@ package io.oneheap.node.moments;
 
 import static io.oneheap.node.strand.Viewpoint.NOT_OPEN;
 
-import io.oneheap.HeapException;
-import io.oneheap.HeapUnavailableException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Copies;
 import io.oneheap.node.link.Lease;
@@ -11,6 +9,7 @@ import io.oneheap.node.link.StripeLink;
 import io.oneheap.node.link.Timeline;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Moment;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
@@ -21,6 +20,7 @@ import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +29,9 @@ import org.jspecify.annotations.Nullable;
  * the node keeps no old ones in case they are wanted.
  */
 public final class Moments {
+  /** How long a call may be shown old versions, so that one that awaits a change finds out. */
+  private static final long MAX_CALL_SECONDS = 30;
+
   private final StripeLink link;
   private final Cache cache;
   private final Copies copies;
@@ -103,12 +106,15 @@ public final class Moments {
     }
     if (version != null) {
       excuseStall(strand);
+      limitAge(strand, handle);
     } else if (!isTooNew(view, handle)) {
       copies.fetchFor(strand, handle);
-    } else if (cannotAsk(pin(strand), handle)) {
-      return read(strand, handle);
     } else {
-      fetch(pin(strand), List.of(handle));
+      Moment moment = pin(strand);
+      if (moment.lost || moment.younger.contains(handle)) {
+        throw giveUp(moment);
+      }
+      fetch(moment, List.of(handle));
     }
     return version;
   }
@@ -122,17 +128,37 @@ public final class Moments {
     }
   }
 
-  /** Opens the strand's moment, or a new one if a call's has grown old. */
+  /** Opens the strand's moment, unless it is open. */
   public void prepare(Strand strand) {
+    if (strand.viewpoint().stamp == NOT_OPEN) {
+      strand.viewpoint().open(lease.nowNanos());
+    }
+  }
+
+  /**
+   * Has a rendering that writes under a lock go on from what the lock guards now. Throws if it has
+   * read something else under that lock, since the write may rest on it.
+   */
+  public void beforeWrite(Strand strand) {
+    for (Hold hold : strand.holds.all()) {
+      if (hold.showedOld) {
+        strand.restartMoment();
+        throw checks.fail(strand, MomentFailures::wroteInRendering);
+      } else if (hold.keptMoment) {
+        hold.keptMoment = false;
+        strand.restartMoment();
+      }
+    }
+  }
+
+  private void limitAge(Strand strand, Handle handle) {
     Viewpoint view = strand.viewpoint();
-    long untilNanos = strand.stall.isWaiting() ? strand.stall.sinceNanos() : tickedAtNanos;
-    if (view.stamp == NOT_OPEN) {
-      view.open(lease.nowNanos());
-    } else if (!view.keepsItsMoment()
-        && Viewpoint.isOld(untilNanos - view.openedNanos)
-        && !moveOn(strand)) {
+    if (view.isInCall()
+        && view.isPinned
+        && tickedAtNanos - view.openedNanos > TimeUnit.SECONDS.toNanos(MAX_CALL_SECONDS)
+        && (handle.goodCopy() == null || strand.inherited.since(handle) > view.stamp)) {
       strand.restartMoment();
-      view.open(lease.nowNanos());
+      throw checks.fail(strand, () -> MomentFailures.tooOld(MAX_CALL_SECONDS));
     }
   }
 
@@ -166,27 +192,15 @@ public final class Moments {
     return view.moment;
   }
 
-  /**
-   * Ends a moment that cannot go on. It throws, unless the thread has merely met an object that is
-   * younger than the moment. Whatever told it of that object has ordered it after the creation.
-   */
-  void giveUp(Moment moment) {
+  /** Ends a moment that is lost, or has met a younger object. Returns what to throw. */
+  RuntimeException giveUp(Moment moment) {
     Strand strand = moment.strand;
     if (strand.isInSnapshot()) {
       moment.origin.spoiled = true;
-      throw new MomentLostException();
+      return new MomentLostException();
     }
     strand.restartMoment();
-    if (moment.lost) {
-      throw checks.fail(strand, Moments::lost);
-    }
-  }
-
-  private static HeapException lost() {
-    return new HeapUnavailableException(
-        "The moment that this call or rendering reads is lost: the servers no longer have the"
-            + " shared objects as they were when it began. Repeat it. If this recurs, read less at"
-            + " once, or render into a buffer if the output is slow.");
+    return checks.fail(strand, moment.lost ? MomentFailures::lost : MomentFailures::youngerObject);
   }
 
   /** Requests die with their connection. Moments do not, since every server has their past. */
@@ -236,12 +250,22 @@ public final class Moments {
     Slots copy = handle.goodCopy();
     if (copy != null && (!view.isInMoment() || suits(strand, handle))) {
       view.shown |= Timeline.bitOf(handle.id());
-      return copies.withOverlays(strand, handle, copy);
+      return withOverlays(strand, handle, copy);
     }
     Slots past = moveOn(strand) ? null : past(strand, handle);
-    return past == null
-        ? null
-        : copies.withOverlays(strand, handle, strand.inherited.over(past, handle, view.stamp));
+    if (past == null) {
+      return null;
+    }
+    strand.holds.showedOld();
+    return withOverlays(strand, handle, strand.inherited.over(past, handle, view.stamp));
+  }
+
+  private Slots withOverlays(Strand strand, Handle handle, Slots saved) {
+    if (!strand.isBehindLock() || !handle.hasOverlays || saved == Slots.COLLECTED) {
+      return copies.withOverlays(strand, handle, saved);
+    }
+    strand.holds.showedOld();
+    return copies.overlays(handle).over(saved, strand.shownBatches());
   }
 
   private boolean suits(Strand strand, Handle handle) {
@@ -262,15 +286,6 @@ public final class Moments {
   /** Returns whether fetching the latest version is sure not to help. */
   private static boolean isTooNew(Viewpoint view, Handle handle) {
     return view.isPinned && handle.since > view.stamp;
-  }
-
-  /** Gives up the moment if it is no use asking the stripe for this object. */
-  private boolean cannotAsk(Moment moment, Handle handle) {
-    boolean hopeless = moment.lost || moment.younger.contains(handle);
-    if (hopeless) {
-      giveUp(moment);
-    }
-    return hopeless;
   }
 
   private void fetch(Moment moment, List<Handle> handles) {

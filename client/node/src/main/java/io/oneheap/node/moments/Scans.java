@@ -26,6 +26,8 @@ public final class Scans {
     /** The moment that it asks about, or null for the latest state. */
     private @Nullable Moment moment;
 
+    private boolean isOld;
+
     private Scan(long request, Strand strand, long map, long afterBucket, int limit) {
       this.request = request;
       this.strand = strand;
@@ -53,8 +55,7 @@ public final class Scans {
     Scan scan = byStrand.get(strand);
     if (scan != null && scan.page == null && scan.moment != null && scan.moment.lost) {
       stopWaiting(strand);
-      moments.giveUp(scan.moment);
-      scan = null;
+      throw moments.giveUp(scan.moment);
     }
     if (scan == null) {
       scan = new Scan(++requests, strand, map.id(), afterBucket, limit);
@@ -68,6 +69,9 @@ public final class Scans {
     } else if (scan.page != null) {
       byStrand.remove(strand);
       moments.excuseStall(strand);
+      if (scan.isOld) {
+        strand.holds.showedOld();
+      }
     }
     return scan.page;
   }
@@ -113,6 +117,7 @@ public final class Scans {
 
   private void send(Scan scan) {
     Moment moment = scan.moment;
+    scan.isOld = moment != null;
     link.send(
         stripe -> {
           if (moment == null) {

@@ -86,7 +86,7 @@ public final class ObjectAccess {
       if (!checks.finish(strand, version != null)) {
         strand.fetched = null; // After a lapse it could be any age.
       } else {
-        strand.reads.add(handle, strand.dependencies);
+        strand.reads.add(handle, strand.shownBatches());
       }
       return version == null ? null : strand.parents.over(handle, version, slot);
     } catch (HeapException | MomentLostException e) {
@@ -105,6 +105,9 @@ public final class ObjectAccess {
     }
     if (slotsNeeded > Limits.OBJECT_SLOTS) {
       throw checks.fail(strand, Failures.refused(Refusal.OBJECT_TOO_LARGE));
+    }
+    if (strand.viewpoint().isInMoment()) {
+      moments.beforeWrite(strand);
     }
     Slots base = readBeneathDraft(strand, handle, slot);
     if (base == null) {

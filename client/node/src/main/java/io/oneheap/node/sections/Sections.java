@@ -14,6 +14,7 @@ import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.node.tasks.TaskOrder;
 import io.oneheap.protocol.Mode;
 import java.util.function.Supplier;
@@ -46,14 +47,27 @@ public final class Sections {
     this.taskOrder = taskOrder;
   }
 
-  /** Takes a lock or queues for it. The caller has checked {@link SectionChecks#mayGoOn}. */
+  /**
+   * Takes a lock or queues for it. The caller has checked {@link SectionChecks#mayGoOn}. That
+   * starts a new moment, unless the strand is rendering and need not be about to write.
+   */
   public boolean enter(Strand strand, Handle handle, Mode mode) {
     cache.use(handle);
     if (strand.holds.count() == 0) {
       strand.section.nodeId = membership.id();
     }
-    strand.restartMoment();
-    return locks.enter(strand, handle, mode);
+    Viewpoint view = strand.viewpoint();
+    boolean keepsMoment = view.isFixed() && (mode == Mode.READ || strand.mayOnlyRead);
+    if (!keepsMoment) {
+      strand.restartMoment();
+    } else if (view.shownBatches == null) {
+      view.shownBatches = strand.dependencies;
+    }
+    boolean entered = locks.enter(strand, handle, mode);
+    if (entered && keepsMoment) {
+      strand.holds.require(handle).keptMoment = true;
+    }
+    return entered;
   }
 
   /** Leaves a lock, even if it throws. Returns false if the call must be repeated. */
@@ -158,7 +172,7 @@ public final class Sections {
       strand.section.awaitingResult = true;
       return false;
     }
-    if (strand.section.awaitingResult) {
+    if (strand.section.awaitingResult && (strand.section.published || !strand.isBehindLock())) {
       strand.restartMoment(); // It must see what it has waited for.
     }
     strand.section.awaitingResult = false;

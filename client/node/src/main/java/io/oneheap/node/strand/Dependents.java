@@ -40,8 +40,18 @@ public final class Dependents {
         : heirs.stream().filter(heir -> heir.dependencies.contains(batch)).toList();
   }
 
-  /** Returns a batch's heirs, with the tasks that depend on it or whose parents do. */
+  /** Returns the strands whose reads show an unsaved batch. */
   public List<Strand> of(Batch batch) {
+    List<Strand> all = orderedAfter(batch);
+    return all.isEmpty()
+        ? all
+        : all.stream()
+            .filter(strand -> !strand.isBehindLock() || strand.shownBatches().contains(batch))
+            .toList();
+  }
+
+  /** Returns a batch's heirs, with the tasks that depend on it or whose parents do. */
+  private List<Strand> orderedAfter(Batch batch) {
     List<Strand> byLock = heirsOf(batch);
     if (tasks.isEmpty()) {
       return byLock;

@@ -18,6 +18,12 @@ public final class Hold {
   /** What had been published under a write lock when the strand took it. */
   public Horizon horizon = Horizon.NONE;
 
+  /** Whether a rendering took the lock and stayed in its moment. */
+  public boolean keptMoment;
+
+  /** Whether that moment has since shown something other than what the lock guards now. */
+  public boolean showedOld;
+
   // Where the section first published under an inner lock, and whether the stripe has been told.
   public @Nullable String splitAt;
   public boolean isPartlySaved;

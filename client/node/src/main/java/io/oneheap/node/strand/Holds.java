@@ -72,6 +72,13 @@ public final class Holds {
     writeHolds -= hold.mode == Mode.WRITE ? 1 : 0;
   }
 
+  /** Notes a read of something other than the latest version. */
+  public void showedOld() {
+    for (Hold hold : holds) {
+      hold.showedOld = hold.keptMoment;
+    }
+  }
+
   /** Returns what was published under the write locks before the strand took them. */
   public Horizon horizon() {
     Horizon all = null;

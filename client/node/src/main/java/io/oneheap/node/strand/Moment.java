@@ -15,6 +15,9 @@ public final class Moment {
   public final long number;
   public final Strand strand;
 
+  /** The viewpoint's when this was made. */
+  final int generation;
+
   /** For a fork, the moment that it has joined. */
   public Moment origin = this;
 
@@ -40,6 +43,7 @@ public final class Moment {
     this.number = number;
     this.strand = strand;
     this.stamp = stamp;
+    this.generation = strand.viewpoint().generation;
   }
 
   public void keep(Handle handle, Slots version) {

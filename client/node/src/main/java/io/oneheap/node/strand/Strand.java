@@ -42,6 +42,9 @@ public final class Strand {
   /** The thread that runs the strand now. One that serves delegated calls has none between runs. */
   public @Nullable Thread thread;
 
+  /** Set while the strand takes a lock of the program's, under which it may well only read. */
+  public boolean mayOnlyRead;
+
   /** Never read: storing it keeps the JIT from dropping the loads that warm an object. */
   public int touched;
 
@@ -153,10 +156,27 @@ public final class Strand {
     return body == null || Objects.equals(lock, bodyLock);
   }
 
+  /** Returns whether the strand is in a rendering that has stayed in its moment across a lock. */
+  public boolean isBehindLock() {
+    return viewpoint.shownBatches != null && viewpoint.isInMoment();
+  }
+
+  /** Returns the unsaved batches that the strand's reads show. */
+  public Dependencies shownBatches() {
+    Dependencies shown = viewpoint.shownBatches;
+    if (shown == null || !viewpoint.isInMoment()) {
+      return dependencies;
+    }
+    for (Strand parent : parents.strands()) {
+      shown = shown.plus(parent.dependencies);
+    }
+    return shown;
+  }
+
   /** Has the next read open a moment that holds all the strand has been ordered after. */
   public void restartMoment() {
     if (!isInSnapshot()) {
-      viewpoint.close();
+      viewpoint.restart();
       inherited.clear();
     }
   }

@@ -2,6 +2,7 @@ package io.oneheap.node.strand;
 
 import io.oneheap.node.link.Lease;
 import io.oneheap.node.link.Timeline;
+import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import org.jspecify.annotations.Nullable;
@@ -20,9 +21,6 @@ public final class Viewpoint {
   public static final long NOT_OPEN = -1;
 
   private static final long LATEST = Long.MAX_VALUE;
-
-  /** A call moves on after this, so a thread that spins on a plain field sees it change. */
-  private static final long MAX_AGE_NANOS = 2_000_000_000L;
 
   // Woven code ends a call by clearing one of these, since a store cannot overflow the stack.
   private final boolean[] inCall = {false};
@@ -46,6 +44,21 @@ public final class Viewpoint {
   /** What the stripe has been asked about this moment, if anything. */
   public @Nullable Moment moment;
 
+  /**
+   * Null until a rendering keeps its moment across a lock. Then these are the only unsaved batches
+   * that it shows, since those that the lock has ordered it after would tear it.
+   */
+  public @Nullable Dependencies shownBatches;
+
+  /** Rises when the moments so far become of no use to forks that have yet to start. */
+  int generation;
+
+  /** In a fork, the viewpoint of the call that it is a part of. */
+  public @Nullable Viewpoint caller;
+
+  /** Whether a fork of this call has taken a lock, and so may have written or seen later state. */
+  private volatile boolean forkHasLocked;
+
   Viewpoint(Timeline timeline, Lease lease, Reads reads, Holds holds) {
     this.reads = reads;
     this.timeline = timeline;
@@ -61,26 +74,43 @@ public final class Viewpoint {
     if (isInMoment()) {
       return null;
     }
-    close();
+    beginOutermost();
     inCall[0] = true;
     return inCall;
   }
 
-  /** Like {@link #enterCall}, but only taking a shared lock ends a rendering's moment. */
+  /** Like {@link #enterCall}, but neither a wait nor a lock ends a rendering's moment. */
   public boolean @Nullable [] enterRendering() {
     if (inRendering[0] || inSnapshot) {
       return null;
     }
-    if (!inCall[0] || isOld(lease.nowNanos() - openedNanos)) {
-      close();
+    if (!inCall[0]) {
+      beginOutermost();
     }
     inRendering[0] = true;
     return inRendering;
   }
 
+  private void beginOutermost() {
+    if (forkHasLocked) {
+      forkHasLocked = false;
+    }
+    generation++;
+    close();
+  }
+
   /** Has a call's next read open a new moment, as after a sleep or a wait. */
   public void renew() {
     if (!keepsItsMoment()) {
+      close();
+    }
+  }
+
+  /** Follows a parallel stream, after which the call must see what its forks did under locks. */
+  public void afterForks() {
+    Viewpoint whole = caller == null ? this : caller;
+    if (whole.forkHasLocked && !inSnapshot) {
+      forkHasLocked = false;
       close();
     }
   }
@@ -114,27 +144,39 @@ public final class Viewpoint {
     return inCall[0] || inRendering[0] || inSnapshot;
   }
 
-  /** Returns whether neither age nor a wait ends the moment. */
+  /** Returns whether the moment is a call's, which may be that of a loop that never returns. */
+  public boolean isInCall() {
+    return inCall[0] && !inSnapshot;
+  }
+
+  /** Returns whether no wait ends the moment. */
   public boolean keepsItsMoment() {
     return inRendering[0] || inSnapshot;
   }
 
-  /** Returns whether the thread is still reading that moment. Any thread may ask. */
-  public boolean isIn(Moment shared) {
-    return isInMoment() && moment == shared;
+  /** Returns whether this thread's forks can still read one of its moments. Any thread may ask. */
+  public boolean stillShares(Moment own) {
+    return isInMoment() && own.generation == generation;
+  }
+
+  /** Returns whether the thread is reading that moment, as its own or as a fork's. */
+  public boolean reads(Moment shared) {
+    return isInMoment() && moment != null && moment.origin.equals(shared);
   }
 
   /** Reads as another thread does in its moment, until {@link #leave}. */
   public void join(Viewpoint other, long otherStamp) {
-    inCall[0] = true;
+    close();
+    inCall[0] = other.inCall[0];
     inRendering[0] = other.inRendering[0];
     inSnapshot = other.inSnapshot;
     openedNanos = other.openedNanos;
     stamp = otherStamp;
   }
 
-  public void leave() {
-    inCall[0] = false;
+  /** Ends a fork. The thread may have run it while waiting in a call of its own. */
+  public void leave(boolean backInCall) {
+    inCall[0] = backInCall;
     inRendering[0] = false;
     inSnapshot = false;
     close();
@@ -146,12 +188,24 @@ public final class Viewpoint {
     openedNanos = nowNanos;
   }
 
-  void close() {
+  /** Closes the moment, because the thread is now ordered after what it may lack. */
+  void restart() {
+    if (caller != null) {
+      caller.forkHasLocked = true;
+    }
+    generation++;
+    close();
+  }
+
+  private void close() {
     stamp = NOT_OPEN;
     shown = 0;
     isPinned = false;
     if (moment != null) {
       moment = null;
+    }
+    if (shownBatches != null) {
+      shownBatches = null;
     }
   }
 
@@ -184,9 +238,5 @@ public final class Viewpoint {
       reads.add(handle.id());
     }
     return suits;
-  }
-
-  public static boolean isOld(long ageNanos) {
-    return ageNanos >= MAX_AGE_NANOS;
   }
 }

@@ -32,20 +32,23 @@ public final class TaskMoments {
     return moments.pin(strand).origin;
   }
 
-  /** Begins a task. Returns whether it is now in {@code shared}, which may be over. */
+  /** Begins a task. Returns whether it has joined {@code shared}, which may be over. */
   public boolean begin(Strand task, @Nullable Moment shared) {
     dependents.addTask(task);
     Viewpoint view = task.viewpoint();
-    if (view.isInMoment()) {
-      return false; // The thread is helping out while it waits, and keeps its own moment.
+    if (!view.isInMoment()) {
+      task.restartMoment();
     }
-    task.restartMoment();
-    if (shared == null || !shared.strand.viewpoint().isIn(shared)) {
+    if (shared == null || !shared.strand.viewpoint().stillShares(shared)) {
       return false;
+    } else if (view.keepsItsMoment() || view.reads(shared)) {
+      return false; // The thread runs a part of its own work.
     }
     view.join(shared.strand.viewpoint(), shared.stamp);
     moments.pin(task).origin = shared;
-    task.inherited.copy(shared.strand.inherited);
+    if (!shared.strand.equals(task)) {
+      task.inherited.copy(shared.strand.inherited);
+    }
     return true;
   }
 

@@ -49,7 +49,7 @@ public final class Node implements AutoCloseable {
   private Node(CoreRunner runner) {
     this.runner = runner;
     core = runner.core();
-    tasks = new Tasks(runner, this::strand);
+    tasks = new Tasks(runner, strands);
   }
 
   /** Joins the heap, or throws {@link HeapSetupException} if no server serves it in time. */
@@ -220,6 +220,16 @@ public final class Node implements AutoCloseable {
   /** Takes a lock, or re-enters it. */
   public void acquire(Strand strand, Handle handle, Mode mode) {
     runner.blockUntil(() -> core.acquire(strand, handle, mode), strand.waiter::standBy);
+  }
+
+  /** Does {@link #acquire} for a monitor, which a rendering takes without leaving its moment. */
+  public void acquireMonitor(Strand strand, Handle handle) {
+    strand.mayOnlyRead = true;
+    try {
+      acquire(strand, handle, Mode.WRITE);
+    } finally {
+      strand.mayOnlyRead = false;
+    }
   }
 
   /**

@@ -6,9 +6,9 @@ import io.oneheap.node.strand.Parent;
 import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Parents.Link;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.Viewpoint;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,13 +17,16 @@ import org.jspecify.annotations.Nullable;
  * because the carriers of virtual threads run such tasks.
  */
 public final class Tasks {
+  /** A part of a call. It has no moment if the thread that forked it was in none. */
+  private record Fork(Viewpoint caller, @Nullable Moment moment) {}
+
   private final TaskTable<List<Link>> handedOver = new TaskTable<>();
-  private final TaskTable<Moment> forked = new TaskTable<>();
+  private final TaskTable<Fork> forked = new TaskTable<>();
   private final AtomicInteger openParents = new AtomicInteger();
   private final CoreRunner runner;
-  private final Supplier<Strand> current;
+  private final ThreadLocal<Strand> current;
 
-  Tasks(CoreRunner runner, Supplier<Strand> current) {
+  Tasks(CoreRunner runner, ThreadLocal<Strand> current) {
     this.runner = runner;
     this.current = current;
   }
@@ -37,9 +40,12 @@ public final class Tasks {
   public void fork(Object task) {
     Strand strand = current.get();
     handOver(strand, task);
-    if (strand.viewpoint().isInMoment()) {
-      Moment moment = runner.block(() -> runner.core().taskMoments().share(strand));
-      forked.merge(task, moment, (earlier, later) -> later);
+    Viewpoint view = strand.viewpoint();
+    if (view.isInMoment() || view.caller != null) {
+      Moment moment =
+          view.isInMoment() ? runner.block(() -> runner.core().taskMoments().share(strand)) : null;
+      Fork fork = new Fork(view.caller == null ? view : view.caller, moment);
+      forked.merge(task, fork, (earlier, later) -> later);
     }
   }
 
@@ -87,20 +93,63 @@ public final class Tasks {
    */
   public @Nullable Runnable begin(Object task) {
     List<Link> links = linksOf(task);
-    Moment moment = forked.remove(task);
-    if (links.isEmpty() && moment == null) {
+    Fork fork = forked.remove(task);
+    if (links.isEmpty() && fork == null) {
       return null;
     }
     StackRoom.forLock();
     Strand strand = current.get();
-    List<Link> outer = strand.parents.links();
-    Runnable end = () -> resume(strand, outer);
-    Runnable endWithMoment =
+    if (fork == null || !wouldDisturb(strand, fork)) {
+      return begin(strand, links, fork);
+    }
+    Strand apart = runner.newStrand();
+    apart.thread = Thread.currentThread();
+    Runnable end = begin(apart, links, fork);
+    Runnable endApart =
         () -> {
-          strand.viewpoint().leave();
+          current.set(strand);
           end.run();
         };
-    return inherit(strand, Parents.union(outer, links), moment) ? endWithMoment : end;
+    current.set(apart);
+    return endApart;
+  }
+
+  /**
+   * Returns whether the thread has a moment to keep while it runs another's fork. A plain call has
+   * none, since the wait in which it helps out has ended it.
+   */
+  private static boolean wouldDisturb(Strand strand, Fork fork) {
+    Viewpoint view = strand.viewpoint();
+    return view.keepsItsMoment()
+        && !fork.caller.equals(view.caller == null ? view : view.caller)
+        && (fork.moment == null || !view.reads(fork.moment));
+  }
+
+  private Runnable begin(Strand strand, List<Link> links, @Nullable Fork fork) {
+    Viewpoint view = strand.viewpoint();
+    List<Link> outer = strand.parents.links();
+    Viewpoint outerCaller = view.caller;
+    boolean wasInCall = view.isInCall();
+    Runnable end =
+        () -> {
+          view.caller = outerCaller;
+          resume(strand, outer);
+        };
+    Runnable endWithMoment =
+        () -> {
+          view.leave(wasInCall);
+          end.run();
+        };
+    view.caller = null; // Beginning a task is no news to its caller.
+    boolean joined =
+        inherit(strand, Parents.union(outer, links), fork == null ? null : fork.moment);
+    view.caller = fork == null ? outerCaller : fork.caller.equals(view) ? null : fork.caller;
+    return joined ? endWithMoment : end;
+  }
+
+  /** Follows a task that the current thread has invoked, and so waited for with all its forks. */
+  public void invoked() {
+    current.get().viewpoint().afterForks();
   }
 
   /** Returns whether the strand has entered the moment. */

@@ -31,6 +31,11 @@ public final class CallMoments {
     return state instanceof Handle ? enterSharedCall() : null;
   }
 
+  /** Does {@link #enterCall} for {@code toString}, which is a rendering. */
+  public static boolean @Nullable [] enterToString(@Nullable Object state) {
+    return state instanceof Handle ? enterRendering() : null;
+  }
+
   /** Begins a method of an inner class, which also acts for the object that encloses it. */
   public static boolean @Nullable [] enterInnerCall(
       @Nullable Object state, @Nullable Object outer) {

@@ -32,6 +32,14 @@ public final class TaskHooks {
     }
   }
 
+  /** Called as {@code ForkJoinTask.invoke} ends, which is how a parallel stream runs. */
+  public static void invoked() {
+    Tasks tasks = joined;
+    if (tasks != null) {
+      tasks.invoked();
+    }
+  }
+
   /** Its tasks are whole threads, and are handed over by whoever wakes them. */
   private static boolean schedulesVirtualThreads(Object taker) {
     return taker instanceof ForkJoinPool pool

@@ -85,6 +85,16 @@ public final class HeapLock {
 
   public <E extends Exception> boolean acquire(Mode mode, Attempt<E> attempt) throws E {
     Strand strand = node.strand();
+    strand.mayOnlyRead = true;
+    try {
+      return acquire(strand, mode, attempt);
+    } finally {
+      strand.mayOnlyRead = false;
+    }
+  }
+
+  private <E extends Exception> boolean acquire(Strand strand, Mode mode, Attempt<E> attempt)
+      throws E {
     if (gate == null || mode == Mode.READ) {
       return attempt.take(node, strand, handle, mode);
     } else if (isOnlyReading()) {

@@ -5,7 +5,6 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Carriers;
 import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
-import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.concurrent.TimeUnit;
@@ -46,7 +45,7 @@ public final class Monitors {
       HotLockAdvice.give(node, object);
     }
     node.warm(standIn.strand(), handle);
-    node.acquire(standIn.strand(), handle, Mode.WRITE);
+    node.acquireMonitor(standIn.strand(), handle);
     return standIn;
   }
 

@@ -275,6 +275,9 @@ public final class Caller {
 
   private boolean tryRead(LockedCell cell, boolean lockFree) {
     Handle handle = node.handle(cell.object);
+    if (call != null) {
+      call.reading(cell);
+    }
     if (lockFree && !repeatingRead && QuietReads.check(node.core, lockHandle(cell.lock), handle)) {
       cluster.trace.note(name, "thread could read under a quiet lock", cell);
     }
@@ -291,7 +294,7 @@ public final class Caller {
     // The lease is checked once for each moment, and under a lock the release checks it.
     boolean checksLease =
         clean == null || (snapshot == null && (call == null ? held.isEmpty() : !call.hasRead()));
-    MomentReads moment = snapshot != null || call == null ? snapshot : call.afterRead(cell);
+    MomentReads moment = snapshot != null || call == null ? snapshot : call.afterRead();
     LockedCell.Version version;
     if (cell.tally == null || !content.isEmpty()) {
       version = viewpoint.identify(cell, content);
@@ -338,8 +341,7 @@ public final class Caller {
       return false;
     }
     cluster.trace.note(name, "thread scans", page);
-    MomentReads moment =
-        snapshot != null || call == null ? snapshot : call.afterRead(cluster.layout.buckets.get(0));
+    MomentReads moment = snapshot != null || call == null ? snapshot : call.afterRead();
     if (moment != null) {
       if (held.isEmpty()) { // A scan leaves out the unsaved changes that reads under a lock show.
         moment.scanned(afterBucket, limit, page);

@@ -8,8 +8,8 @@ import java.util.Objects;
 
 /** A thread's call on a shared object. Its reads show one moment until something starts another. */
 final class OpenCall {
-  /** A moment may end at an age of 2 s, by a clock that drifts. */
-  private static final long YOUNG_NANOS = 1700 * World.MILLISECOND;
+  /** A call may be refused an old version at an age of 30 s, by a clock that drifts. */
+  private static final long YOUNG_NANOS = 26 * World.SECOND;
 
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
@@ -20,6 +20,7 @@ final class OpenCall {
   private long sinceNanos;
 
   private boolean hasRead;
+  private boolean atNewObject;
 
   OpenCall(SimulatedCluster cluster, SimulatedNode node, Viewpoint view) {
     this.cluster = cluster;
@@ -52,18 +53,22 @@ final class OpenCall {
   }
 
   /** Call this when a read has returned. The result is what else its moment has shown. */
-  MomentReads afterRead(LockedCell cell) {
+  MomentReads afterRead() {
     hasRead = true;
-    // The thread may know of a new object from outside the heap, and it may be after the moment.
-    if (cluster.layout.isNew(cell) || cluster.world.nowNanos() - sinceNanos > YOUNG_NANOS) {
-      mayRenew();
-    }
     return reads;
   }
 
-  /** Returns whether the failure is the loss of the moment, with a cause. */
+  /** Notes a read that may yet fail. The thread may know of a new object from outside the heap. */
+  void reading(LockedCell cell) {
+    atNewObject = cluster.layout.isNew(cell);
+  }
+
+  /** Returns whether the failure is the end of the moment, with a cause. */
   boolean excuses(HeapException failure) {
-    return String.valueOf(failure.getMessage()).contains("moment") && reads.mayBeLost();
+    String message = String.valueOf(failure.getMessage());
+    return (message.contains("is lost") && reads.mayBeLost())
+        || (message.contains("created after its moment") && atNewObject)
+        || (message.contains("for over") && cluster.world.nowNanos() - sinceNanos > YOUNG_NANOS);
   }
 
   void end() {

@@ -10,14 +10,17 @@ import com.google.gson.GsonBuilder;
 import com.google.gson.JsonPrimitive;
 import com.google.gson.JsonSerializer;
 import io.oneheap.Heap;
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.unwoven.Dozer;
+import java.io.BufferedReader;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
+import java.io.StringReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,12 +32,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -79,12 +86,51 @@ class OneMomentIT {
     final List<Object> immutable = List.copyOf(list);
     final Parts record = new Parts(stock.free, stock.gap, stock.sold);
     final Unrelated unrelated = new Unrelated();
+    final Label label = new Label(stock, unrelated);
   }
 
   record Parts(Object free, Object gap, Object sold) {}
 
+  record Label(Stock stock, Unrelated unrelated) {
+    @Override
+    public String toString() {
+      String free = stock.free.value + Gap.cross();
+      return free + " " + (unrelated.adder.sum() + stock.soldNow());
+    }
+  }
+
+  record Worker(Shop shop, StringBuilder text) implements Runnable {
+    @Override
+    public void run() {
+      for (Object part : shop.list) {
+        text.append(part).append(' ');
+      }
+      for (int i = 0; i < 2; i++) {
+        text.append(shop.stock.sold).append(' ');
+      }
+      while (shop.stock.sold.value == 0) {
+        text.append(' ');
+      }
+      text.append(shop.stock.sold);
+    }
+  }
+
   static class Unrelated {
+    final LongAdder adder = new LongAdder();
+    final List<Integer> list = Collections.synchronizedList(new ArrayList<>(List.of(1)));
+    final LinkedBlockingQueue<Integer> queue = new LinkedBlockingQueue<>(List.of(1));
+    final ReentrantLock lock = new ReentrantLock();
     volatile boolean flag;
+    int visits;
+
+    void pass() {
+      lock.lock();
+      lock.unlock();
+    }
+
+    synchronized void visit() {
+      visits++;
+    }
 
     synchronized void enter() {}
   }
@@ -92,6 +138,7 @@ class OneMomentIT {
   enum Reading {
     GETTER(shop -> shop.stock.counts()),
     TO_STRING(shop -> shop.stock.toString()),
+    TO_STRING_WITH_LOCKS(shop -> shop.label.toString()),
     DEFAULT_METHOD(shop -> shop.stock.summary()),
     INNER_CLASS(shop -> shop.stock.new Report().text()),
     CALLBACK(shop -> shop.stock.during(() -> Stock.describe(shop.stock))),
@@ -147,6 +194,10 @@ class OneMomentIT {
     LOCAL_VOLATILE(shop -> assertThat(new Unrelated().flag).isFalse()),
     LOCAL_ATOMIC(shop -> new AtomicInteger().incrementAndGet()),
     SHARED_MONITOR(shop -> shop.unrelated.enter()),
+    SHARED_LOCK(shop -> shop.unrelated.pass()),
+    SHARED_ADDER(shop -> assertThat(shop.unrelated.adder.sum()).isZero()),
+    SHARED_SYNCHRONIZED_LIST(shop -> assertThat(shop.unrelated.list.get(0)).isOne()),
+    SHARED_QUEUE(shop -> assertThat(shop.unrelated.queue.toArray()).containsExactly(1)),
     SHARED_VOLATILE(shop -> assertThat(shop.unrelated.flag).isFalse());
 
     final Action action;
@@ -199,18 +250,128 @@ class OneMomentIT {
   }
 
   @ParameterizedTest
-  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "SHARED_MONITOR")
-  void aRenderingKeepsItsMomentThroughAWait(Renewal renewal) {
+  @EnumSource
+  void aRenderingKeepsItsMomentThroughAWaitOrALock(Renewal renewal) {
+    Read read = rendered(shop -> around(shop, renewal.action));
+    assertThat(whileSelling(other, read)).isEqualTo(BEFORE_THE_SALE);
+    assertThat(whileSelling(reader, read)).isEqualTo(BEFORE_THE_SALE);
+  }
+
+  @Test
+  void aRenderingMayWriteUnderALockWhatHasNotChanged() {
     Read read =
         shop -> {
-          JsonSerializer<Shop> serializer =
-              (same, type, context) -> new JsonPrimitive(around(same, renewal.action));
-          return new GsonBuilder()
-              .registerTypeAdapter(Shop.class, serializer)
-              .create()
-              .toJson(shop);
+          rendered(same -> around(same, still -> still.unrelated.visit())).of(shop);
+          return String.valueOf(shop.unrelated.visits);
         };
+    assertThat(whileSelling(other, read)).containsExactly(1);
+  }
+
+  @Test
+  void aRenderingThatWouldWriteOverAChangeIsRefused() {
+    Read read =
+        shop -> {
+          Read sells = rendered(same -> around(same, still -> still.stock.sell()));
+          assertThatThrownBy(() -> sells.of(shop))
+              .hasStackTraceContaining("Hold that lock around the whole rendering");
+          return shop.stock.free.value + " " + shop.stock.soldNow();
+        };
+    assertThat(whileSelling(other, read)).containsExactly(99, 1);
+  }
+
+  /** A lock is handed on before its batch is saved, so the rendering takes it behind that batch. */
+  @Test
+  void aRenderingWithASynchronizedGetterShowsNoUnsavedBatchInPart() {
+    reader.run(
+        heap -> {
+          Shop shop = shop(heap, "race");
+          AtomicBoolean over = new AtomicBoolean();
+          Thread seller =
+              new Thread(
+                  () -> {
+                    while (!over.get()) {
+                      shop.stock.sell();
+                    }
+                  });
+          seller.start();
+          Read total =
+              rendered(
+                  same -> {
+                    int free = same.stock.free.value;
+                    int sold = same.stock.soldNow();
+                    return (free + sold) + " " + (free + same.stock.sold.value);
+                  });
+          try {
+            while (shop.stock.sold.value < 300) {
+              assertThat(total.of(shop)).isEqualTo("\"100 100\"");
+            }
+          } finally {
+            over.set(true);
+            seller.join();
+          }
+        });
+  }
+
+  @Test
+  void aCallThatIsHeldUpForSecondsKeepsItsMoment() {
+    Read read = shop -> shop.stock.during(() -> around(shop, same -> standStill()));
     assertThat(whileSelling(other, read)).isEqualTo(BEFORE_THE_SALE);
+  }
+
+  @Test
+  void aCallThatMeetsAYoungerObjectThrows() {
+    reader.run(
+        heap -> {
+          Shop shop = shop(heap, "younger");
+          Stock.Count[] passed = new Stock.Count[1];
+          Thread seller =
+              new Thread(
+                  () -> {
+                    synchronized (shop.stock) {
+                      shop.stock.sell();
+                      passed[0] = new Stock.Count(1);
+                      shop.list.add(passed[0]);
+                    }
+                  });
+          Callable<Integer> total =
+              () -> {
+                int free = shop.stock.free.value;
+                seller.start();
+                while (seller.getState() != Thread.State.TERMINATED) {
+                  // Joining it would start a new moment.
+                }
+                return free + passed[0].value;
+              };
+          assertThatThrownBy(() -> shop.stock.during(total))
+              .isInstanceOf(HeapUnavailableException.class)
+              .hasMessageContaining("created after its moment");
+        });
+  }
+
+  @Test
+  void aLoopThatReadsInputSeesNewValuesInEachRound() {
+    Read read =
+        shop ->
+            shop.stock.during(
+                () -> {
+                  String text = shop.stock.free.value + Gap.cross();
+                  BufferedReader requests = new BufferedReader(new StringReader("one"));
+                  while (requests.readLine() != null) {
+                    text += " " + shop.stock.sold.value;
+                  }
+                  return text;
+                });
+    assertThat(whileSelling(other, read)).isEqualTo(SOLD_IS_NEW);
+  }
+
+  @Test
+  void theMainLoopOfARunnableSeesNewValuesButItsOtherLoopsKeepTheirMoment() {
+    Read read =
+        shop -> {
+          Worker worker = new Worker(shop, new StringBuilder());
+          return shop.stock.during(Executors.callable(worker, worker.text)).toString();
+        };
+    assertThat(whileSelling(other, read)).containsExactly(100, 0, 0, 0, 1);
   }
 
   @Test
@@ -228,9 +389,9 @@ class OneMomentIT {
     assertThat(whileSelling(other, read)).isEqualTo(SOLD_IS_NEW);
   }
 
-  /** On one JVM such a loop need never end. Here its moment gets too old. */
+  /** On one JVM such a loop need never end. */
   @Test
-  void aCallThatPollsWithNoPauseSeesNewValuesInTheEnd() {
+  void aCallThatSpinsOnAPlainFieldSeesItChange() {
     Read read =
         shop ->
             shop.stock.during(
@@ -265,6 +426,28 @@ class OneMomentIT {
 
   private static Shop shop(Heap heap, String name) {
     return heap.root(name, Shop::new);
+  }
+
+  private static Read rendered(Read text) {
+    return shop -> {
+      JsonSerializer<Shop> serializer =
+          (same, type, context) -> {
+            try {
+              return new JsonPrimitive(text.of(same));
+            } catch (Exception e) {
+              throw new AssertionError(e);
+            }
+          };
+      return new GsonBuilder().registerTypeAdapter(Shop.class, serializer).create().toJson(shop);
+    };
+  }
+
+  /** Passes time as a long collection would. A sleep would start a new moment. */
+  private static void standStill() {
+    long start = System.nanoTime();
+    while (System.nanoTime() - start < 2_300_000_000L) {
+      // Only the clock moves.
+    }
   }
 
   private static String around(Shop shop, Action action) {

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinTask;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -42,6 +43,10 @@ class TaskMomentsIT {
       return Stream.concat(Stream.of(first), seats.parallelStream().map(seat -> seat.price))
           .distinct()
           .toList();
+    }
+
+    <T> T during(Supplier<T> body) {
+      return body.get();
     }
 
     List<Integer> twoPrices(Runnable between) {
@@ -88,6 +93,79 @@ class TaskMomentsIT {
           assertThat(heap.snapshot(() -> hall.prices(raise))).containsExactly(0);
           hall.seats.parallelStream().limit(20).forEach(seat -> hall.raisePrices());
           assertThat(hall.prices(() -> {})).containsExactly(21);
+        });
+  }
+
+  @Test
+  void aForkKeepsItsMomentWhenItsCallerJoinsIt() {
+    node.run(
+        heap -> {
+          Hall hall = hall(heap, "joined");
+          ForkJoinPool pool = new ForkJoinPool(1);
+          Supplier<List<Integer>> prices =
+              () -> {
+                ForkJoinTask<Integer> last = ForkJoinTask.adapt(() -> hall.seats.get(1).price);
+                last.fork();
+                int first = hall.seats.get(0).price;
+                spinFor(Stranger.start(hall::raisePrices));
+                return List.of(first, last.join());
+              };
+          assertThat(pool.submit(() -> hall.during(prices)).get()).containsExactly(0, 0);
+          pool.shutdown();
+        });
+  }
+
+  /** The pool's only thread runs the other call's fork while it is in a snapshot of its own. */
+  @Test
+  void aThreadThatHelpsOutKeepsItsMomentApartFromTheForks() {
+    node.run(
+        heap -> {
+          Hall hall = hall(heap, "helping");
+          Seat seat = hall.seats.get(0);
+          ForkJoinPool pool = new ForkJoinPool(1);
+          ForkJoinTask<Integer> fork = ForkJoinTask.adapt(() -> seat.price);
+          ForkJoinPool other = new ForkJoinPool(1);
+          Supplier<List<Integer>> helps = () -> List.of(seat.price, fork.invoke(), seat.price);
+          Supplier<List<Integer>> forks =
+              () -> {
+                assertThat(seat.price).isZero();
+                fork.fork();
+                Stranger.start(hall::raisePrices).join();
+                CompletableFuture<List<Integer>> seen =
+                    CompletableFuture.supplyAsync(() -> heap.snapshot(helps), other);
+                spinFor(seen);
+                return seen.join();
+              };
+          assertThat(pool.submit(() -> heap.snapshot(forks)).get()).containsExactly(1, 0, 1);
+          pool.shutdown();
+          other.shutdown();
+        });
+  }
+
+  @Test
+  void aCallSeesWhatTheForksOfItsParallelStreamWrote() {
+    node.run(
+        heap -> {
+          Hall hall = hall(heap, "written by a fork");
+          Thread caller = Thread.currentThread();
+          CompletableFuture<Void> raised = new CompletableFuture<>();
+          Supplier<Integer> price =
+              () -> {
+                assertThat(hall.seats.get(0).price).isZero();
+                Stream.of(1, 2)
+                    .parallel()
+                    .forEach(
+                        part -> {
+                          if (Thread.currentThread().equals(caller)) {
+                            spinFor(raised);
+                          } else {
+                            hall.raisePrices();
+                            raised.complete(null);
+                          }
+                        });
+                return hall.seats.get(0).price;
+              };
+          assertThat(hall.during(price)).isPositive();
         });
   }
 

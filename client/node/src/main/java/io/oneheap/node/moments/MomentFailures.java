@@ -1,0 +1,39 @@
+package io.oneheap.node.moments;
+
+import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
+
+/** What a call or a rendering throws when it cannot go on in one moment. */
+final class MomentFailures {
+  private MomentFailures() {}
+
+  static HeapException lost() {
+    return new HeapUnavailableException(
+        "The moment that this call or rendering reads is lost: the servers no longer have the"
+            + " shared objects as they were when it began. Repeat it. If this recurs, use"
+            + " heap.snapshot, or render into a buffer if the output is slow.");
+  }
+
+  static HeapException youngerObject() {
+    return new HeapUnavailableException(
+        "This call or rendering has met a shared object that was created after its moment, and"
+            + " what it has read so far has changed since. Repeat it. To avoid this, get the object"
+            + " before the call, or from a shared collection.");
+  }
+
+  static HeapException tooOld(long seconds) {
+    return new HeapUnavailableException(
+        "This call on a shared object has read one moment for over "
+            + seconds
+            + " s, and the object that it now reads is out of date. If it is a loop that should see"
+            + " changes, have each round sleep, take a lock or read a volatile field. If it is one"
+            + " long computation, put it in heap.snapshot.");
+  }
+
+  static HeapException wroteInRendering() {
+    return new HeapUnavailableException(
+        "A getter that a rendering or toString called took a shared lock, read the rendering's"
+            + " moment, and now writes. What it read has changed since, so the write is refused."
+            + " Hold that lock around the whole rendering, or move the write out of the getter.");
+  }
+}
