@@ -94,6 +94,21 @@ public final class Values {
     };
   }
 
+  /** Returns whether the next value is a string, a box or null. It consumes nothing. */
+  public static boolean isStringOrPrimitive(Input in) {
+    return in.hasRemaining() && in.array()[in.position()] < REF;
+  }
+
+  /** Reads a value that has been checked. The commonest need no {@link Input}. */
+  public static @Nullable Object readAt(byte[] bytes, int at) {
+    if (bytes[at] == LATIN1 && bytes[at + 1] >= 0) {
+      return new String(bytes, at + 2, bytes[at + 1], StandardCharsets.ISO_8859_1);
+    } else if (bytes[at] == WIDE_LONG) {
+      return (long) Output.LONGS.get(bytes, at + 1);
+    }
+    return read(new Input(bytes, at, bytes.length - at));
+  }
+
   /** Checks and consumes one value without building it. */
   public static void skip(Input in) {
     skip(in, id -> {}, 0);

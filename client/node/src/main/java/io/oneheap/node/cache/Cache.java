@@ -1,10 +1,13 @@
 package io.oneheap.node.cache;
 
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.RecentVersions;
+import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
-import io.oneheap.node.state.WireLeaf;
+import io.oneheap.node.state.Ticks;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
@@ -20,17 +23,28 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>The cache hears of a use by <i>watching</i> a handle, which hides its clean version: the next
  * read takes the slow path once, and the fast path needs no bookkeeping. The reads that follow
- * closely belong to the same use, so a handle is watched again only after a short delay, and one in
- * regular use only when its turn for eviction comes.
+ * closely belong to the same use, so a handle is watched again only after a short delay. Once more
+ * uses would change nothing, it is watched only when its turn for eviction comes.
  */
 public final class Cache {
-  /** Probation always has room for what is fetched ahead of its use, up to a tenth of the cache. */
-  private static final int MIN_PROBATION = 4096;
+  /**
+   * Probation has room for what is fetched ahead of its use: the arrivals of two ticks, within
+   * these bounds, up to a tenth of the cache.
+   */
+  private static final int MIN_PROBATION = 1024;
 
-  private static final int REGULAR_USES = 3;
+  private static final int MAX_RECENT_ARRIVALS = 4096;
+
+  /** The rounds of the main queue that a handle can have in hand. */
+  private static final int MAX_ROUNDS = 3;
+
+  /** A copy is decoded for good after this many uses, each within four seconds of the last. */
+  private static final int DECODING_USES = 6;
+
+  private static final int CLOSE_TICKS = (int) (4_000_000_000L / Ticks.NANOS);
 
   /** The delay ends after two ticks, or when this many handles, or this share, are in it. */
-  private static final int MAX_IN_USE = 1024;
+  private static final int MAX_IN_USE = 768;
 
   private static final int IN_USE_SHARE = 50;
 
@@ -38,12 +52,17 @@ public final class Cache {
   private final ArrayDeque<Handle> probation = new ArrayDeque<>();
   private final ArrayDeque<Handle> main = new ArrayDeque<>();
   private final EvictionHistory history = new EvictionHistory();
+  private final RecentVersions versions = new RecentVersions();
+  private final AdmissionBudget budget;
   private final long capacityBytes;
 
   /** The handles that will be watched again after the delay, oldest first. */
   private final ArrayDeque<Handle> inUse = new ArrayDeque<>();
 
   private int inUseAtLastTick;
+  private int arrivals;
+  private int arrivalsInLastTick;
+  private int ticks;
 
   /** How many handles probation may have, before its bounds are applied. */
   private double probationTarget;
@@ -53,6 +72,7 @@ public final class Cache {
 
   public Cache(long capacityBytes, LocalCollector collector) {
     this.handles = new Handles(collector);
+    this.budget = new AdmissionBudget(capacityBytes);
     this.capacityBytes = capacityBytes;
   }
 
@@ -82,6 +102,8 @@ public final class Cache {
       handle.uses = history.uses(handle.id());
       probationTarget += handle.uses > 0 ? 1 : 0;
       handle.watched = true;
+      handle.isSpared = false;
+      arrivals++;
       reweigh(handle);
     }
   }
@@ -91,22 +113,65 @@ public final class Cache {
     admit(handle);
     if (handle.watched) {
       handle.watched = false;
-      handle.uses = (byte) Math.min(REGULAR_USES, handle.uses + 1);
-      if (handle.uses < REGULAR_USES) {
+      handle.uses = (byte) Math.min(AdmissionBudget.MANY_USES, handle.uses + 1);
+      int before = ticks - handle.usedAtTick <= CLOSE_TICKS ? handle.closeUses : 0;
+      handle.closeUses = (byte) Math.min(DECODING_USES, before + 1);
+      handle.usedAtTick = ticks;
+      if (handle.pins == 0) { // A waiter would take a new version for a change.
+        decodeIfBusy(handle);
+      }
+      if (isShortOfUses(handle) || isEncoded(handle)) {
         inUse.add(handle);
-      } else {
-        reweigh(handle);
       }
     }
   }
 
-  /** Recounts a cached handle whose copy has changed. */
-  void reweigh(Handle handle) {
-    Slots copy = handle.shape();
-    WireLeaf leaf = copy == null || handle.uses < REGULAR_USES ? null : copy.wireLeaf();
-    if (leaf != null) {
-      leaf.settle();
+  /** Gives a cached handle a new copy. The caller has raised {@link Handle#since}. */
+  void store(Handle handle, @Nullable Slots copy) {
+    // A copy that is soon evicted takes its versions with it.
+    if (copy == null
+        || !handle.isLasting
+        || handle.isReadWhole
+        || !handle.copyInPlace(copy, versions)) {
+      handle.copy(copy);
+      decodeIfBusy(handle);
+      if (isEncoded(handle) && !isShortOfUses(handle)) {
+        watch(handle); // Its uses count again.
+      }
     }
+    reweigh(handle);
+  }
+
+  /**
+   * Notes that a reader wants whole versions of an object, so it had better not change in place.
+   */
+  public void keepWhole(Handle handle) {
+    if (handle.isMutable()) {
+      handle.isReadWhole = true;
+      handle.copy(handle.copy());
+      reweigh(handle);
+    }
+  }
+
+  private void decodeIfBusy(Handle handle) {
+    if (handle.closeUses == DECODING_USES && isEncoded(handle)) {
+      handle.copy(Objects.requireNonNull(handle.copy()).decoded());
+      reweigh(handle);
+    }
+  }
+
+  private static boolean isEncoded(Handle handle) {
+    Slots copy = handle.shape();
+    return copy != null && copy.isEncoded();
+  }
+
+  private static boolean isShortOfUses(Handle handle) {
+    return handle.uses < AdmissionBudget.MANY_USES;
+  }
+
+  /** Recounts a cached handle whose copy has changed. */
+  private void reweigh(Handle handle) {
+    SlotSource copy = handle.source();
     long weight = Handle.WEIGHT_BYTES + (copy == null ? 0 : copy.weightBytes());
     bytes += weight - handle.cachedBytes;
     handle.cachedBytes = weight;
@@ -121,6 +186,12 @@ public final class Cache {
       endOldestUse();
     }
     inUseAtLastTick = inUse.size();
+    arrivalsInLastTick = arrivals;
+    arrivals = 0;
+    ticks++;
+    budget.tick();
+    versions.clear();
+    handles.tick();
   }
 
   /** Evicts down to the capacity. {@code letGo} frees a handle's state, or refuses if in use. */
@@ -132,26 +203,58 @@ public final class Cache {
     while (inUse.size() > Math.min(MAX_IN_USE, fullCount / IN_USE_SHARE)) {
       endOldestUse();
     }
-    double least = Math.min(MIN_PROBATION, fullCount / 10);
+    int recent = Math.min(MAX_RECENT_ARRIVALS, arrivals + arrivalsInLastTick);
+    double least = Math.min(Math.max(MIN_PROBATION, recent), fullCount / 10);
     probationTarget = Math.max(least, Math.min(probationTarget, fullCount / 2));
-    for (int steps = (REGULAR_USES + 2) * count; bytes > capacityBytes && steps > 0; steps--) {
-      boolean onProbation = main.isEmpty() || probation.size() > probationTarget;
-      Handle handle = onProbation ? probation.remove() : main.remove();
-      boolean idle = handle.watched && handle.uses < (onProbation ? REGULAR_USES : 1);
-      if (idle && handle.pins == 0 && letGo.test(handle)) {
-        history.add(handle.id(), handle.uses, count);
-        evict(handle);
-        probationTarget = Math.max(least, probationTarget - (onProbation ? 0.5 : 0));
+    for (int steps = (MAX_ROUNDS + 3) * count; steps > 0; steps--) {
+      if (probation.size() > probationTarget || (bytes > capacityBytes && main.isEmpty())) {
+        boolean evicted = endProbation(probation.remove(), letGo);
+        probationTarget = Math.max(least, probationTarget - (evicted ? 0.5 : 0));
+      } else if (bytes > capacityBytes) {
+        Handle handle = main.remove();
+        if (handle.uses > 0 || !evictIfIdle(handle, letGo)) {
+          startRound(handle);
+        }
       } else {
-        handle.uses = (byte) Math.max(0, handle.uses - 1);
-        watch(handle);
-        main.add(handle);
+        break;
       }
     }
+  }
+
+  /** Returns whether the handle was evicted. */
+  private boolean endProbation(Handle handle, Predicate<Handle> letGo) {
     // Near the bound there is no room: whatever moved on now would displace another handle.
-    while (probation.size() > probationTarget && bytes < capacityBytes - capacityBytes / 100) {
-      main.add(probation.remove());
+    if (bytes < capacityBytes - capacityBytes / 100) {
+      handle.isLasting = true;
+      main.add(handle);
+    } else if (handle.uses >= budget.usesNeeded()) {
+      budget.spend(handle.cachedBytes);
+      startRound(handle);
+    } else if (evictIfIdle(handle, letGo)) {
+      return true;
+    } else if (handle.isSpared) {
+      startRound(handle);
+    } else {
+      handle.isSpared = true;
+      probation.add(handle);
     }
+    return false;
+  }
+
+  private void startRound(Handle handle) {
+    handle.uses = (byte) Math.max(0, Math.min(MAX_ROUNDS, handle.uses) - 1);
+    handle.isLasting = true;
+    watch(handle);
+    main.add(handle);
+  }
+
+  private boolean evictIfIdle(Handle handle, Predicate<Handle> letGo) {
+    boolean idle = handle.watched && handle.pins == 0 && letGo.test(handle);
+    if (idle) {
+      history.add(handle.id(), handle.uses, probation.size() + main.size());
+      evict(handle);
+    }
+    return idle;
   }
 
   /** Returns a pass over the handles that are cached now. */
@@ -198,11 +301,6 @@ public final class Cache {
   private static void watch(Handle handle) {
     handle.watched = true;
     handle.close();
-    Slots copy = handle.shape();
-    WireLeaf leaf = copy == null ? null : copy.wireLeaf();
-    if (leaf != null) {
-      leaf.shrink();
-    }
   }
 
   private void evict(Handle handle) {

@@ -8,6 +8,7 @@ import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Overlays;
+import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
@@ -92,6 +93,11 @@ public final class Copies {
     return fetched;
   }
 
+  /** See {@link Cache#keepWhole}. */
+  public void keepWhole(Handle handle) {
+    cache.keepWhole(handle);
+  }
+
   /** Asks for an object that has no good copy. The strand is woken when it comes. */
   public void fetchFor(Strand strand, Handle handle) {
     if (!fetches.containsKey(handle)) {
@@ -110,10 +116,11 @@ public final class Copies {
   /** Returns whether {@code seen} may be outdated. If not, the strand is woken when it may be. */
   public boolean hasChanged(Strand strand, Handle handle, Slots seen) {
     stopWaiting(strand, handle);
+    cache.keepWhole(handle);
     boolean changed = handle.goodCopy() != seen;
     if (!changed) {
-      cache.use(handle);
       handle.pins++;
+      cache.use(handle);
       watchers.computeIfAbsent(handle, unused -> new ArrayList<>()).add(strand);
       if (handle.followed && !handle.awaited) {
         handle.awaited = true;
@@ -269,7 +276,8 @@ public final class Copies {
   /** Opens or closes the lock-free path. Call it after any change to what a thread would read. */
   public void refresh(Handle handle) {
     boolean same = handle.drafts == 0 && handle.shape() != Slots.COLLECTED && !handle.hasOverlays;
-    Slots clean = same && !handle.watched && !lease.isSuspended() ? handle.goodCopy() : null;
+    boolean open = same && !handle.watched && !lease.isSuspended() && handle.hasGoodCopy();
+    SlotSource clean = open ? handle.source() : null;
     if (clean == null) {
       handle.close();
     } else {
@@ -303,11 +311,10 @@ public final class Copies {
   }
 
   private void replace(Handle handle, @Nullable Slots copy, long stamp) {
-    handle.copy(copy);
     handle.stamp = stamp;
     handle.since = stamp == 0 ? timeline.through() : stamp;
     handle.goodThrough = 0;
-    cache.reweigh(handle);
+    cache.store(handle, copy);
     wakeWatchers(handle);
   }
 

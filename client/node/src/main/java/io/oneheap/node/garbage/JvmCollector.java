@@ -4,7 +4,9 @@ import io.oneheap.node.cache.LocalCollector;
 import io.oneheap.node.cache.WeakHandle;
 import io.oneheap.node.state.Handle;
 import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** Runs the JVM's collector when the gain is worth the cost, since a quiet JVM may never do so. */
 public final class JvmCollector implements LocalCollector {
@@ -26,6 +28,10 @@ public final class JvmCollector implements LocalCollector {
   private static final int FOLLOW_UPS = 2;
 
   private final ConcurrentCycles cycles = new ConcurrentCycles();
+
+  /** Any run clears this. */
+  private WeakReference<Object> marker = new WeakReference<>(new Object());
+
   private int runsWanted;
   private volatile boolean running;
   private volatile long ranAtNanos = System.nanoTime();
@@ -34,6 +40,19 @@ public final class JvmCollector implements LocalCollector {
   @Override
   public WeakHandle watch(Handle handle, ReferenceQueue<Handle> queue) {
     return new WeakHandle(handle, queue);
+  }
+
+  @Override
+  public WeakReference<@Nullable Handle[]> watchGroup(@Nullable Handle[] members) {
+    return new WeakReference<>(members);
+  }
+
+  /** The marker is always new, since a young collection does not clear an old reference. */
+  @Override
+  public boolean hasRun() {
+    WeakReference<Object> last = marker;
+    marker = new WeakReference<>(new Object());
+    return last.refersTo(null);
   }
 
   @Override

@@ -47,6 +47,9 @@ public final class ObjectAccess {
    * Returns the object as the strand sees it, for a caller that uses {@code slot}, or null to wait.
    */
   public @Nullable Slots read(Strand strand, Handle handle, int slot) {
+    if (slot < 0) {
+      copies.keepWhole(handle);
+    }
     Slots base = readBeneathDraft(strand, handle, slot);
     Edit draft = strand.drafts.get(handle);
     return base == null || draft == null ? base : draft.over(base);

@@ -1,5 +1,7 @@
 package io.oneheap.node.state;
 
+import org.jspecify.annotations.Nullable;
+
 /** The part of a {@link Handle} that decides how long it stays in the node's cache. */
 public abstract class CacheFields extends CopyFields {
   /** Its place in the table of handles, or -1 while it has none. */
@@ -16,6 +18,20 @@ public abstract class CacheFields extends CopyFields {
 
   /** How often the cache has heard of a use, less the times that this has been spared for it. */
   public byte uses;
+
+  /** How many uses in a row came soon after the one before, and the tick of the last. */
+  public byte closeUses;
+
+  public int usedAtTick;
+
+  /** Whether it has been spared at the end of this probation. */
+  public boolean isSpared;
+
+  /** Whether it has been kept for so long that old objects may refer to it. */
+  public boolean isLasting;
+
+  /** While it is evicted, the handles that the JVM must collect together with it. */
+  public @Nullable Handle @Nullable [] group;
 
   /** The last of this node's reports in answer to which the stripe called it unreachable. */
   public int unreachableIn;

@@ -13,6 +13,12 @@ public abstract class CopyFields extends LockFreeFields {
   /** The version of {@link #stamp} or, until the creation is saved, the first image. */
   private @Nullable Slots copy;
 
+  /** If set, this has the copy's numbers, and {@link #copy} is an earlier version. */
+  private @Nullable MutableCopy mutable;
+
+  /** Whether readers want whole versions, which a mutable copy would have to build for them. */
+  public boolean isReadWhole;
+
   public long stamp;
 
   /** Once the copy is no longer followed, the latest moment that it is known to suit. */
@@ -48,11 +54,41 @@ public abstract class CopyFields extends LockFreeFields {
 
   /** Returns the copy, good or not. */
   public @Nullable Slots copy() {
-    return copy;
+    return mutable != null ? mutable.version() : copy;
   }
 
+  /** Replaces the copy, and closes the handle if that is a change. */
   public void copy(@Nullable Slots version) {
-    copy = version;
+    if (version != copy || mutable != null) {
+      closeForGood();
+      mutable = null;
+      copy = version;
+    }
+  }
+
+  /**
+   * Does {@link #copy(Slots)} in place, if only numbers change. Raise {@link #since} first. Returns
+   * whether it did.
+   */
+  public boolean copyInPlace(Slots version, RecentVersions recent) {
+    if (copy == null || version == copy || !MutableCopy.differInNumbers(copy, version)) {
+      return false;
+    }
+    close();
+    if (mutable == null) {
+      mutable = new MutableCopy(copy, recent);
+    }
+    mutable.become(version);
+    return true;
+  }
+
+  public boolean isMutable() {
+    return mutable != null;
+  }
+
+  /** Returns the copy, good or not, in the form in which it is kept. */
+  public @Nullable SlotSource source() {
+    return mutable != null ? mutable : copy;
   }
 
   public boolean hasCopy() {

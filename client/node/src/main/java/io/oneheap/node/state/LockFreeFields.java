@@ -14,8 +14,16 @@ public abstract class LockFreeFields extends Ref {
 
   private volatile @Nullable Runnable prerequisite;
 
-  /** Non-null only while every thread would read exactly this. */
-  private volatile @Nullable Slots clean;
+  /** The runtime's record of the instance, if that has no field for this handle. */
+  public volatile @Nullable InstanceEntry entry;
+
+  /**
+   * True only while every thread would read exactly {@link #clean}. That stays while this is false,
+   * since storing it again would dirty an old handle for the JVM's collector.
+   */
+  private volatile boolean isOpen;
+
+  private volatile @Nullable SlotSource clean;
 
   /** The first slots of {@link #clean}, or none. It saves a field's read two dependent loads. */
   private volatile @Nullable Object[] cleanValues = Slots.NO_VALUES;
@@ -25,24 +33,37 @@ public abstract class LockFreeFields extends Ref {
   /** True only while any thread could take this lock for reading, and would depend on nothing. */
   public volatile boolean quiet;
 
-  /** The earliest moment that the copy is known to suit. It is set before the copy opens. */
+  /**
+   * The earliest moment that the copy is known to suit. It is set before the copy opens or changes.
+   */
   public volatile long since;
 
   LockFreeFields(long id) {
     super(id);
   }
 
-  /** Lets every thread read this version with no lock. */
-  public void open(Slots version) {
-    if (clean != version) {
-      cleanValues = version.decodedValues();
-      clean = version;
+  /** Lets every thread read this copy with no lock. */
+  public void open(SlotSource copy) {
+    if (clean != copy) {
+      cleanValues = copy.decodedValues();
+      clean = copy;
+    }
+    if (!isOpen) {
+      isOpen = true;
     }
   }
 
   /** Sends every read to the slow path. */
   public void close() {
     disturb();
+    if (isOpen) {
+      isOpen = false;
+    }
+  }
+
+  /** Closes, and lets go of the copy that was open. */
+  void closeForGood() {
+    close();
     if (clean != null) {
       cleanValues = Slots.NO_VALUES;
       clean = null;
@@ -64,16 +85,19 @@ public abstract class LockFreeFields extends Ref {
     }
   }
 
-  /** Returns the latest version, or null. It is a hint: to read, ask a viewpoint. */
-  public @Nullable Slots clean() {
-    return clean;
+  /** Returns the latest copy, or null. It is a hint: to read, ask a viewpoint. */
+  public @Nullable SlotSource cleanSource() {
+    return isOpen ? clean : null;
   }
 
-  /**
-   * Returns the first slots of {@link #clean}, perhaps none, in an array that nobody may change.
-   */
+  /** Returns {@link #cleanSource} if it is an immutable version, or null. */
+  public @Nullable Slots clean() {
+    return cleanSource() instanceof Slots version ? version : null;
+  }
+
+  /** Returns the {@link SlotSource#decodedValues} of {@link #cleanSource}, or none. */
   public @Nullable Object[] cleanValues() {
-    return cleanValues;
+    return isOpen ? cleanValues : Slots.NO_VALUES;
   }
 
   /** Returns the slot of each of the instance's fields, or none until the runtime has said. */

@@ -28,14 +28,11 @@ import org.jspecify.annotations.Nullable;
  * object that came from the stripe is a {@link WireLeaf} instead, and a long one that has been
  * spliced in the middle is {@link RaggedLeaves}.
  */
-public final class Slots {
+public final class Slots implements SlotSource {
   private static final int BITS = 6;
   private static final int FAN = 1 << BITS;
   private static final int MASK = FAN - 1;
   public static final Object[] NO_VALUES = {};
-
-  /** A body of fewer bytes would be no smaller as a {@link WireLeaf}. */
-  private static final int MIN_WIRE_LEAF_BYTES = 64;
 
   private static final VarHandle SHORTS = view(short[].class);
   private static final VarHandle INTS = view(int[].class);
@@ -110,7 +107,7 @@ public final class Slots {
   public static Slots read(Input in, LongFunction<Handle> handles) {
     int width = Body.readWidth(in);
     int length = Body.readLength(in);
-    if (width == Body.VALUES && length <= FAN && in.remaining() >= MIN_WIRE_LEAF_BYTES) {
+    if (width == Body.VALUES && length <= FAN && WireLeaf.suit(in)) {
       return new Slots(new WireLeaf(in, length, handles), length, width, 0);
     } else if (width == Body.VALUES) {
       return values(length, slot -> Values.read(in, handles));
@@ -158,7 +155,7 @@ public final class Slots {
     return width;
   }
 
-  /** Returns a slot of a body of values, or null past its end. */
+  @Override
   public @Nullable Object get(int slot) {
     return slot < first.length ? first[slot] : getPastFirst(slot);
   }
@@ -166,26 +163,25 @@ public final class Slots {
   private @Nullable Object getPastFirst(int slot) {
     if (slot >= length) {
       return null;
+    } else if (root instanceof WireLeaf leaf) {
+      return leaf.get(slot);
     }
     return root instanceof RaggedLeaves ragged
         ? ragged.get(slot)
         : ((Object[]) node(0, slot))[slot & MASK];
   }
 
-  /** Returns the first values if they need no decoding, in an array that nobody may change. */
-  @Nullable Object[] decodedValues() {
-    return root instanceof WireLeaf leaf ? leaf.valuesIfDecoded() : first;
+  @Override
+  public @Nullable Object[] decodedValues() {
+    return first;
   }
 
-  /** Returns what the first 64 slots refer to, directly or inside values. It decodes nothing. */
+  @Override
   public List<Handle> references() {
-    if (root instanceof WireLeaf leaf) {
-      return leaf.references();
-    }
     List<Handle> known = references;
     if (known == null) {
       List<Handle> found = new ArrayList<>(0);
-      for (Object value : first) {
+      for (Object value : root instanceof WireLeaf leaf ? leaf.referringValues() : first) {
         addReferences(value, found);
       }
       known = List.copyOf(found);
@@ -202,12 +198,12 @@ public final class Slots {
     }
   }
 
-  /** Returns the leaf that can change between bytes and values, if this has one. */
-  public @Nullable WireLeaf wireLeaf() {
-    return root instanceof WireLeaf leaf ? leaf : null;
+  /** Returns whether each read of a string or a number decodes it. */
+  public boolean isEncoded() {
+    return root instanceof WireLeaf;
   }
 
-  /** Returns a slot of a packed body, extended with its sign. */
+  @Override
   public long bits(int slot) {
     byte[] leaf = (byte[]) node(0, Objects.checkIndex(slot, length));
     int low = (slot & MASK) * width;
@@ -249,28 +245,32 @@ public final class Slots {
         : bits(slot) == other.bits(slot);
   }
 
-  /** Estimates the heap that this keeps alive. */
+  @Override
   public long weightBytes() {
     long slots = (long) length * (width == Body.VALUES ? 4 : width);
     return 56 + (root instanceof WireLeaf leaf ? leaf.weightBytes() : slots + weight);
   }
 
-  /** Returns an equal version with an ordinary leaf, whose weight is exact. */
-  private Slots unwired(WireLeaf leaf) {
-    @Nullable Object[] values = leaf.values();
-    long sum = 0;
-    for (Object value : values) {
-      sum += weigh(value);
+  /** Returns an equal version that is not {@link #isEncoded encoded}. */
+  public Slots decoded() {
+    return isEncoded() ? values(length, this::get) : this;
+  }
+
+  /** Returns a new version of one leaf, with other numbers in the slots whose bits are set. */
+  Slots withNumbers(long slots, IntFunction<@Nullable Object> number) {
+    Slots plain = decoded();
+    @Nullable Object[] leaf = plain.first.clone();
+    for (long left = slots; left != 0; left &= left - 1) {
+      int slot = Long.numberOfTrailingZeros(left);
+      leaf[slot] = number.apply(slot);
     }
-    Slots plain = new Slots(values, length, width, sum);
-    plain.references = leaf.references();
-    return plain;
+    return new Slots(leaf, length, width, plain.weight);
   }
 
   /** Applies {@link io.oneheap.protocol.Changes.Visitor#set}. */
   public Slots with(int slot, @Nullable Object value) {
-    if (root instanceof WireLeaf leaf) {
-      return unwired(leaf).with(slot, value);
+    if (isEncoded()) {
+      return decoded().with(slot, value);
     } else if (slot >= length) {
       return splice(length, 0, slot + 1 - length).with(slot, value);
     }
@@ -304,8 +304,8 @@ public final class Slots {
 
   /** Applies {@link io.oneheap.protocol.Changes.Visitor#splice}. */
   public Slots splice(int wantedIndex, int wantedRemoved, int inserted) {
-    if (root instanceof WireLeaf leaf) {
-      return unwired(leaf).splice(wantedIndex, wantedRemoved, inserted);
+    if (isEncoded()) {
+      return decoded().splice(wantedIndex, wantedRemoved, inserted);
     }
     int index = Math.min(wantedIndex, length);
     int removed = Math.min(wantedRemoved, length - index);
@@ -351,12 +351,12 @@ public final class Slots {
   }
 
   private boolean has(int level, int slot) {
-    return level <= shift && slot < length && !(root instanceof RaggedLeaves);
+    return level <= shift && slot < length && !(root instanceof RaggedLeaves || isEncoded());
   }
 
   /** Returns the branch, or at level 0 the leaf, that holds a slot. */
   private Object node(int level, int slot) {
-    Object node = root instanceof WireLeaf leaf ? leaf.values() : root;
+    Object node = root;
     for (int at = shift; at > level; at -= BITS) {
       node = ((Object[]) node)[(slot >>> at) & MASK];
     }
@@ -404,7 +404,7 @@ public final class Slots {
   }
 
   /** A reference counts for the handle that it keeps alive. */
-  private static long weigh(@Nullable Object value) {
+  static long weigh(@Nullable Object value) {
     if (value instanceof String text) {
       return 44L + text.length();
     } else if (value instanceof Ref) {

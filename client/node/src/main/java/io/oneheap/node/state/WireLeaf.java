@@ -2,93 +2,79 @@ package io.oneheap.node.state;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Values;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
-import java.util.function.LongConsumer;
 import java.util.function.LongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A small object's values, kept as the bytes in which they arrived and decoded on demand.
+ * A small object's values, kept as the bytes in which they arrived. It is immutable.
  *
- * <p>Decoded, each string or number is one or two Java objects, which the JVM's collector copies
- * for as long as they are cached. Most objects that a node fetches are used once, so the cache has
- * them forget their decoded values until they prove to be in regular use. Thread-safe.
+ * <p>Decoded, each string or number is one or two Java objects, which the JVM's collector moves for
+ * as long as they are cached. Most objects that a node fetches are used once, so each read decodes
+ * one value and keeps nothing.
  */
-public final class WireLeaf {
-  private static final int DECODED_BYTES_PER_VALUE = 40;
+final class WireLeaf {
+  /** A body of fewer bytes would be no smaller like this. */
+  private static final int MIN_BYTES = 64;
 
-  private final int length;
-  private final int size;
+  /** A body of more has long strings, which each read would copy. */
+  private static final int MAX_BYTES = 4096;
 
-  /** In the order of the bytes. Holding them keeps what they name from being collected. */
-  private final List<Handle> references;
+  private static final VarHandle SHORTS =
+      MethodHandles.byteArrayViewVarHandle(short[].class, ByteOrder.nativeOrder());
 
-  private volatile byte @Nullable [] bytes;
-  private volatile @Nullable Object @Nullable [] values;
+  /**
+   * Two bytes for each slot, then the values. They give a value's offset, or ~index in {@link
+   * #whole}.
+   */
+  private final byte[] bytes;
 
-  /** Checks and consumes {@code length} values. */
-  public WireLeaf(Input in, int length, LongFunction<Handle> handles) {
+  /** The references and composites, which are decoded once. */
+  private final @Nullable Object[] whole;
+
+  /** Checks and consumes {@code length} values, which must {@link #suit}. */
+  WireLeaf(Input in, int length, LongFunction<Handle> handles) {
     int start = in.position();
-    List<Handle> found = new ArrayList<>(0);
-    LongConsumer note = id -> found.add(handles.apply(id));
+    int index = length * Short.BYTES;
+    bytes = new byte[index + in.remaining()];
+    System.arraycopy(in.array(), start, bytes, index, in.remaining());
+    List<@Nullable Object> found = new ArrayList<>(0);
     for (int slot = 0; slot < length; slot++) {
-      Values.skip(in, note);
-    }
-    this.length = length;
-    this.size = in.position() - start;
-    this.references = List.copyOf(found);
-    this.bytes = Arrays.copyOfRange(in.array(), start, start + size);
-  }
-
-  List<Handle> references() {
-    return references;
-  }
-
-  public @Nullable Object[] values() {
-    @Nullable Object[] decoded = values;
-    return decoded != null ? decoded : decode();
-  }
-
-  public @Nullable Object[] valuesIfDecoded() {
-    @Nullable Object[] decoded = values;
-    return decoded != null ? decoded : Slots.NO_VALUES;
-  }
-
-  /** Lets go of the decoded values, unless they are all that is left. */
-  public synchronized void shrink() {
-    if (bytes != null) {
-      values = null;
-    }
-  }
-
-  /** Decodes for good, and lets go of the bytes. */
-  public synchronized void settle() {
-    decode();
-    bytes = null;
-  }
-
-  /** Estimates the heap that this keeps alive, apart from what it decodes for a short while. */
-  long weightBytes() {
-    long decoded = bytes == null ? (long) length * DECODED_BYTES_PER_VALUE : 0;
-    return 48 + size + decoded + (long) references.size() * Handle.WEIGHT_BYTES;
-  }
-
-  private synchronized @Nullable Object[] decode() {
-    @Nullable Object[] decoded = values;
-    if (decoded == null) {
-      Input in = new Input(Objects.requireNonNull(bytes));
-      Iterator<Handle> next = references.iterator();
-      LongFunction<Handle> handles = id -> next.next();
-      decoded = new Object[length];
-      for (int slot = 0; slot < length; slot++) {
-        decoded[slot] = Values.read(in, handles);
+      if (Values.isStringOrPrimitive(in)) {
+        SHORTS.set(bytes, slot * Short.BYTES, (short) (index + in.position() - start));
+        Values.skip(in);
+      } else {
+        SHORTS.set(bytes, slot * Short.BYTES, (short) ~found.size());
+        found.add(Values.read(in, handles));
       }
-      values = decoded;
     }
-    return decoded;
+    whole = found.toArray(Slots.NO_VALUES);
+  }
+
+  /** Returns whether the rest of a body is worth keeping as bytes. */
+  static boolean suit(Input values) {
+    return values.remaining() >= MIN_BYTES && values.remaining() <= MAX_BYTES;
+  }
+
+  @Nullable Object get(int slot) {
+    int at = (short) SHORTS.get(bytes, slot * Short.BYTES);
+    return at < 0 ? whole[~at] : Values.readAt(bytes, at);
+  }
+
+  /** Returns the values that may refer to objects, in an array that nobody may change. */
+  @Nullable Object[] referringValues() {
+    return whole;
+  }
+
+  long weightBytes() {
+    long sum = 48L + bytes.length;
+    for (Object value : whole) {
+      sum += 4 + Slots.weigh(value);
+    }
+    return sum;
   }
 }

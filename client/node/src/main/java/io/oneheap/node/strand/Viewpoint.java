@@ -4,6 +4,7 @@ import io.oneheap.node.link.Lease;
 import io.oneheap.node.link.Timeline;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
 import org.jspecify.annotations.Nullable;
 
@@ -127,7 +128,21 @@ public final class Viewpoint {
     return version != null && shows(handle, limit) ? version : null;
   }
 
-  /** Returns the first slots of {@link #clean}, perhaps none, in an array nobody may change. */
+  /** Like {@link #clean}, for one slot. Check {@link #stillShows} after reading that. */
+  public @Nullable SlotSource cleanSource(Handle handle) {
+    long limit = limit();
+    SlotSource source = handle.cleanSource();
+    return source != null && shows(handle, limit) ? source : null;
+  }
+
+  /**
+   * Returns whether a slot that was just read is not too new, as one that changed in place may be.
+   */
+  public boolean stillShows(Handle handle) {
+    return !isInMoment() || handle.since <= stamp;
+  }
+
+  /** Returns the {@link SlotSource#decodedValues} of {@link #cleanSource}, or none. */
   public @Nullable Object[] cleanValues(Handle handle) {
     long limit = limit();
     @Nullable Object[] values = handle.cleanValues();

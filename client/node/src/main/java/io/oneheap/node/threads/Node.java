@@ -12,6 +12,7 @@ import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.PartlySaved;
 import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Strand;
@@ -142,8 +143,24 @@ public final class Node implements AutoCloseable {
 
   /** Returns one slot of {@link #read}. A task then relies on no draft of the other slots. */
   public @Nullable Object readSlot(Strand strand, Handle handle, int slot) {
-    Slots clean = strand.viewpoint().clean(handle);
-    return (clean != null ? clean : runner.block(() -> core.read(strand, handle, slot))).get(slot);
+    SlotSource clean = strand.viewpoint().cleanSource(handle);
+    Object value = clean == null ? null : clean.get(slot);
+    return clean != null && strand.viewpoint().stillShows(handle)
+        ? value
+        : readFor(strand, handle, slot).get(slot);
+  }
+
+  /** Does {@link #readSlot} for a packed body. */
+  public long readBits(Strand strand, Handle handle, int slot) {
+    SlotSource clean = strand.viewpoint().cleanSource(handle);
+    long bits = clean == null ? 0 : clean.bits(slot);
+    return clean != null && strand.viewpoint().stillShows(handle)
+        ? bits
+        : readFor(strand, handle, slot).bits(slot);
+  }
+
+  private Slots readFor(Strand strand, Handle handle, int slot) {
+    return runner.block(() -> core.read(strand, handle, slot));
   }
 
   /**
@@ -237,7 +254,7 @@ public final class Node implements AutoCloseable {
    * read those objects would wait for memory several times for each, and this overlaps the waits.
    */
   public void warm(Strand strand, Handle handle) {
-    Slots clean = handle.clean();
+    SlotSource clean = handle.cleanSource();
     if (clean != null) {
       int sum = 0;
       List<Handle> references = clean.references();

@@ -4,8 +4,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.node.garbage.JvmCollector;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.protocol.Output;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Random;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -85,6 +90,65 @@ class CacheTest {
     }
 
     assertThat(hits / 100_000.0).isGreaterThan(cumulative[999] / cumulative[9_999] - 0.05);
+  }
+
+  @Test
+  void objectsThatAreAllRarelyUsedHardlyDisplaceOneAnother() {
+    Cache large = new Cache(100 * CAPACITY, new JvmCollector());
+    Random random = new Random(1);
+    Set<Long> lasting = new HashSet<>();
+    for (int use = -1_000_000; use < 500_000; use++) {
+      Handle handle = large.handle(1 + random.nextInt(700_000));
+      large.use(handle);
+      large.trim(any -> true);
+      if (use % 500 == 0) {
+        large.tick();
+      }
+      if (use == 0) {
+        large.forEach(cached -> lasting.add(cached.id()));
+      }
+    }
+
+    large.forEach(cached -> lasting.remove(cached.id()));
+    assertThat(lasting.size()).as("evicted, from probation too").isLessThan(2_500);
+  }
+
+  @Test
+  void aCopyIsDecodedOnlyIfItsUsesComeCloseTogether() {
+    Handle handle = cache.handle(1);
+    Output body = new Output();
+    Slots.of("x".repeat(100)).write(body);
+    cache.store(handle, Slots.read(body.toInput(), cache::handle));
+
+    useEvery(handle, 200);
+    assertThat(handle.copy().isEncoded()).isTrue();
+    useEvery(handle, 40);
+    assertThat(handle.copy().isEncoded()).isFalse();
+  }
+
+  @Test
+  void aLastingCopyChangesInPlaceUntilItIsReadWhole() {
+    Handle handle = cache.handle(1);
+    cache.store(handle, Slots.of(1L));
+    LongStream.range(2, 500).forEach(this::use);
+
+    cache.store(handle, Slots.of(2L));
+    assertThat(handle.isMutable()).isTrue();
+    cache.keepWhole(handle);
+    Slots seen = handle.copy();
+    cache.tick();
+    assertThat(handle.copy()).as("what a waiter compares").isSameAs(seen);
+    cache.store(handle, Slots.of(3L));
+
+    assertThat(handle.isMutable()).isFalse();
+    assertThat(seen.get(0)).isEqualTo(2L);
+  }
+
+  private void useEvery(Handle handle, int ticks) {
+    for (int uses = 0; uses < 10; uses++) {
+      cache.use(handle);
+      IntStream.range(0, ticks).forEach(tick -> cache.tick());
+    }
   }
 
   private void use(long id) {

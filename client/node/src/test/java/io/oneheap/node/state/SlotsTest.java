@@ -81,25 +81,29 @@ class SlotsTest {
   }
 
   @Test
-  void aWireLeafKeepsItsValuesAndHandlesThroughShrinkingAndSettling() {
+  void anEncodedVersionHasTheSameValuesAndHandlesAsADecodedOne() {
     Handle child = Handle.create(7, 1);
-    Object[] values = {"x".repeat(100), 1L << 40, child, new Composite(3, "part", child)};
+    Object[] values = {
+      "x".repeat(100),
+      1L << 40,
+      child,
+      new Composite(3, "part", child),
+      "é".repeat(200),
+      "\u20ac",
+      Long.MIN_VALUE,
+      null
+    };
     Output out = new Output();
     Slots.of(values).write(out);
     Slots slots = Slots.read(out.toInput(), id -> child);
-    WireLeaf leaf = slots.wireLeaf();
-    long asBytes = slots.weightBytes();
 
     assertThat(slots.references()).containsExactly(child, child);
     assertThat(contents(slots)).containsExactly(values);
-    assertThat(slots.get(0)).isSameAs(slots.get(0));
-    leaf.shrink();
-    assertThat(contents(slots)).containsExactly(values);
-    leaf.settle();
-    leaf.shrink();
-    assertThat(contents(slots)).containsExactly(values);
+    assertThat(slots.isEncoded()).isTrue();
     assertThat(slots.get(2)).isSameAs(child);
-    assertThat(slots.weightBytes()).isGreaterThan(asBytes);
+    assertThat(slots.get(3)).isSameAs(slots.get(3));
+    assertThat(contents(slots.decoded())).containsExactly(values);
+    assertThat(slots.decoded().weightBytes()).isGreaterThan(slots.weightBytes());
     assertThat(slots.with(1, 2L).references()).containsExactly(child, child);
     assertThat(slots.with(2, null).references()).containsExactly(child);
   }

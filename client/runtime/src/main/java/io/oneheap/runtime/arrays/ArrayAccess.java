@@ -2,6 +2,7 @@ package io.oneheap.runtime.arrays;
 
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.ArrayFilter;
 import io.oneheap.runtime.sharing.ArrayMirror;
@@ -26,7 +27,7 @@ public final class ArrayAccess {
 
   public static boolean load(boolean[] array, int index) {
     Handle handle = handleOf(array, BOOLEAN, array.length, index);
-    return handle == null ? array[index] : Shared.read(handle).bits(index) != 0;
+    return handle == null ? array[index] : bits(handle, index) != 0;
   }
 
   public static void store(boolean[] array, int index, boolean value) {
@@ -41,7 +42,7 @@ public final class ArrayAccess {
 
   public static byte load(byte[] array, int index) {
     Handle handle = handleOf(array, BYTE, array.length, index);
-    return handle == null ? array[index] : (byte) Shared.read(handle).bits(index);
+    return handle == null ? array[index] : (byte) bits(handle, index);
   }
 
   public static void store(byte[] array, int index, byte value) {
@@ -56,7 +57,7 @@ public final class ArrayAccess {
 
   public static char load(char[] array, int index) {
     Handle handle = handleOf(array, CHAR, array.length, index);
-    return handle == null ? array[index] : (char) Shared.read(handle).bits(index);
+    return handle == null ? array[index] : (char) bits(handle, index);
   }
 
   public static void store(char[] array, int index, char value) {
@@ -71,7 +72,7 @@ public final class ArrayAccess {
 
   public static short load(short[] array, int index) {
     Handle handle = handleOf(array, SHORT, array.length, index);
-    return handle == null ? array[index] : (short) Shared.read(handle).bits(index);
+    return handle == null ? array[index] : (short) bits(handle, index);
   }
 
   public static void store(short[] array, int index, short value) {
@@ -86,7 +87,7 @@ public final class ArrayAccess {
 
   public static int load(int[] array, int index) {
     Handle handle = handleOf(array, INT, array.length, index);
-    return handle == null ? array[index] : (int) Shared.read(handle).bits(index);
+    return handle == null ? array[index] : (int) bits(handle, index);
   }
 
   public static void store(int[] array, int index, int value) {
@@ -101,7 +102,7 @@ public final class ArrayAccess {
 
   public static long load(long[] array, int index) {
     Handle handle = handleOf(array, LONG, array.length, index);
-    return handle == null ? array[index] : Shared.read(handle).bits(index);
+    return handle == null ? array[index] : bits(handle, index);
   }
 
   public static void store(long[] array, int index, long value) {
@@ -116,9 +117,7 @@ public final class ArrayAccess {
 
   public static float load(float[] array, int index) {
     Handle handle = handleOf(array, FLOAT, array.length, index);
-    return handle == null
-        ? array[index]
-        : Float.intBitsToFloat((int) Shared.read(handle).bits(index));
+    return handle == null ? array[index] : Float.intBitsToFloat((int) bits(handle, index));
   }
 
   public static void store(float[] array, int index, float value) {
@@ -133,7 +132,7 @@ public final class ArrayAccess {
 
   public static double load(double[] array, int index) {
     Handle handle = handleOf(array, DOUBLE, array.length, index);
-    return handle == null ? array[index] : Double.longBitsToDouble(Shared.read(handle).bits(index));
+    return handle == null ? array[index] : Double.longBitsToDouble(bits(handle, index));
   }
 
   public static void store(double[] array, int index, double value) {
@@ -165,7 +164,7 @@ public final class ArrayAccess {
   private static @Nullable Handle handleOf(Object array, int sort, int length, int index) {
     Identities.Entry entry =
         ArrayFilter.mayBeShared(sort, length) ? Identities.lookUp(array) : null;
-    return entry == null || index < 0 || index >= length ? null : entry.handle();
+    return entry == null || index < 0 || index >= length ? null : entry.handleOf(array);
   }
 
   /** Follows a write to real elements, in case another thread has shared the array meanwhile. */
@@ -173,6 +172,11 @@ public final class ArrayAccess {
     if (ArrayFilter.mayHaveRaced(sort, length)) {
       ArrayMirror.requireNoLostWrite(array);
     }
+  }
+
+  private static long bits(Handle handle, int index) {
+    Node node = Shared.node();
+    return node.readBits(node.strand(), handle, index);
   }
 
   private static void storeBits(Object array, Handle handle, int index, long bits) {

@@ -244,7 +244,7 @@ public final class ArrayCalls {
 
   private static @Nullable Handle handleOf(@Nullable Object array) {
     Identities.Entry entry = Identities.findArray(array);
-    return entry == null ? null : entry.handle();
+    return entry == null ? null : entry.handleOf(array);
   }
 
   private static Object copyOf(Object array, Handle handle, int from, int count) {

@@ -1,7 +1,9 @@
 package io.oneheap.runtime.fields;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.node.state.Boxes;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.MutableCopy;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.sharing.Shared;
@@ -92,7 +94,8 @@ public final class FieldAccess {
   }
 
   public static @Nullable Object getObject(Handle handle, int number) {
-    return Shared.load(box(handle, number));
+    Object value = box(handle, number);
+    return Shared.load(value instanceof MutableCopy ? SlowRead.of(handle, number) : value);
   }
 
   /** A string is stored as it is, so its reads need none of the code for references. */
@@ -100,7 +103,10 @@ public final class FieldAccess {
     return box(handle, number);
   }
 
-  /** The compiler copies this into every read of a field, so each instruction counts many times. */
+  /**
+   * Returns a slot's value or, for a number that changes in place, its {@link MutableCopy}. The
+   * compiler copies this into every read of a field, so each instruction counts many times.
+   */
   private static @Nullable Object box(Handle handle, int number) {
     int[] slots = handle.fieldSlots();
     @Nullable Object[] values = Shared.node().strand().viewpoint().cleanValues(handle);
@@ -116,43 +122,55 @@ public final class FieldAccess {
     return Shared.node().readSlot(Shared.node().strand(), handle, handle.fieldSlots()[number]);
   }
 
+  /** Finishes the read of a number for which {@link #box} found no box. */
+  private static long bits(Handle handle, int number, @Nullable Object found) {
+    if (found == null) {
+      return 0;
+    }
+    long bits = ((MutableCopy) found).bits(handle.fieldSlots()[number]);
+    boolean inTime = Shared.node().strand().viewpoint().stillShows(handle);
+    return inTime ? bits : Boxes.bitsOf(SlowRead.of(handle, number));
+  }
+
   public static boolean getBoolean(Handle handle, int number) {
-    Boolean box = (Boolean) box(handle, number);
-    return box != null && box;
+    Object value = box(handle, number);
+    return value instanceof Boolean box ? box : bits(handle, number, value) != 0;
   }
 
   public static byte getByte(Handle handle, int number) {
-    Byte box = (Byte) box(handle, number);
-    return box == null ? 0 : box;
+    Object value = box(handle, number);
+    return value instanceof Byte box ? box : (byte) bits(handle, number, value);
   }
 
   public static char getChar(Handle handle, int number) {
-    Character box = (Character) box(handle, number);
-    return box == null ? 0 : box;
+    Object value = box(handle, number);
+    return value instanceof Character box ? box : (char) bits(handle, number, value);
   }
 
   public static short getShort(Handle handle, int number) {
-    Short box = (Short) box(handle, number);
-    return box == null ? 0 : box;
+    Object value = box(handle, number);
+    return value instanceof Short box ? box : (short) bits(handle, number, value);
   }
 
   public static int getInt(Handle handle, int number) {
-    Integer box = (Integer) box(handle, number);
-    return box == null ? 0 : box;
+    Object value = box(handle, number);
+    return value instanceof Integer box ? box : (int) bits(handle, number, value);
   }
 
   public static long getLong(Handle handle, int number) {
-    Long box = (Long) box(handle, number);
-    return box == null ? 0 : box;
+    Object value = box(handle, number);
+    return value instanceof Long box ? box : bits(handle, number, value);
   }
 
   public static float getFloat(Handle handle, int number) {
-    Float box = (Float) box(handle, number);
-    return box == null ? 0 : box;
+    Object value = box(handle, number);
+    return value instanceof Float box
+        ? box
+        : Float.intBitsToFloat((int) bits(handle, number, value));
   }
 
   public static double getDouble(Handle handle, int number) {
-    Double box = (Double) box(handle, number);
-    return box == null ? 0 : box;
+    Object value = box(handle, number);
+    return value instanceof Double box ? box : Double.longBitsToDouble(bits(handle, number, value));
   }
 }

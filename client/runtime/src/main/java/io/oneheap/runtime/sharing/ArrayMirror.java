@@ -96,7 +96,7 @@ public final class ArrayMirror {
   private static void showElements(@Nullable Object array) {
     Identities.Entry entry = Identities.findArray(array);
     if (array != null && entry != null) {
-      Slots version = Shared.read(entry.handle());
+      Slots version = Shared.read(entry.handleOf(array));
       if (entry.shown != version) {
         showVersion(array, entry, version);
       }
@@ -134,7 +134,7 @@ public final class ArrayMirror {
   }
 
   private static Object copyToRead(Object array, Identities.Entry entry) {
-    Slots version = Shared.read(entry.handle());
+    Slots version = Shared.read(entry.handleOf(array));
     Copy copy = entry.copy;
     if (copy == null || copy.version() != version) {
       copy = new Copy(version, showVersion(array, entry, version));

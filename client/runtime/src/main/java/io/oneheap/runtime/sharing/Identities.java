@@ -1,12 +1,16 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.InstanceEntry;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.threads.Node;
+import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.EnumSet;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -14,6 +18,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,21 +30,32 @@ import org.jspecify.annotations.Nullable;
  * the node caches the object. An instance that has been collected is made again on the next read,
  * and nobody can tell.
  *
- * <p>Lookups take no lock. Changes lock the class, and never alter a chain that a reader may be on.
+ * <p>Lookups take no lock. Changes lock the class, and never put a gap between an entry and the
+ * place where the search for it starts.
  */
 public final class Identities {
   private static final long SWEEP_MILLIS = 1000;
 
-  private static final AtomicInteger SIZE = new AtomicInteger();
   private static final ReferenceQueue<Object> COLLECTED = new ReferenceQueue<>();
-  private static volatile AtomicReferenceArray<@Nullable Link> table =
+  private static volatile AtomicReferenceArray<@Nullable Entry> table =
       new AtomicReferenceArray<>(1024);
+
+  /** Stays in the place of an entry that a search may have to pass. */
+  private static final Entry REMOVED = new Entry(null, Handle.create(0, 0));
+
+  /** How many places are not null. */
+  private static int usedPlaces;
+
   private static volatile boolean anyPlainObjects;
 
   /** One shared instance. */
-  public static final class Entry extends WeakReference<Object> {
+  public static final class Entry extends WeakReference<Object> implements InstanceEntry {
     private final int hash;
-    private final Handle handle;
+    private final long id;
+    private final int type;
+
+    /** Null while the cache has had this let go of it. */
+    private volatile @Nullable Handle handle;
 
     /** The version that an array's real elements show, if that is known. */
     volatile @Nullable Slots shown;
@@ -52,14 +68,58 @@ public final class Identities {
      */
     boolean showsFirstImage = true;
 
-    private Entry(Object instance, Handle handle) {
+    private Entry(@Nullable Object instance, Handle handle) {
       super(instance, COLLECTED);
       this.hash = System.identityHashCode(instance);
+      this.id = handle.id();
+      this.type = handle.type();
       this.handle = handle;
     }
 
-    public Handle handle() {
-      return handle;
+    /** Returns the handle of this entry's instance. */
+    public Handle handleOf(@Nullable Object instance) {
+      Handle known = handle;
+      try {
+        return known != null ? known : Shared.node().handle(id);
+      } finally {
+        Reference.reachabilityFence(
+            instance); // Only the instance keeps the id in the node's table.
+      }
+    }
+
+    @Override
+    public void letGo() {
+      unpinIfEvicted();
+      handle = null;
+    }
+
+    @Override
+    public boolean isAlive() {
+      return !refersTo(null);
+    }
+
+    @Override
+    public void hold(Handle same) {
+      if (same.instance() == null) {
+        Anchor anchor = new Anchor(null);
+        anchor.entry = this;
+        same.type = type;
+        same.entry = this;
+        same.attach(anchor);
+      }
+      handle = same;
+      unpinIfEvicted();
+    }
+
+    private void unpinIfEvicted() {
+      Handle known = handle;
+      if (known == null || !known.isCached()) {
+        shown = null;
+        copy = null;
+        if (known != null && known.instance() instanceof Anchor anchor) {
+          anchor.pinned = null;
+        }
+      }
     }
   }
 
@@ -77,15 +137,14 @@ public final class Identities {
       Entry known = entry;
       if (instance == null && known != null) {
         instance = known.get();
-        if (known.handle.isCached()) {
+        Handle handle = known.handle;
+        if (handle != null && handle.isCached()) {
           pinned = instance;
         }
       }
       return instance;
     }
   }
-
-  private record Link(Entry entry, @Nullable Link next) {}
 
   private Identities() {}
 
@@ -120,14 +179,14 @@ public final class Identities {
   }
 
   public static @Nullable Entry lookUp(Object object) {
-    AtomicReferenceArray<@Nullable Link> links = table;
-    int index = System.identityHashCode(object) & (links.length() - 1);
-    for (Link link = links.get(index); link != null; link = link.next()) {
-      if (link.entry().refersTo(object)) {
-        return link.entry();
+    AtomicReferenceArray<@Nullable Entry> entries = table;
+    int mask = entries.length() - 1;
+    for (int place = System.identityHashCode(object); ; place++) {
+      Entry entry = entries.get(place & mask);
+      if (entry == null || entry.refersTo(object)) {
+        return entry;
       }
     }
-    return null;
   }
 
   /** Returns an anchor that stands for an instance until {@link #attach} has entered it. */
@@ -150,39 +209,54 @@ public final class Identities {
     if (!instance.getClass().isArray()) {
       anyPlainObjects = true;
     }
-    if (SIZE.incrementAndGet() > table.length() / 2) {
-      grow();
+    if (usedPlaces >= table.length() / 3) {
+      rebuild();
     }
-    link(table, entry);
+    usedPlaces += insert(table, entry) ? 1 : 0;
+    handle.entry = entry;
     anchor.entry = entry;
     anchor.pinned = handle.isCached() ? instance : null;
     return instance;
   }
 
-  private static void link(AtomicReferenceArray<@Nullable Link> links, Entry entry) {
-    int index = entry.hash & (links.length() - 1);
-    links.set(index, new Link(entry, links.get(index)));
-  }
-
-  private static void grow() {
-    AtomicReferenceArray<@Nullable Link> grown = new AtomicReferenceArray<>(2 * table.length());
-    for (int i = 0; i < table.length(); i++) {
-      for (Link link = table.get(i); link != null; link = link.next()) {
-        link(grown, link.entry());
+  /** Returns whether the entry took a place that was null. */
+  private static boolean insert(AtomicReferenceArray<@Nullable Entry> entries, Entry entry) {
+    int mask = entries.length() - 1;
+    for (int place = entry.hash; ; place++) {
+      Entry present = entries.get(place & mask);
+      if (present == null || present == REMOVED) {
+        entries.set(place & mask, entry);
+        return present == null;
       }
     }
-    table = grown;
+  }
+
+  /** Drops the marks of removed entries, and leaves the table at most a quarter full. */
+  private static void rebuild() {
+    List<Entry> all = new ArrayList<>();
+    forEach(all::add);
+    AtomicReferenceArray<@Nullable Entry> rebuilt =
+        new AtomicReferenceArray<>(8 * Integer.highestOneBit(all.size() + 1));
+    all.forEach(entry -> insert(rebuilt, entry));
+    usedPlaces = all.size();
+    table = rebuilt;
   }
 
   private static synchronized void remove(Entry entry) {
-    int index = entry.hash & (table.length() - 1);
-    Link rest = null;
-    for (Link link = table.get(index); link != null; link = link.next()) {
-      rest = link.entry() == entry ? rest : new Link(link.entry(), rest);
-    }
-    table.set(index, rest);
     entry.shown = null;
-    SIZE.decrementAndGet();
+    int mask = table.length() - 1;
+    int place = entry.hash;
+    while (table.get(place & mask) != entry) {
+      if (table.get(place++ & mask) == null) {
+        return; // An error kept it out of the table.
+      }
+    }
+    table.set(place & mask, REMOVED);
+    // No search passes a mark that only a gap follows.
+    while (table.get(place & mask) == REMOVED && table.get((place + 1) & mask) == null) {
+      table.set(place-- & mask, null);
+      usedPlaces--;
+    }
   }
 
   public static void startSweeping(Node node) {
@@ -203,7 +277,7 @@ public final class Identities {
           }
           long evictions = node.statistics().evictions();
           if (evictions != sweptEvictions) {
-            unpinEvicted();
+            forEach(Entry::unpinIfEvicted);
             sweptEvictions = evictions;
           }
         } catch (OutOfMemoryError e) {
@@ -215,16 +289,12 @@ public final class Identities {
     }
   }
 
-  private static void unpinEvicted() {
-    AtomicReferenceArray<@Nullable Link> links = table;
-    for (int i = 0; i < links.length(); i++) {
-      for (Link link = links.get(i); link != null; link = link.next()) {
-        Entry entry = link.entry();
-        if (!entry.handle.isCached() && entry.handle.instance() instanceof Anchor anchor) {
-          anchor.pinned = null;
-          entry.shown = null;
-          entry.copy = null;
-        }
+  private static void forEach(Consumer<Entry> action) {
+    AtomicReferenceArray<@Nullable Entry> entries = table;
+    for (int place = 0; place < entries.length(); place++) {
+      Entry entry = entries.get(place);
+      if (entry != null && entry != REMOVED) {
+        action.accept(entry);
       }
     }
   }

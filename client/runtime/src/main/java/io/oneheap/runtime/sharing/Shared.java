@@ -34,16 +34,16 @@ public final class Shared {
       return shareable.oneheapHandle();
     }
     Identities.Entry entry = Identities.find(object);
-    return entry == null ? null : entry.handle();
+    return entry == null ? null : entry.handleOf(object);
   }
 
   /**
-   * Does {@link #handleOf} faster for an atomic or a set. It takes no lock, and uses no atomic
-   * scalar.
+   * Does {@link #handleOf} faster for an atomic or a set. For one that is not shared, it takes no
+   * lock and uses no atomic scalar.
    */
   public static @Nullable Handle handleByIdentity(Object object) {
     Identities.Entry entry = Identities.lookUp(object);
-    return entry == null ? null : entry.handle();
+    return entry == null ? null : entry.handleOf(object);
   }
 
   /** Returns one version of an object. It may wait for a copy. */

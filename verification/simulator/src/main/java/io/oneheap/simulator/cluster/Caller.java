@@ -5,7 +5,9 @@ import io.oneheap.OutcomeUnknownException;
 import io.oneheap.node.moments.MomentLostException;
 import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
@@ -273,6 +275,14 @@ public final class Caller {
     }
   }
 
+  private @Nullable Slots readClean(Handle handle, int slot) {
+    if (slot == Parents.ANY_SLOT || !handle.isMutable()) {
+      return strand.viewpoint().clean(handle);
+    }
+    SlotSource source = strand.viewpoint().cleanSource(handle);
+    return source == null ? null : Slots.values(slot + 1, source::get);
+  }
+
   private boolean tryRead(LockedCell cell, boolean lockFree) {
     Handle handle = node.handle(cell.object);
     if (call != null) {
@@ -281,9 +291,13 @@ public final class Caller {
     if (lockFree && !repeatingRead && QuietReads.check(node.core, lockHandle(cell.lock), handle)) {
       cluster.trace.note(name, "thread could read under a quiet lock", cell);
     }
-    Slots clean = lockFree && !repeatingRead ? strand.viewpoint().clean(handle) : null;
+    // Half of the fields are read as woven code reads them, which lets their copies change in
+    // place.
+    int slot =
+        cell.kind == LockedCell.Kind.FIELD && cell.object % 2 == 0 ? cell.slot : Parents.ANY_SLOT;
+    Slots clean = lockFree && !repeatingRead ? readClean(handle, slot) : null;
     repeatingRead = false;
-    Slots slots = clean != null ? clean : node.core.read(strand, handle);
+    Slots slots = clean != null ? clean : node.core.read(strand, handle, slot);
     if (slots == null) {
       repeatingRead = true;
       return false;

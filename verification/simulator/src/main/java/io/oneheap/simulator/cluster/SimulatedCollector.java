@@ -6,6 +6,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
 import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
 import java.lang.reflect.Field;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -42,7 +43,10 @@ public final class SimulatedCollector implements LocalCollector {
       };
 
   private final List<Watched> watched = new ArrayList<>();
+  private final IdentityHashMap<@Nullable Handle[], WeakReference<?>> groups =
+      new IdentityHashMap<>();
   private final List<Object> roots = new ArrayList<>();
+  private boolean hasRun;
 
   /** Takes an object of the node's, or a collection of them, that the program holds for good. */
   public void addRoot(Object root) {
@@ -56,6 +60,20 @@ public final class SimulatedCollector implements LocalCollector {
     return reference;
   }
 
+  @Override
+  public WeakReference<@Nullable Handle[]> watchGroup(@Nullable Handle[] members) {
+    WeakReference<@Nullable Handle[]> reference = new WeakReference<>(members);
+    groups.put(members, reference);
+    return reference;
+  }
+
+  @Override
+  public boolean hasRun() {
+    boolean answer = hasRun;
+    hasRun = false;
+    return answer;
+  }
+
   /** Only gardeners declare what they hold, and only they use mortal ids. */
   @Override
   public void suggestRun(long gainBytes) {
@@ -64,6 +82,14 @@ public final class SimulatedCollector implements LocalCollector {
       return;
     }
     Set<Object> reached = reach();
+    hasRun = true;
+    groups.forEach(
+        (members, reference) -> {
+          if (!reached.contains(members)
+              && Arrays.stream(members).allMatch(one -> one == null || Ids.isMortal(one.id()))) {
+            reference.clear();
+          }
+        });
     watched.removeIf(
         each ->
             Ids.isMortal(each.handle.id())

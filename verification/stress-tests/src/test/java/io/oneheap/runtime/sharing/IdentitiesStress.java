@@ -6,7 +6,6 @@ import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import java.lang.invoke.VarHandle;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReferenceArray;
 import org.openjdk.jcstress.annotations.Actor;
 import org.openjdk.jcstress.annotations.Arbiter;
@@ -20,16 +19,16 @@ public final class IdentitiesStress {
   private static final Slots IMAGE = Slots.of();
   private static final VarHandle TABLE =
       Stage.staticField(Identities.class, "table", AtomicReferenceArray.class);
-  private static final VarHandle SIZE =
-      Stage.staticField(Identities.class, "SIZE", AtomicInteger.class);
+  private static final VarHandle USED_PLACES =
+      Stage.staticField(Identities.class, "usedPlaces", int.class);
 
   private IdentitiesStress() {}
 
   /** Nothing sweeps here. Starting again from a tiny table also has it grow all the time. */
   private static void emptyTheTable() {
     synchronized (Identities.class) {
-      TABLE.setVolatile(new AtomicReferenceArray<>(2));
-      ((AtomicInteger) SIZE.get()).set(0);
+      TABLE.setVolatile(new AtomicReferenceArray<>(4));
+      USED_PLACES.set(0);
     }
   }
 
