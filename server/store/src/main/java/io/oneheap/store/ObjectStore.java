@@ -236,6 +236,11 @@ public final class ObjectStore {
     cells.warm(ids);
   }
 
+  /** Like {@link #warm}, for a caller that may need no more than the stamps. */
+  public void warmStamps(LongList ids) {
+    cells.warmHeaders(ids);
+  }
+
   /** Adds the ids of the objects that a checked batch changes, without consuming it. */
   public static void addChanged(Input changes, LongList to) {
     BatchCheck.addChanged(changes, to);

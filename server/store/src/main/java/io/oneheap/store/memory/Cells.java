@@ -94,9 +94,14 @@ public final class Cells {
     for (int from = 0; from < ids.length; from += MAX_WARMED_CELLS) {
       LongList some =
           LongArrayList.wrap(ids).subList(from, Math.min(ids.length, from + MAX_WARMED_CELLS));
-      warm(some, Cell.HEADER_BYTES);
+      warmHeaders(some);
       some.forEach(action);
     }
+  }
+
+  /** Like {@link #warm}, for a caller that may need no more than the stamps. */
+  public void warmHeaders(LongList ids) {
+    warm(ids, 0);
   }
 
   private void warm(LongList ids, int maxBytes) {
@@ -113,7 +118,7 @@ public final class Cells {
     for (int i = 0; i < found; i++) {
       sum += region(classAt(warming[i])).getLong(warming[i] >>> CLASS_BITS);
     }
-    for (int i = 0; i < found; i++) {
+    for (int i = 0; maxBytes > 0 && i < found; i++) {
       int sizeClass = classAt(warming[i]);
       int bytes = Math.min(CELL_BYTES[sizeClass], maxBytes);
       sum += region(sizeClass).touch(warming[i] >>> CLASS_BITS, bytes, LINE_BYTES);

@@ -7,11 +7,13 @@ import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.stripe.member.NodeStream;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,6 +27,8 @@ public final class CopyTracker {
   /** A page ends with the bucket that takes its copies past this size. */
   public static final int PAGE_BYTES = 1 << 20;
 
+  private static final int WARMED_WANTS = 128;
+
   /** A steady reader's copy that the present batch has outdated. */
   private record Push(NodeCopies node, long id, long stamp, int left) {}
 
@@ -33,6 +37,7 @@ public final class CopyTracker {
   private final PatchHistories histories;
   private final Followers followers = new Followers();
   private final Int2ObjectOpenHashMap<NodeCopies> nodes = new Int2ObjectOpenHashMap<>();
+  private final LongList warming = new LongArrayList();
   private final List<Push> due = new ArrayList<>();
 
   /** How many of the entries in {@link #followers} belong to open connections. */
@@ -65,21 +70,35 @@ public final class CopyTracker {
 
   public void fetch(NodeStream stream, List<Want> wants) {
     NodeCopies node = of(stream);
-    for (Want want : wants) {
-      stream.submit(() -> answer(node, want));
-    }
+    submitEach(stream, wants, want -> answer(node, want));
   }
 
   /** Sends the copies that come with a grant. Those that are followed are up to date already. */
   public void fetchUnlessFollowed(NodeStream stream, List<Want> wants) {
     NodeCopies node = of(stream);
-    for (Want want : wants) {
-      stream.submit(
-          () -> {
-            if (follow(node, want.id())) {
-              bringUpToDate(node, want);
-            }
-          });
+    submitEach(
+        stream,
+        wants,
+        want -> {
+          if (follow(node, want.id())) {
+            bringUpToDate(node, want);
+          }
+        });
+  }
+
+  /** Looks objects up in groups, so that their cache misses overlap. */
+  private void submitEach(NodeStream stream, List<Want> wants, Consumer<Want> answer) {
+    for (int from = 0; from < wants.size(); from += WARMED_WANTS) {
+      List<Want> group = wants.subList(from, Math.min(wants.size(), from + WARMED_WANTS));
+      if (group.size() > 1) {
+        warming.clear();
+        group.forEach(want -> warming.add(want.id()));
+        store.warmStamps(warming);
+        followers.warm(warming);
+      }
+      for (Want want : group) {
+        stream.submit(() -> answer.accept(want));
+      }
     }
   }
 

@@ -11,6 +11,9 @@ final class CollectorPace {
   private static final int HURRY = 4;
   private static final int MAX_SPEED_UP = 3;
 
+  /** 20,000 a second. Callers would feel a collector that hurried on such a stripe. */
+  private static final int BUSY_BATCHES_PER_TICK = 100;
+
   /** A node needs this many cycles to hear of garbage, and for its JVM to let go of it. */
   private static final int CYCLES_TO_LET_GO = 4;
 
@@ -36,7 +39,7 @@ final class CollectorPace {
   /** The cycles in a row that found much to be held by nodes alone, and freed little. */
   private int fruitless;
 
-  /** A view's first cycle does not dawdle, or frequent failovers could abandon every one. */
+  /** A view's first cycle hurries if it can, or frequent failovers could abandon every one. */
   private boolean hasEndedOne;
 
   CollectorPace(GarbageSettings settings, long capacityBytes, long usedBytes) {
@@ -100,11 +103,12 @@ final class CollectorPace {
    */
   int slices(long usedBytes, long stamp) {
     long usual = settings.slicesPerTick();
-    boolean idle = stamp == stampAtLastTick;
+    long batches = stamp - stampAtLastTick;
+    boolean hurries = batches == 0 || (!hasEndedOne && batches < BUSY_BATCHES_PER_TICK);
     stampAtLastTick = stamp;
     grownBytes = Math.max(grownBytes, usedBytes - bytesAtStart);
     long forGrowth = MAX_SPEED_UP * usual * grownBytes / Math.max(1, allowedGrowthBytes());
-    long least = idle || !hasEndedOne || isPressed(usedBytes) ? usual : 1;
+    long least = hurries || isPressed(usedBytes) ? usual : 1;
     return (int) Math.min(MAX_SPEED_UP * usual, least + forGrowth);
   }
 

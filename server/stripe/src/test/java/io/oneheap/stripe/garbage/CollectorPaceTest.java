@@ -31,6 +31,11 @@ class CollectorPaceTest {
   }
 
   @Test
+  void aViewsFirstCycleGivesWayToHeavyLoad() {
+    assertThat(pace.slices(GIB, stamp + 500)).isOne();
+  }
+
+  @Test
   void batchesThatLeaveTheGraphAloneMakeCyclesRare() {
     long restNanos = GarbageSettings.DEFAULTS.restNanos();
     assertThat(pace.isDueAfter(restNanos, GIB, false)).isFalse();
