@@ -32,6 +32,16 @@ handle's stamp, so a writer in place need only raise that stamp first. Two thing
 go: an unfollowed copy that serves an earlier moment must not be patched beneath it, and a version
 that a reader already holds must be rechecked after each load.
 
+## Snapshots keep their own versions
+
+The ring alone was a step back for `heap.snapshot`. It notes every change, so a 1 MB string that is rewritten 50 times a second
+fills it in 3 s. And garbage waits only 5 s for a moment that asks nothing. A 15 s body that ran once at 54028c1 started
+again in both cases.
+
+A snapshot opens with a message anyway. So the active again keeps the first replaced version of each object for it, and the
+collector marks from those. Holding the ring back instead would have made room depend on how often objects change. The ring
+still carries a snapshot through a failover.
+
 ## Most moments never ask
 
 Asking costs a round trip, and a call that fetches a cold object nearly always gets one that is newer

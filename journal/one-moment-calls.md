@@ -33,9 +33,46 @@ volatiles and polls only in the application's. The hook comes before the wait, a
 serves a wait that throws.
 
 Reads of an unshared concurrent map are left out. Most go through `Map`, where the weaver cannot tell them from others, and a
-lookup in a local cache would tear the call around it. The age limit of 2 s bounds what is missed.
+lookup in a local cache would tear the call around it.
 
 A rendering ignores waits, since writing to a slow socket waits all the time.
+
+## Long calls
+
+A moment first gave way to a new one at an age of 2 s, for loops that poll in a way that the weaver misses. A getter that
+was held up for 2.2 s between two reads then gave a torn sum.
+
+| Option | Verdict |
+|---|---|
+| Count only time in which the thread runs | A long report runs too, and would still tear |
+| Move on when a call reads the same field again and again | A report that reads a rate for each item looks the same |
+| Never move on | Java allows it, but a server's loop would serve old data for good, and say nothing |
+| **Know a waiting loop by its code, and throw for the rest after 30 s** | Chosen. No clock ever moves a moment |
+
+The 30 s is a guess: long enough for most reports, and short enough to find a missed loop in a first trial. A call that met
+an object younger than its moment also moved on silently, and now throws.
+
+## Locks in a rendering
+
+A shared lock first ended a rendering's moment. But a `LongAdder`, a synchronized list and a queue take locks that the program
+never sees, so Jackson gave `{"first":0,"part":[1],"second":1}` for two fields that always add up to 0.
+
+| Option | Verdict |
+|---|---|
+| Skip the lock, as a snapshot does | A getter could no longer write, or guard anything outside the heap |
+| Skip only OneHeap's own read locks | Leaves synchronized getters and synchronized lists |
+| **Take the lock, and go on reading the moment** | Chosen |
+
+A lock is handed on before its batch is saved, so the rendering must also hide the unsaved batches that the lock puts it behind.
+A write under such a lock starts a new moment, and is refused if the getter has read anything old there. A plain call still
+moves on at a lock or an atomic: `while (queue.isEmpty())` must end.
+
+## Forks
+
+A parallel stream's sum was torn 8 times in 57 million. The first guess was a thread that helps with another caller's forks, which
+was a fault too, but the sums tore with one reader as well. The table of forks skipped its lookup if `ConcurrentHashMap.isEmpty`
+said so. That adds up several counters with no lock, and can say 0 while one thread adds and another removes. `TaskTableTest`
+saw that 2 and 5 times in 2 s. The table now keeps an exact count.
 
 ## Cost
 

@@ -128,6 +128,7 @@ final class ProtocolSamples {
     to.probe(ID, Integer.MAX_VALUE);
     to.busy(ID, 16);
     to.openMoment(17);
+    to.closeMoment(17);
     to.fetchAt(18, 25, new long[] {19, 20});
     to.scanAt(21, 25, 22, ID, Ids.bucket(23), 24);
     to.holds(new long[] {26, 27}, true);

@@ -84,6 +84,7 @@ public final class Moments {
     Moment moment = view.inSnapshot ? view.moment : null;
     if (moment != null) {
       asking.remove(moment.number);
+      link.send(stripe -> stripe.closeMoment(moment.number));
       view.inSnapshot = false;
       strand.restartMoment();
     }

@@ -12,6 +12,7 @@ public final class MomentCodec {
   private static final int MOMENT_OPENED = Tags.MOMENT + 4;
   private static final int PAST_COPY = Tags.MOMENT + 5;
   private static final int MOMENT_LOST = Tags.MOMENT + 6;
+  private static final int CLOSE_MOMENT = Tags.MOMENT + 7;
 
   private MomentCodec() {}
 
@@ -20,6 +21,11 @@ public final class MomentCodec {
     @Override
     default void openMoment(long moment) {
       begin(OPEN_MOMENT).writeVar(moment);
+    }
+
+    @Override
+    default void closeMoment(long moment) {
+      begin(CLOSE_MOMENT).writeVar(moment);
     }
 
     @Override
@@ -43,6 +49,7 @@ public final class MomentCodec {
   static void readToStripe(int tag, Input in, MomentMessages.ToStripe to) {
     switch (tag) {
       case OPEN_MOMENT -> to.openMoment(in.readVar());
+      case CLOSE_MOMENT -> to.closeMoment(in.readVar());
       case FETCH_AT -> to.fetchAt(in.readVar(), in.readVar(), Ids.readAll(in));
       case SCAN_AT ->
           to.scanAt(

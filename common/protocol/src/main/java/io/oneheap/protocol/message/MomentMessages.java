@@ -8,8 +8,10 @@ public final class MomentMessages {
 
   /** From a node to a server. */
   public interface ToStripe {
-    /** Asks how far the saved state has come. The stripe keeps nothing for the moment. */
+    /** Opens a snapshot of the saved state, which is kept until it or the connection closes. */
     void openMoment(long moment);
+
+    void closeMoment(long moment);
 
     /** Asks for objects as they were at a stamp. The answers carry the moment's number. */
     void fetchAt(long moment, long stamp, long[] ids);

@@ -14,6 +14,7 @@ import io.oneheap.store.memory.Cells;
 import io.oneheap.store.memory.Region;
 import io.oneheap.store.memory.Slabs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
 
 /**
@@ -38,6 +39,8 @@ public final class Marking {
    * Marked objects still to be read. A map with more buckets is its last one, then minus its id.
    */
   private final Region stack;
+
+  private final ArrayDeque<Input> oldBodies = new ArrayDeque<>();
 
   /** A copy of the body being read, since a batch could move slots behind the reader. */
   private final Output body = new Output();
@@ -75,6 +78,7 @@ public final class Marking {
   public void end() {
     running = false;
     stack.truncate(0);
+    oldBodies.clear();
     body.clear();
     values = body.toInput();
   }
@@ -107,6 +111,11 @@ public final class Marking {
     if (running) {
       MentionedIds.read(changes, keep, created -> {});
     }
+  }
+
+  /** Keeps all that a body refers to. The body must stay as it is. */
+  public void keepReferencesOf(Input oldBody) {
+    oldBodies.add(oldBody);
   }
 
   /** Says that all which the roots reach is marked. What is marked from now on is only held. */
@@ -144,6 +153,8 @@ public final class Marking {
         readSomeValues();
       } else if (stack.size() > 0) {
         follow(pop());
+      } else if (!oldBodies.isEmpty()) {
+        open(oldBodies.remove().duplicate());
       } else if (lastRoot < NO_MORE_ROOTS) {
         nextRoot();
       } else {

@@ -41,6 +41,9 @@ public final class SavedState implements Records.Visitor {
     /** A hint that these objects will change next. */
     void foresee(LongList ids);
 
+    /** Unlike the others, this comes before the store changes. */
+    void beforeBatch(Records.Batch batch);
+
     void resultSaved(Records.Batch batch, ObjectStore.Outcome outcome);
 
     void expired(Incarnation incarnation);
@@ -133,6 +136,9 @@ public final class SavedState implements Records.Visitor {
     lastStamp = batch.stamp();
     sender.advance(batch.confirmed());
     boolean isRun = Answers.isRun(batch.changes());
+    if (observer != null) {
+      observer.beforeBatch(batch);
+    }
     ObjectStore.Outcome outcome = outcomeOf(batch, sender, isRun);
     Refusal refusal = outcome.refusal();
     if (refusal != null) {

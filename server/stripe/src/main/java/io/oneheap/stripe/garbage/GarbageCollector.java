@@ -15,6 +15,7 @@ import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Collection;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 
 /**
  * Collects garbage during one view, in small slices between requests. A cycle marks what the roots
@@ -46,6 +47,10 @@ public final class GarbageCollector {
   private final Verdict verdict;
   private final Appender log;
   private final Counters counters;
+
+  /** Marks what is live though nothing saved refers to it, as a cycle begins. */
+  private final Consumer<Marking> furtherRoots;
+
   private final CollectorPace pace;
   private final RejoinGrace grace;
   private final int steps;
@@ -66,6 +71,7 @@ public final class GarbageCollector {
       SavedState saved,
       Appender log,
       Collection<MemberNode> members,
+      Consumer<Marking> furtherRoots,
       ServerSettings settings,
       Counters counters) {
     this.saved = saved;
@@ -73,6 +79,7 @@ public final class GarbageCollector {
     this.marking = store.marking();
     this.verdict = store.verdict();
     this.log = log;
+    this.furtherRoots = furtherRoots;
     this.counters = counters;
     this.steps = settings.garbage().stepsPerSlice();
     this.pace = new CollectorPace(settings.garbage(), settings.capacityBytes(), store.usedBytes());
@@ -143,6 +150,7 @@ public final class GarbageCollector {
     if (pace.isDueAfter(elapsedNanos, store.usedBytes(), marking.isOutdated())) {
       pace.began(store.usedBytes());
       marking.begin();
+      furtherRoots.accept(marking);
       saved.answers().forEachReference(marking::keep);
       phase = Phase.MARKING_ROOTED;
     }

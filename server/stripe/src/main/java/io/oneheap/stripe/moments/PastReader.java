@@ -17,18 +17,25 @@ import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Answers reads as of an earlier stamp, from the store's past. It keeps nothing for any moment, so
- * the next active can answer for the same ones.
+ * Answers reads as of an earlier stamp, from an open snapshot's versions or the store's past. Every
+ * server has that past, so the next active can answer for the same moments.
  */
 public final class PastReader {
   private final SavedState saved;
   private final ObjectStore store;
   private final CopyTracker copies;
+  private final OpenSnapshots snapshots;
 
-  public PastReader(SavedState saved, CopyTracker copies) {
+  public PastReader(SavedState saved, CopyTracker copies, OpenSnapshots snapshots) {
+    this.snapshots = snapshots;
     this.saved = saved;
     this.store = saved.store();
     this.copies = copies;
+  }
+
+  public void openSnapshot(NodeStream stream, long moment) {
+    snapshots.open(stream, moment, saved.lastStamp());
+    stream.afterThrough().momentOpened(moment);
   }
 
   public void fetchAt(NodeStream stream, long moment, long stamp, long[] ids) {
@@ -77,12 +84,17 @@ public final class PastReader {
       long map,
       long afterBucket,
       int limit) {
-    if (!isKept(stamp)) {
+    LongSortedSet candidates = new LongRBTreeSet();
+    long entries;
+    if (isKept(stamp)) {
+      entries = store.entries(map) - store.past().entriesGained(map, stamp, candidates);
+    } else if (snapshots.has(stamp)) {
+      entries = limit == 0 ? snapshots.entries(map, stamp) : 0; // Counting reads many buckets.
+      snapshots.changedBuckets(map, stamp, afterBucket).limit(limit + 1L).forEach(candidates::add);
+    } else {
       node.stream.outbox.now().momentLost(moment);
       return;
     }
-    LongSortedSet candidates = new LongRBTreeSet();
-    long entries = store.entries(map) - store.past().entriesGained(map, stamp, candidates);
     Arrays.stream(store.buckets(map, afterBucket, limit + 1)).forEach(candidates::add);
     long[] buckets =
         candidates.longStream().filter(id -> id > afterBucket).limit(limit + 1L).toArray();
@@ -94,10 +106,12 @@ public final class PastReader {
     long current = store.stamp(id);
     if (stamp >= saved.lastStamp() || (current == 0 ? !Ids.isBucket(id) : current <= stamp)) {
       return store.read(id);
-    } else if (!isKept(stamp)) {
+    }
+    boolean isOpen = snapshots.has(stamp);
+    if (!isOpen && !isKept(stamp)) {
       return null;
     }
-    StoredVersion version = store.past().read(id, stamp);
+    StoredVersion version = isOpen ? snapshots.read(id, stamp) : store.past().read(id, stamp);
     LongList references = new LongArrayList();
     Body.skip(version.body().duplicate(), references::add);
     for (long reference : references.toLongArray()) {

@@ -20,6 +20,7 @@ import io.oneheap.stripe.member.NodeStreams;
 import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.metrics.Meters;
 import io.oneheap.stripe.metrics.ThrottledLog;
+import io.oneheap.stripe.moments.OpenSnapshots;
 import io.oneheap.stripe.moments.PastReader;
 import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -40,6 +41,7 @@ public final class ActiveView implements SavedState.Observer {
   final BatchLogger batches;
   final CopyTracker copies;
   final LockTable locks;
+  final OpenSnapshots snapshots;
   final PastReader moments;
   final GarbageCollector collector;
   final CallRouter calls;
@@ -72,8 +74,16 @@ public final class ActiveView implements SavedState.Observer {
     this.batches = new BatchLogger(saved, log, settings, this::beforeLogging);
     this.copies = new CopyTracker(saved.store());
     this.locks = new LockTable(tokens::next, copies, counters, meters);
-    this.moments = new PastReader(saved, copies);
-    this.collector = new GarbageCollector(saved, log, members.values(), settings, counters);
+    this.snapshots = new OpenSnapshots(saved.store());
+    this.moments = new PastReader(saved, copies, snapshots);
+    this.collector =
+        new GarbageCollector(
+            saved,
+            log,
+            members.values(),
+            marking -> snapshots.forEachBody(marking::keepReferencesOf),
+            settings,
+            counters);
     this.calls = new CallRouter(saved, log, locks, members, settings.garbage().graceNanos());
     this.admissions = new Admissions(this, saved, lease, members);
     this.survey = new NodeSurvey(view, admissions.all(), locks);
@@ -138,6 +148,11 @@ public final class ActiveView implements SavedState.Observer {
   @Override
   public void foresee(LongList ids) {
     copies.foresee(ids);
+  }
+
+  @Override
+  public void beforeBatch(Records.Batch batch) {
+    snapshots.beforeBatch(batch.changes(), batch.stamp());
   }
 
   /** The order matters: invalidations, then the result, then any grant that waited for it. */

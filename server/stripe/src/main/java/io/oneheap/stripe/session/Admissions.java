@@ -174,6 +174,7 @@ final class Admissions {
     if (stream != null) {
       active.streams.close(stream);
       active.copies.close(stream);
+      active.snapshots.closeAll(stream);
       active.calls.lost(node.member, stream);
     }
     active.locks.forgetRequests(node.locks);

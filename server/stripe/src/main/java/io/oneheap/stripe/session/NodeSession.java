@@ -305,7 +305,14 @@ public final class NodeSession implements ToStripe {
 
   @Override
   public void openMoment(long moment) {
-    stream().afterThrough().momentOpened(moment);
+    NodeStream stream = stream();
+    active().moments.openSnapshot(stream, moment);
+  }
+
+  @Override
+  public void closeMoment(long moment) {
+    NodeStream stream = stream();
+    active().snapshots.close(stream, moment);
   }
 
   @Override

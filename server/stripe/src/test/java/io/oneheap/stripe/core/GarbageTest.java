@@ -152,6 +152,17 @@ class GarbageTest {
   }
 
   @Test
+  void whatAnOpenMomentCanReadStays() {
+    node.say(s -> s.openMoment(1));
+    node.hears("opened 1");
+    unlink();
+    assertThat(objectsAfterCycles()).isEqualTo(WHOLE);
+
+    node.say(s -> s.closeMoment(1));
+    assertThat(objectsAfterCycles()).isEqualTo(ONLY_THE_ROOT);
+  }
+
+  @Test
   void whatARecentMomentCanReadStays() {
     start(1, new GarbageSettings(1, 20_000_000, 0, 0, GarbageSettings.DEFAULTS.momentNanos()));
     stripe.pass(7_000);

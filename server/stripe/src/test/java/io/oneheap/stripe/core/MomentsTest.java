@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Want;
 import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.stripe.moments.OpenSnapshots;
 import org.junit.jupiter.api.Test;
 
 class MomentsTest {
@@ -61,13 +62,81 @@ class MomentsTest {
   }
 
   @Test
+  void eachSnapshotKeepsItsOwnVersionUntilItIsClosedHoweverOftenThatChanges() {
+    writer.save(edits().create(1, "a"));
+    long first = open(1);
+    writer.save(edits().set(id(1), "b"));
+    writer.save(edits().set(id(1), "c"));
+    long second = open(2);
+    overrunThePast();
+
+    fetchAt(first);
+    reader.hears("at 1:", "copy #1 [a]");
+    reader.say(s -> s.closeMoment(1));
+    fetchAt(first);
+    reader.hears("lost 1");
+    fetchAt(second);
+    reader.hears("at 1:", "copy #1 [c]");
+  }
+
+  @Test
+  void aSnapshotEndsWithItsConnection() {
+    writer.save(edits().create(1, "a"));
+    long moment = open();
+    reader.checkIn(s -> {});
+    overrunThePast();
+    reader.heard();
+
+    fetchAt(moment);
+    reader.hears("lost 1");
+  }
+
+  @Test
+  void aSnapshotScansAMapWhenThePastNoLongerReachesIt() {
+    writer.save(edits().create(1, "a"));
+    writer.save(edits().set(bucket(1), ref(9), 1, "a").set(bucket(3), ref(9), 3, "c"));
+    long moment = open();
+    writer.save(edits().empty(bucket(1)).set(bucket(4), ref(9), 4, "d"));
+    writer.save(edits().set(bucket(5), ref(9), 5, "e").set(bucket(2), ref(8), 2, "other map"));
+    overrunThePast();
+
+    reader.say(s -> s.scanAt(1, moment, 1, id(9), 0, 0));
+    reader.say(s -> s.scanAt(1, moment, 2, id(9), 0, 2));
+    assertThat(reader.heard())
+        .filteredOn(line -> line.startsWith("page"))
+        .containsExactly("page [] of 2, more", "page [bucket1, bucket3] of 0, more");
+  }
+
+  @Test
+  void theOldestSnapshotIsLostWhenTheOpenOnesNeedTooMuch() {
+    TestStripe roomy = new TestStripe(1, 60 << 20, ReplicaSettings.DEFAULTS);
+    TestNode node = roomy.node();
+    String large = "x".repeat(16 << 20);
+    node.publish(edits().create(1, large));
+    roomy.pass(1_000);
+    node.hears("saved 1");
+    long[] stamps = new long[(int) (OpenSnapshots.MAX_BYTES / large.length())];
+    for (int i = 0; i < stamps.length; i++) {
+      long moment = i + 1;
+      node.say(s -> s.openMoment(moment));
+      node.hears("opened " + moment);
+      stamps[i] = node.through;
+      node.save(edits().prepend(1, 1));
+    }
+    node.save(edits().empty(id(1))); // It replaces more than the past has room for.
+
+    node.say(s -> s.fetchAt(1, stamps[0], new long[] {id(1)}));
+    node.hears("lost 1");
+    node.say(s -> s.fetchAt(2, stamps[1], new long[] {id(1)}));
+    node.hears("at 2:", "copy #1");
+  }
+
+  @Test
   void theOldestMomentIsLostWhenTooMuchHasChanged() {
     writer.save(edits().create(1, "a"));
-    long oldest = open();
-    for (int i = 0; i < 10; i++) {
-      writer.save(edits().set(id(1), String.valueOf(i).repeat(PAST_BYTES / 8)));
-    }
-    long recent = open();
+    long oldest = writer.through;
+    overrunThePast();
+    long recent = writer.through;
     writer.save(edits().set(id(1), "z"));
 
     fetchAt(oldest);
@@ -76,9 +145,19 @@ class MomentsTest {
     reader.hears("at 1:", "copy #1");
   }
 
+  private void overrunThePast() {
+    for (int i = 0; i < 10; i++) {
+      writer.save(edits().set(id(1), String.valueOf(i).repeat(PAST_BYTES / 8)));
+    }
+  }
+
   private long open() {
-    reader.say(s -> s.openMoment(1));
-    reader.hears("opened 1");
+    return open(1);
+  }
+
+  private long open(long moment) {
+    reader.say(s -> s.openMoment(moment));
+    reader.hears("opened " + moment);
     return reader.through;
   }
 

@@ -170,11 +170,21 @@ final class Gardener {
 
   /** Waits while others unlink things, and then follows the references as they were. */
   private void lookInAMoment() {
-    steps.add(() -> core.openMoment(strand));
+    if (world.oneIn(2)) {
+      steps.add(() -> core.openMoment(strand));
+    } else { // The stripe keeps nothing for a call. One that has forked cannot move on, either.
+      run(() -> strand.viewpoint().enterCall());
+      steps.add(() -> core.taskMoments().share(strand) != null);
+    }
     rest();
     rest();
     look(null, found -> descend(found, 2));
-    run(() -> core.closeMoment(strand));
+    run(this::endMoment);
+  }
+
+  private void endMoment() {
+    core.closeMoment(strand);
+    strand.viewpoint().leave(false);
   }
 
   private void descend(Holding found, int depth) {
@@ -255,7 +265,7 @@ final class Gardener {
     if (lock != null && strand.holds(lock)) {
       steps.add(() -> core.release(strand, lock));
     }
-    run(() -> core.closeMoment(strand));
+    run(this::endMoment);
     rest();
   }
 
