@@ -55,10 +55,6 @@ public final class ServerJvm {
     options.add("-XX:+UseTransparentHugePages");
     // What outlives one collection is in a table for good, so copying it again is wasted.
     options.add("-XX:MaxTenuringThreshold=1");
-    // The compiler keeps the paths that it has not seen used. Otherwise a change of role, or the
-    // first snapshot, would throw compiled code away when it is needed most.
-    options.add("-XX:PerMethodTrapLimit=0");
-    options.add("-XX:PerBytecodeTrapLimit=0");
     boolean sizesHeap = given.stream().noneMatch(option -> option.matches(HEAP_OPTIONS));
     if (sizesHeap) {
       options.addAll(heap(capacityBytes, machineBytes));

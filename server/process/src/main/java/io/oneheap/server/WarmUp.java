@@ -28,8 +28,8 @@ final class WarmUp {
 
   private static final long LEAST_HEAP_BYTES = 900 << 20;
 
-  private static final int ROUNDS = 5;
-  private static final int TICKS_PER_ROUND = 400;
+  private static final int ROUNDS = 7;
+  private static final int TICKS_PER_ROUND = 250;
 
   private final Supplier<ServerStatus> status;
   private final Thread thread = new Thread(this::run, "oneheap-warm-up");

@@ -145,7 +145,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
       active.tick(elapsedNanos);
     }
     outboxes.tick();
-    meters.tick(nowNanos);
+    meters.tick();
     notices.tick(elapsedNanos);
   }
 

@@ -61,8 +61,8 @@ public final class Meters {
     contention.add(lock, waitNanos);
   }
 
-  public void tick(long nowNanos) {
-    contention.tick(nowNanos);
+  public void tick() {
+    contention.tick(nowNanos());
   }
 
   public Vitals vitals(ServerStatus status, ReplicaStatus log, long unsavedBytes) {

@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
  * is a head that refers to an array of numbers and to further parts. Its lock is the head's.
  */
 final class SampleData {
-  static final int ITEMS = 512;
+  static final int ITEMS = 1536;
 
   /** The first few items are long, and every node wants them. */
   static final int HOT_ITEMS = 16;
@@ -76,8 +76,8 @@ final class SampleData {
   Output change(int item) {
     Output out = new Output();
     Changes.begin(out, head(item));
-    int stride = (slots(item) - PARTS) / 4;
-    for (int slot = PARTS + random.nextInt(stride); slot < slots(item); slot += 2 * stride) {
+    for (int left = 1 + random.nextInt(4); left > 0; left--) {
+      int slot = random.nextInt(PARTS, slots(item));
       set(out, slot, value(slot));
     }
     Changes.end(out);

@@ -50,6 +50,7 @@ public final class ScratchStripe {
   /** The server that the nodes are connected to, or -1 during an election. */
   private int active = -1;
 
+  private int dialled;
   private long nowNanos;
 
   public ScratchStripe() throws IOException {
@@ -78,6 +79,8 @@ public final class ScratchStripe {
     }
     if (active < 0) {
       findActive();
+    } else if (dialled < nodes.size()) {
+      dial(ADDRESSES.get(active), nodes.get(dialled++)); // Some work while others are awaited.
     }
   }
 
@@ -100,7 +103,7 @@ public final class ScratchStripe {
     for (int index = 0; index < servers.size() && active < 0; index++) {
       if (servers.get(index).core.status().isActive()) {
         active = index;
-        nodes.forEach(node -> dial(ADDRESSES.get(active), node));
+        dialled = 0;
       }
     }
   }

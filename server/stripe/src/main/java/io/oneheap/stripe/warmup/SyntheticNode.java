@@ -21,10 +21,12 @@ import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Connection;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -47,6 +49,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   private final Long2LongOpenHashMap stamps = new Long2LongOpenHashMap();
   private final LongOpenHashSet followed = new LongOpenHashSet();
   private final BitSet requested = new BitSet();
+  private final Queue<Runnable> latestBatches = new ArrayDeque<>();
 
   private @Nullable ToStripeCodec stripe;
   private boolean checkingIn;
@@ -141,6 +144,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
       case 2 -> stripe().subscribe(head(random.nextInt(HOT_ITEMS)), 2);
       case 3 -> stripe().fetchAt(1, through, new long[] {head(item)});
       case 4 -> publish(data.put(new Output(), item), 0);
+      case 5 -> stripe().acquire(SampleData.bucket(random.nextInt(ITEMS)), Mode.READ, List.of());
       default -> evict(random.nextInt(ITEMS));
     }
   }
@@ -162,7 +166,14 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
             based == 0
                 ? List.of()
                 : List.of(new Premises.Base(based, through, Premises.Scope.FIELDS, 0)));
-    stripe().batch(++lastBatch, confirmed, premises, changes.toInput());
+    long number = ++lastBatch;
+    long confirmedThen = confirmed;
+    Runnable send = () -> stripe().batch(number, confirmedThen, premises, changes.toInput());
+    send.run();
+    latestBatches.add(send);
+    while (latestBatches.size() > lastBatch - confirmed) {
+      latestBatches.remove();
+    }
   }
 
   private void giveBack(long lock) {
@@ -201,15 +212,14 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
       stripe()
           .checkIn(new CheckIn(role.view(), index + 1L, welcomes == 0, welcomes + 1, through, ""));
       tokens.forEach((lock, token) -> stripe().claim(lock, Mode.WRITE, token));
+      latestBatches.forEach(Runnable::run);
       stripe().checkedIn();
     }
   }
 
-  /** It forgets the batches that the last active did not save. */
   @Override
   public void welcome(long last, long leaseNanos, long stamp) {
     welcomed = true;
-    lastBatch = last;
     confirmed = last;
     through = stamp;
     followed.clear();
@@ -245,6 +255,12 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
 
   @Override
   public void grant(long lock, Mode mode, long token) {
+    if (mode == Mode.READ) {
+      if (random.nextBoolean()) {
+        stripe().giveBack(lock, token, Mode.NONE, 0);
+      }
+      return;
+    }
     tokens.put(lock, token);
     requested.clear(SampleData.itemOf(lock));
     publish(data.change(SampleData.itemOf(lock)), lock);
