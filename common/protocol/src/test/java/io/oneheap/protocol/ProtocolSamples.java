@@ -114,6 +114,7 @@ final class ProtocolSamples {
         new Premises(List.of(6L), List.of(new Premises.Base(7, 8, Premises.Scope.ENTRIES, -9))),
         new Input(changes()));
     to.acquire(ID, Mode.READ, List.of(new Want(7, Want.NO_COPY), new Want(8, 9)));
+    to.guess(ID);
     to.withdraw(ID);
     to.lend(ID, List.of(new Want(7, 8)));
     to.await(ID);
@@ -153,6 +154,7 @@ final class ProtocolSamples {
     to.recall(ID, Mode.READ);
     to.copy(ID, 9, Integer.MAX_VALUE, new Input(body()));
     to.unchanged(ID, 10);
+    to.recallIfIdle(ID);
     to.lent(ID);
     to.patch(ID, 10, new Input(new byte[] {1, 1, 0}));
     to.invalidate(ID);

@@ -37,6 +37,7 @@ final class RandomWorkload {
   private final long maxPauseNanos;
   private final long tinyCachePercent;
   private final long callPercent;
+  private final long lookUpPercent;
 
   /** Snapshots, atomic stretches, and waits that may give up. */
   private final long extrasPercent;
@@ -59,6 +60,7 @@ final class RandomWorkload {
     tinyCachePercent = world.pick(List.of(0, 50, 100));
     extrasPercent = world.pick(List.of(0, 10, 30));
     callPercent = world.pick(List.of(0, 50, 100));
+    lookUpPercent = world.pick(List.of(0, 0, 20, 60));
   }
 
   void startNode(String host) {
@@ -119,7 +121,9 @@ final class RandomWorkload {
   }
 
   private void body(SimulatedThread thread) {
-    if (chance(unlockedPercent)) {
+    if (chance(lookUpPercent)) {
+      useMap(thread);
+    } else if (chance(unlockedPercent)) {
       if (chance(extrasPercent)) {
         watch(thread);
       } else {
@@ -135,6 +139,19 @@ final class RandomWorkload {
       section(thread, lock, Mode.WRITE, new ArrayList<>());
     } else {
       section(thread, drawLock(thread), drawMode(), new ArrayList<>());
+    }
+  }
+
+  /** Looks up an entry and mostly locks its value. Writes to the entry make later look-ups miss. */
+  private void useMap(SimulatedThread thread) {
+    LockedCell bucket = world.pick(layout.buckets);
+    if (world.oneIn(3)) {
+      thread.increment(bucket);
+    } else {
+      thread.lookUp(bucket);
+      if (!world.oneIn(10)) {
+        section(thread, layout.valueIn(bucket).lock(), Mode.WRITE, new ArrayList<>());
+      }
     }
   }
 

@@ -45,6 +45,8 @@ class RandomRunTest {
             "thread hears of a change",
             "snapshots loaded",
             "lent",
+            "guess",
+            "recallIfIdle",
             "patch",
             "subscribe",
             "server condemns",

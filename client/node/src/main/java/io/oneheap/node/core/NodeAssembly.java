@@ -101,6 +101,7 @@ final class NodeAssembly {
       gcReporter.tick();
       calls.tick();
       executors.tick();
+      locks.tick();
       occupants.tick();
       recent.tick();
       hotLocks.tick(clock.getAsLong());

@@ -61,6 +61,13 @@ public final class NodeCore {
     return node.cache.handle(id);
   }
 
+  /** Returns a map's bucket, for a look-up that goes on to take its read lock. */
+  public Handle bucketToRead(Handle map, long id) {
+    Handle bucket = handle(id);
+    node.locks.lookUp(map.id(), bucket);
+    return bucket;
+  }
+
   /** Returns the lock for an object's volatile state, which is apart from its monitor. */
   public Handle guardOf(Handle object) {
     Handle guard = handle(Ids.guard(object.id()));

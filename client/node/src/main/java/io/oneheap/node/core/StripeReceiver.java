@@ -118,6 +118,12 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
+  public void recallIfIdle(long lock) {
+    link.expectActive();
+    node.locks.onRecallIfIdle(lock);
+  }
+
+  @Override
   public void lent(long lock) {
     link.expectActive();
     node.locks.onLent(lock);

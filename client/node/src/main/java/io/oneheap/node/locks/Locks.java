@@ -9,11 +9,13 @@ import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Horizon;
 import io.oneheap.node.state.Lock;
+import io.oneheap.node.state.Slots;
 import io.oneheap.node.state.Waiter;
 import io.oneheap.node.strand.ChangeClock;
 import io.oneheap.node.strand.Dependents;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.message.ToStripe;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -34,6 +36,7 @@ public final class Locks {
   private final Set<Lock> all = new LinkedHashSet<>();
 
   private final Long2ObjectMap<Dependencies> unsettled = new Long2ObjectOpenHashMap<>();
+  private final Guesses guesses;
   private final Occupants occupants;
   private final Dependents dependents;
   private final ChangeClock changes;
@@ -55,6 +58,7 @@ public final class Locks {
       LongSupplier clock,
       LongPredicate servesCalls) {
     this.link = link;
+    this.guesses = new Guesses(link);
     this.cache = cache;
     this.clock = clock;
     this.occupants = occupants;
@@ -75,9 +79,11 @@ public final class Locks {
   public boolean enter(Strand strand, Handle handle, Mode mode) {
     Lock lock = lockOf(handle);
     occupants.add(strand);
+    boolean arrives = mode == Mode.WRITE && strand.waiter.queuedFor == Mode.NONE;
+    boolean justFound = arrives && guesses.locking(handle.id());
     boolean entered = lock.mayEnter(strand.waiter, mode);
     if (entered) {
-      if (mode == Mode.WRITE && strand.waiter.queuedFor == Mode.NONE) {
+      if (arrives && !justFound) {
         Affinity.reused(handle);
       }
       lock.enter(strand.waiter, mode);
@@ -138,11 +144,28 @@ public final class Locks {
       handOn(strand, hold);
     }
     advance(hold.lock);
+    shareNewEntry(hold.lock);
     hold.lock.wakeAhead();
     if (hold.lock.isInMidTurn()) {
       // Sent now, the batch would start a save that the turn's last one must then wait behind.
       link.expectMore();
     }
+  }
+
+  /** A map's new entry is mostly only read from now on, so its readers are spared a recall. */
+  private void shareNewEntry(Lock lock) {
+    if (lock.cameEmpty
+        && lock.granted() == Mode.WRITE
+        && !lock.isInUse()
+        && !servesCalls.test(lock.handle.id())
+        && (lock.handle.hasOverlays || !isEmpty(lock.handle))) {
+      giveBack(lock, Mode.READ);
+    }
+  }
+
+  private static boolean isEmpty(Handle bucket) {
+    Slots entries = bucket.shape();
+    return entries != null && entries.length() == 0;
   }
 
   /** Lets readers in, on every node, while the strand keeps writers out. */
@@ -178,10 +201,25 @@ public final class Locks {
     request(lockOf(handle), mode);
   }
 
+  /** Hears that a thread is about to take a bucket's read lock, to look up a key of this map. */
+  public void lookUp(long map, Handle bucket) {
+    if (bucket.lock == null || bucket.lock.isVacant()) {
+      guesses.missed(map, bucket.id());
+    }
+  }
+
+  public void tick() {
+    guesses.tick();
+  }
+
   public void onGrant(long id, Mode mode, long token) {
     Lock lock = lockOf(cache.handle(id));
     lock.grant(mode, token, clock.getAsLong());
     lock.handedOnAt = changes.now();
+    if (Ids.isBucket(id)) {
+      lock.cameEmpty = isEmpty(lock.handle);
+      guesses.granted(lock.handle);
+    }
     writeGrants += mode == Mode.WRITE ? 1 : 0;
     lock.wakeAhead();
     advance(lock);
@@ -192,6 +230,18 @@ public final class Locks {
     if (lock != null) { // Otherwise the recall crossed a return.
       lock.recall(keep, clock.getAsLong());
       advance(lock);
+    }
+  }
+
+  /** Another node has only guessed that it wants the lock, so this node's threads come first. */
+  public void onRecallIfIdle(long id) {
+    Lock lock = find(id);
+    if (lock != null && lock.granted() == Mode.WRITE && !servesCalls.test(id)) {
+      if (lock.isInUse()) {
+        lock.passesOn = true;
+      } else {
+        onRecall(id, Mode.NONE);
+      }
     }
   }
 

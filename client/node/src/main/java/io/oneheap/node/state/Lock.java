@@ -43,6 +43,9 @@ public final class Lock {
   /** Whether another node is likely to want a write grant next, so it should not lie idle. */
   public boolean passesOn;
 
+  /** Whether this is a bucket that had no entry when its grant came. */
+  public boolean cameEmpty;
+
   /** What the stripe lets this node keep; WRITE while there is no recall. */
   private byte keep = code(Mode.WRITE);
 

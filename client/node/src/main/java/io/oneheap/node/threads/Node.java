@@ -164,18 +164,20 @@ public final class Node implements AutoCloseable {
   }
 
   /**
-   * Returns an object's latest version, as read under its own read lock. A snapshot or a rendering
-   * reads its moment instead.
+   * Returns the latest version of a map's bucket, as read under its read lock. A snapshot or a
+   * rendering reads its moment instead.
    */
-  public Slots readLocked(Strand strand, long id) {
+  public Slots lookUp(Strand strand, Handle map, long id) {
     if (strand.viewpoint().isFixed()) {
       return read(strand, handle(id));
     }
     Slots quiet = core.readIfQuiet(strand, id, null);
-    return quiet != null ? quiet : readLocked(strand, () -> core.handle(id), lock -> lock);
+    return quiet != null
+        ? quiet
+        : readLocked(strand, () -> core.bucketToRead(map, id), lock -> lock);
   }
 
-  /** Does {@link #readLocked} under an object's guard. */
+  /** Reads as {@link #lookUp} does, under an object's guard. */
   public Slots readGuarded(Strand strand, Handle object) {
     if (strand.viewpoint().isFixed()) {
       return read(strand, object);

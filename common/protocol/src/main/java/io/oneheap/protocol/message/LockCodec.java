@@ -19,6 +19,8 @@ public final class LockCodec {
   private static final int GRANT = Tags.LOCK + 9;
   private static final int RECALL = Tags.LOCK + 10;
   private static final int LENT = Tags.LOCK + 11;
+  private static final int GUESS = Tags.LOCK + 12;
+  private static final int RECALL_IF_IDLE = Tags.LOCK + 13;
 
   private LockCodec() {}
 
@@ -32,6 +34,11 @@ public final class LockCodec {
     @Override
     default void acquire(long lock, Mode mode, List<Want> wants) {
       Want.writeAll(begin(ACQUIRE).writeVar(lock).writeChoice(mode), wants);
+    }
+
+    @Override
+    default void guess(long bucket) {
+      begin(GUESS).writeVar(bucket);
     }
 
     @Override
@@ -69,6 +76,7 @@ public final class LockCodec {
     switch (tag) {
       case CLAIM -> to.claim(Ids.read(in), Mode.read(in), in.readVar());
       case ACQUIRE -> to.acquire(Ids.read(in), Mode.read(in), Want.readAll(in));
+      case GUESS -> to.guess(Ids.read(in));
       case PARTLY_SAVED -> to.partlySaved(Ids.read(in), in.readText());
       case WITHDRAW -> to.withdraw(Ids.read(in));
       case LEND -> to.lend(Ids.read(in), Want.readAll(in));
@@ -92,6 +100,11 @@ public final class LockCodec {
     }
 
     @Override
+    default void recallIfIdle(long lock) {
+      begin(RECALL_IF_IDLE).writeVar(lock);
+    }
+
+    @Override
     default void lent(long lock) {
       begin(LENT).writeVar(lock);
     }
@@ -111,6 +124,7 @@ public final class LockCodec {
     switch (tag) {
       case GRANT -> to.grant(Ids.read(in), Mode.read(in), in.readVar());
       case RECALL -> to.recall(Ids.read(in), Mode.read(in));
+      case RECALL_IF_IDLE -> to.recallIfIdle(Ids.read(in));
       case LENT -> to.lent(Ids.read(in));
       case PROBE -> to.probe(Ids.read(in), in.readVar());
       case BUSY -> to.busy(Ids.read(in), in.readInt(Integer.MAX_VALUE));

@@ -24,6 +24,12 @@ public final class LockMessages {
     void acquire(long lock, Mode mode, List<Want> wants);
 
     /**
+     * Comes with a look-up: the node will probably want the write lock of the value in this bucket.
+     * The stripe may grant it, with the value's copy, if nobody else is using or awaiting it.
+     */
+    void guess(long bucket);
+
+    /**
      * Says that the section which holds a lock is publishing part of its work, at this place in the
      * program. An empty place says that the section has ended. A check-in repeats the open ones.
      */
@@ -62,6 +68,9 @@ public final class LockMessages {
 
     /** Asks for a grant back, down to {@code keep}. With WRITE it calls off earlier recalls. */
     void recall(long lock, Mode keep);
+
+    /** Asks for a write grant back once no thread wants it here. The node may ignore this. */
+    void recallIfIdle(long lock);
 
     /** Follows a grant: its lender expects it back once it is idle. This is only a hint. */
     void lent(long lock);

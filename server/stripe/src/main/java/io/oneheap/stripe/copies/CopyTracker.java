@@ -135,6 +135,11 @@ public final class CopyTracker {
         start, id -> id != start && follow(node, id), (id, version) -> send(node, id, version));
   }
 
+  /** Returns the object that a bucket's saved entry leads to, or 0. */
+  public long valueIn(long bucket) {
+    return neighbours.valueIn(bucket);
+  }
+
   public void scan(NodeCopies node, long request, long map, long afterBucket, int limit) {
     node.stream.submit(
         () ->

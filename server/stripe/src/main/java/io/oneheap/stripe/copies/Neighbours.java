@@ -62,6 +62,20 @@ public final class Neighbours {
     }
   }
 
+  /** Returns the object that the value of a bucket's only entry refers to, or 0. */
+  long valueIn(long bucket) {
+    Input body = store.read(bucket).body();
+    if (Body.readWidth(body) != Body.VALUES || Body.readLength(body) != BucketLayout.ENTRY_SLOTS) {
+      return 0;
+    }
+    for (int slot = 0; slot < BucketLayout.VALUE; slot++) {
+      Values.skip(body);
+    }
+    references.clear();
+    Values.skip(body, this::noteReference);
+    return references.size() == 1 ? references.getLong(0) : 0;
+  }
+
   private void noteReferences(long id, Input body) {
     if (Body.readWidth(body) != Body.VALUES) {
       return;

@@ -9,21 +9,29 @@ import java.util.stream.Stream;
 
 /** A node's place in a lock's queue. */
 final class LockRequest {
+  /** Why the node is queued. A thread waits only for the first kind. */
+  enum Kind {
+    WANTED,
+    LENDER,
+    GUESS
+  }
+
   final NodeLocks node;
+  Kind kind;
   Mode mode;
 
   /** The copies to send with the grant. */
   List<Want> wants;
 
   boolean recallsSent;
-  boolean isLender;
   long queuedNanos;
 
   /** The number of the node's unanswered probe, or 0. */
   int probe;
 
-  LockRequest(NodeLocks node, Mode mode, List<Want> wants) {
+  LockRequest(NodeLocks node, Kind kind, Mode mode, List<Want> wants) {
     this.node = node;
+    this.kind = kind;
     this.mode = mode;
     this.wants = wants;
   }

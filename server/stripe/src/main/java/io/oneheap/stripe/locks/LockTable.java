@@ -5,6 +5,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Want;
 import io.oneheap.stripe.commit.BatchWindow;
 import io.oneheap.stripe.copies.CopyTracker;
+import io.oneheap.stripe.locks.LockRequest.Kind;
 import io.oneheap.stripe.locks.NodeLocks.RidingReturn;
 import io.oneheap.stripe.member.IdIndex;
 import io.oneheap.stripe.member.MemberNode;
@@ -36,9 +37,9 @@ import org.jspecify.annotations.Nullable;
  * granted as soon as three things hold: no other node's grant conflicts, no return of the lock is
  * riding behind an unsaved batch, and no node that has yet to check in could have the lock.
  *
- * <p>A node that returns a lock may stay in the queue as its <i>lender</i>. No thread waits for
- * that request, so it must hold up nobody: it recalls nothing, and is dropped when anyone else
- * queues.
+ * <p>A node that returns a lock may stay in the queue as its <i>lender</i>, and one that looks up
+ * an object may be queued for it as a <i>guess</i>. No thread waits for those requests, so they
+ * must hold up nobody: they take no lock that is in use, and are dropped when anyone else queues.
  */
 public final class LockTable {
   static final int MAX_REQUESTS_PER_NODE = 1 << 20;
@@ -99,7 +100,7 @@ public final class LockTable {
     if (queue != null) {
       for (Iterator<LockRequest> back = queue.descendingIterator(); back.hasNext(); ) {
         LockRequest request = back.next();
-        if (request.mode == Mode.WRITE && !request.isLender) {
+        if (request.mode == Mode.WRITE && request.kind == Kind.WANTED) {
           return request.node.member.stream();
         }
       }
@@ -113,10 +114,17 @@ public final class LockTable {
 
   public void acquire(NodeLocks node, long lock, Mode mode, List<Want> wants) {
     if (node.mode(lock).covers(mode)) {
-      copies.fetch(node.stream(), wants); // The request crossed a grant that meets it.
+      copies.fetchUnlessFollowed(node.stream(), wants); // It crossed a grant that meets it.
       return;
     }
-    dropLender(lock);
+    LockRequest guess = node.requests.get(lock);
+    if (guess != null && guess.kind == Kind.GUESS && mode == Mode.WRITE) {
+      guess.kind = Kind.WANTED;
+      guess.wants = wants;
+      serve(lock);
+      return;
+    }
+    dropUnwanted(lock);
     if (!queues.containsKey(lock) && mayGrant(node, lock, mode)) {
       grant(node, lock, mode, wants);
       return;
@@ -125,11 +133,31 @@ public final class LockTable {
     if (queued != null) {
       queued.raise(mode, wants);
     } else if (node.requests.size() < MAX_REQUESTS_PER_NODE) {
-      enqueue(lock, new LockRequest(node, mode, wants));
+      enqueue(lock, new LockRequest(node, Kind.WANTED, mode, wants));
     } else {
       throw new MalformedException("it awaits more than " + MAX_REQUESTS_PER_NODE + " locks");
     }
     serve(lock);
+  }
+
+  /** Gives a node a write lock that it has yet to ask for, if nobody else has a use for it. */
+  public void guess(NodeLocks node, long lock) {
+    if (queues.containsKey(lock)
+        || node.mode(lock) != Mode.NONE
+        || node.requests.size() >= MAX_REQUESTS_PER_NODE / 2) {
+      return;
+    }
+    List<Want> wants = List.of(new Want(lock, Want.NO_COPY));
+    int sole = holders.sole(lock);
+    if (mayGrant(node, lock, Mode.WRITE)) {
+      grant(node, lock, Mode.WRITE, wants);
+    } else if (sole == IdIndex.NONE) {
+      enqueue(lock, new LockRequest(node, Kind.GUESS, Mode.WRITE, wants));
+    } else if (sole != IdIndex.SEVERAL && writes(sole, lock) && holder(sole).isConnected()) {
+      enqueue(lock, new LockRequest(node, Kind.GUESS, Mode.WRITE, wants));
+      counters.recalls++;
+      holder(sole).sendRecallIfIdle(lock);
+    }
   }
 
   private void enqueue(long lock, LockRequest request) {
@@ -145,17 +173,15 @@ public final class LockTable {
     if (borrower != null
         && borrower.mode == Mode.WRITE
         && borrower.node != node
-        && !borrower.isLender
+        && borrower.kind != Kind.LENDER
         && node.requests.size() < MAX_REQUESTS_PER_NODE) {
-      LockRequest request = new LockRequest(node, Mode.WRITE, wants);
-      request.isLender = true;
-      enqueue(lock, request);
+      enqueue(lock, new LockRequest(node, Kind.LENDER, Mode.WRITE, wants));
     }
   }
 
-  private void dropLender(long lock) {
+  private void dropUnwanted(long lock) {
     ArrayDeque<LockRequest> queue = queues.get(lock);
-    if (queue != null && queue.getLast().isLender) {
+    while (queue != null && !queue.isEmpty() && queue.getLast().kind != Kind.WANTED) {
       queue.removeLast().node.requests.remove(lock);
       if (queue.isEmpty()) {
         queues.remove(lock);
@@ -348,7 +374,8 @@ public final class LockTable {
     }
     while (!queue.isEmpty()) {
       LockRequest head = queue.getFirst();
-      if (!head.recallsSent && !head.isLender && isHeldAgainst(head.node, lock, head.mode)) {
+      boolean wanted = head.kind == Kind.WANTED;
+      if (!head.recallsSent && wanted && isHeldAgainst(head.node, lock, head.mode)) {
         head.recallsSent = true;
         recallFromOthers(head.node, lock, head.mode.leaves());
         queue.forEach(request -> askHolders(lock, request));
@@ -359,10 +386,10 @@ public final class LockTable {
       queue.removeFirst();
       head.node.requests.remove(lock);
       grant(head.node, lock, head.mode, head.wants);
-      if (!head.isLender) {
+      if (wanted) {
         meters.grantedAfterWait(lock, head.queuedNanos);
       }
-      if (!queue.isEmpty() && queue.getFirst().isLender) {
+      if (!queue.isEmpty() && queue.getFirst().kind == Kind.LENDER) {
         head.node.sendLent(lock);
       }
     }

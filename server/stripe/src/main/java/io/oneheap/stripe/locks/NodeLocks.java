@@ -68,6 +68,11 @@ public final class NodeLocks {
     stream.submit(() -> stream.outbox.now().recall(lock, keep));
   }
 
+  void sendRecallIfIdle(long lock) {
+    NodeStream stream = stream();
+    stream.submit(() -> stream.outbox.now().recallIfIdle(lock));
+  }
+
   void sendLent(long lock) {
     NodeStream stream = stream();
     stream.submit(() -> stream.outbox.now().lent(lock));

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.session;
 
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
@@ -217,6 +218,16 @@ public final class NodeSession implements ToStripe {
     expect(mode != Mode.NONE, "a request for no mode");
     stream().checkBacklog();
     active().locks.acquire(checkedInNode().locks, lock, mode, wants);
+  }
+
+  @Override
+  public void guess(long bucket) {
+    expect(Ids.isBucket(bucket), "a guess at no bucket");
+    stream().checkBacklog();
+    long value = active().copies.valueIn(bucket);
+    if (value != 0) {
+      active().locks.guess(checkedInNode().locks, value);
+    }
   }
 
   @Override

@@ -100,6 +100,9 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
       publish(data.change(item), head(item));
     } else if (!requested.get(item)) {
       requested.set(item);
+      if (random.nextBoolean()) {
+        stripe().guess(SampleData.bucket(item));
+      }
       stripe().acquire(head(item), Mode.WRITE, wants(item));
     }
   }
@@ -275,6 +278,11 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
       }
       giveBack(lock);
     }
+  }
+
+  @Override
+  public void recallIfIdle(long lock) {
+    recall(lock, Mode.NONE);
   }
 
   @Override

@@ -269,6 +269,11 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
+  public void recallIfIdle(long lock) {
+    heard.add("recall if idle " + name(lock));
+  }
+
+  @Override
   public void lent(long lock) {
     heard.add("lent " + name(lock));
   }

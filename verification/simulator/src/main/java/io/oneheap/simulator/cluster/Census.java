@@ -30,6 +30,7 @@ public final class Census {
           "Handles.places",
           "HandleGroups.groups",
           "Slots.references",
+          "Guesses.scores",
           "Locks.all",
           "StripeLink.servers",
           "Batches.recalledRefusals",

@@ -46,6 +46,10 @@ public record Setup(
     return new Setup(count, buckets, drift, timeLimitNanos, spareBytes, replica, garbage);
   }
 
+  public Setup withBuckets(int count) {
+    return new Setup(groups, count, drift, timeLimitNanos, spareBytes, replica, garbage);
+  }
+
   public Setup withTimeLimit(long nanos) {
     return new Setup(groups, buckets, drift, nanos, spareBytes, replica, garbage);
   }

@@ -213,6 +213,13 @@ public final class SimulatedThread {
     return lock(cell.lock, Mode.READ).read(cell).unlock(cell.lock);
   }
 
+  /** Gets a bucket's read grant, and so its copy, as a concurrent map's {@code get} does. */
+  public SimulatedThread lookUp(LockedCell bucket) {
+    return then(() -> node.core.bucketToRead(node.handle(HeapLayout.ROOT), bucket.object))
+        .lock(bucket.lock, Mode.READ)
+        .unlock(bucket.lock);
+  }
+
   public SimulatedThread sleep(long nanos) {
     return within(nanos, timeIsUp -> timeIsUp);
   }
@@ -271,8 +278,8 @@ public final class SimulatedThread {
 
   private void put(Draft bucket) {
     bucket.set(0, node.handle(HeapLayout.ROOT));
-    bucket.set(1, "key");
-    bucket.set(2, marker());
+    bucket.set(1, marker());
+    bucket.set(2, node.handle(cluster.layout.valueIn(bucket.cell).lock()));
   }
 
   private String marker() {

@@ -105,6 +105,11 @@ public final class HeapLayout {
     return Objects.requireNonNull(guarded.get(lock));
   }
 
+  /** Returns the group whose lock object is the value in a bucket, unless that is empty. */
+  public Group valueIn(LockedCell bucket) {
+    return groups.get(buckets.indexOf(bucket) % groups.size());
+  }
+
   public int newObjectCount() {
     return newObjects.size();
   }

@@ -1,5 +1,6 @@
 package io.oneheap.simulator.model;
 
+import io.oneheap.protocol.BucketLayout;
 import io.oneheap.simulator.trace.Promise;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -66,7 +67,7 @@ public final class ThreadView {
 
   /** Returns the version that the content is. */
   public LockedCell.Version identify(LockedCell cell, List<@Nullable Object> content) {
-    int markerAt = cell.kind == LockedCell.Kind.BUCKET ? 2 : 0;
+    int markerAt = cell.kind == LockedCell.Kind.BUCKET ? BucketLayout.KEY : 0;
     KnownBatch batch = markerAt < content.size() ? history.batchOf(content.get(markerAt)) : null;
     LockedCell.Version version = batch == null ? null : versionBy(batch, cell);
     Promise.APPLIED_ONCE.check(version != null, "%s read %s in %s", thread, content, cell);

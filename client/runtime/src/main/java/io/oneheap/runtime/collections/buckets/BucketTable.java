@@ -157,7 +157,7 @@ public final class BucketTable {
   }
 
   Slots read(Strand strand, long keyHash) {
-    Slots version = node.readLocked(strand, bucketId(keyHash));
+    Slots version = node.lookUp(strand, map, bucketId(keyHash));
     node.requireUncollected(strand, map);
     return version;
   }

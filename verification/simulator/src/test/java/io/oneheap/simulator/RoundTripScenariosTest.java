@@ -1,0 +1,176 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.world.World.MICROSECOND;
+import static io.oneheap.simulator.world.World.MILLISECOND;
+import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedThread;
+import io.oneheap.simulator.model.LockedCell;
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * Counts the round trips that a request waits for, one after another, with a save as one. Every
+ * message takes the same time and nothing else takes any. Sessions are the values of one map. Node
+ * {@code a} is their home, and {@code b} visits them.
+ */
+class RoundTripScenariosTest extends Story {
+  private static final long ONE_WAY_NANOS = 2 * MILLISECOND;
+  private static final int SESSIONS = 16;
+  private static final int VISITS_TO_LEARN = 4;
+
+  private record Session(LockedCell entry, LockedCell field) {}
+
+  private final Queue<LockedCell> unusedEntries = new ArrayDeque<>();
+
+  @BeforeEach
+  void beginWithEvenDelays() {
+    begin(Setup.PLAIN.withGroups(SESSIONS).withBuckets(SESSIONS));
+    sim.network.setDelay(ONE_WAY_NANOS, ONE_WAY_NANOS);
+    sim.servers.forEach(server -> server.disk.setLatency(MICROSECOND, MICROSECOND));
+    unusedEntries.addAll(sim.layout.buckets);
+  }
+
+  @Test
+  void atHomeAReadTakesNoneAndAChangeTwo() {
+    Session session = newSession();
+
+    assertThat(roundTrips(a, thread -> read(thread, session))).isZero();
+    assertThat(roundTrips(a, thread -> change(thread, session))).isEqualTo(2);
+  }
+
+  @Test
+  void aNewEntryIsReadElsewhereWithNoRecall() {
+    Session session = newSession();
+
+    assertThat(roundTrips(b, thread -> thread.lookUp(session.entry))).isEqualTo(1);
+  }
+
+  @Test
+  void anEntryThatItsNodeKeepsPuttingAndRemovingStaysThere() {
+    LockedCell entry = unusedEntries.remove();
+    Consumer<SimulatedThread> cycle =
+        thread -> thread.increment(entry).lock(entry.lock).empty(entry).unlock(entry.lock);
+    roundTrips(a, cycle);
+
+    assertThat(roundTrips(a, cycle)).isEqualTo(4);
+  }
+
+  @Test
+  void anAwayReadTakesTwoAndAnAwayChangeFourOnceTheNodeKnowsTheMap() {
+    Session first = newSession();
+    assertThat(roundTrips(b, thread -> read(thread, first))).isEqualTo(3);
+    learn();
+
+    Session second = newSession();
+    assertThat(roundTrips(b, thread -> read(thread, second))).isEqualTo(2);
+    Session third = newSession();
+    assertThat(roundTrips(b, thread -> change(thread, third))).isEqualTo(4);
+    assertThat(sim.trace.count("lent")).isPositive();
+    assertThat(roundTrips(a, thread -> read(thread, third))).isZero();
+    heapHas(third.field, 4);
+  }
+
+  @Test
+  void aNodeStopsGuessingWhenTheGrantsGoUnused() {
+    learn();
+    for (int i = 0; i < 3; i++) {
+      succeeds(b.thread().lookUp(newSession().entry));
+    }
+    sim.world.runFor(SECOND);
+    long guesses = sim.trace.count("guess");
+    assertThat(guesses).isPositive();
+
+    Session session = newSession();
+    succeeds(b.thread().lookUp(session.entry));
+    aWhile();
+    assertThat(sim.trace.count("guess")).isEqualTo(guesses);
+    assertThat(roundTrips(a, thread -> read(thread, session))).isZero();
+  }
+
+  @Test
+  void aGuessDoesNotStopTheHoldersThreads() {
+    learn();
+    Session session = newSession();
+    long lock = session.field.lock;
+    var holder = ran(a.thread().lock(lock));
+    succeeds(b.thread().lookUp(session.entry));
+    aWhile();
+    assertThat(sim.trace.count("recallIfIdle")).isEqualTo(1);
+
+    // After a real recall, this thread would come too late for the turn.
+    var next = waits(a.thread().lock(lock));
+    long requests = sim.trace.count("acquire");
+    succeeds(holder.unlock(lock), next);
+    assertThat(sim.trace.count("acquire")).isEqualTo(requests);
+    succeeds(next.unlock(lock));
+  }
+
+  @Test
+  void aRealRequestGoesAheadOfAGuess() {
+    learn();
+    Session session = newSession();
+    long lock = session.field.lock;
+    var holder = ran(a.thread().lock(lock));
+    succeeds(b.thread().lookUp(session.entry));
+    var rival = waits(join("c").thread().lock(lock));
+    long grants = sim.trace.count("grant");
+
+    succeeds(holder.unlock(lock), rival);
+    assertThat(sim.trace.count("grant")).isEqualTo(grants + 1);
+    succeeds(rival.unlock(lock));
+  }
+
+  @Test
+  void aGuessThatAFailoverForgetsCostsOnlyARequest() {
+    learn();
+    Session session = newSession();
+    var holder = ran(a.thread().lock(session.field.lock).write(session.field));
+    var visitor = waits(change(b.thread(), session));
+    failOver();
+    succeeds(holder.unlock(session.field.lock), visitor);
+
+    heapHas(session.field, 5);
+  }
+
+  /** Puts a session in the map, and makes {@code a} its home with three changes. */
+  private Session newSession() {
+    LockedCell entry = unusedEntries.remove();
+    Session session = new Session(entry, sim.layout.valueIn(entry).field());
+    var thread = a.thread().increment(entry);
+    succeeds(change(change(change(thread, session), session), session));
+    aWhile();
+    return session;
+  }
+
+  private void learn() {
+    for (int i = 0; i < VISITS_TO_LEARN; i++) {
+      succeeds(read(b.thread(), newSession()));
+    }
+  }
+
+  private static SimulatedThread read(SimulatedThread thread, Session session) {
+    long lock = session.field.lock;
+    return thread.lookUp(session.entry).lock(lock).read(session.field).unlock(lock);
+  }
+
+  private static SimulatedThread change(SimulatedThread thread, Session session) {
+    return thread.lookUp(session.entry).increment(session.field);
+  }
+
+  private long roundTrips(SimulatedNode node, Consumer<SimulatedThread> request) {
+    SimulatedThread thread = node.thread();
+    long startNanos = sim.world.nowNanos();
+    request.accept(thread);
+    succeeds(thread);
+    long nanos = sim.world.nowNanos() - startNanos;
+    aWhile();
+    return Math.round(nanos / (2.0 * ONE_WAY_NANOS));
+  }
+}
