@@ -91,10 +91,10 @@ public final class CopyTracker {
     for (int from = 0; from < wants.size(); from += WARMED_WANTS) {
       List<Want> group = wants.subList(from, Math.min(wants.size(), from + WARMED_WANTS));
       if (group.size() > 1) {
-        warming.clear();
         group.forEach(want -> warming.add(want.id()));
         store.warmStamps(warming);
         followers.warm(warming);
+        warming.clear();
       }
       for (Want want : group) {
         stream.submit(() -> answer.accept(want));
