@@ -27,6 +27,8 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
@@ -202,8 +204,9 @@ final class ArrayWeaver {
     InsnList before = new InsnList();
     InsnList after = new InsnList();
     String callee = declarer.replace('/', '.') + "." + call.name;
+    List<Temporary> arguments = Stream.of(parameters).map(p -> Temporary.in(method, p)).toList();
     for (int i = 0; i < parameters.length; i++) {
-      Temporary argument = Temporary.in(method, parameters[i]);
+      Temporary argument = arguments.get(i);
       before.insert(argument.store());
       before.add(argument.load());
       if (!mayBeArray[i]) {
@@ -220,7 +223,7 @@ final class ArrayWeaver {
         before.add(Code.hook(ArrayMirror.class, "show", VOID_TYPE, OBJECT));
       } else if (parameters[i].getSort() == Type.ARRAY
           && ArrayCallees.letsGo(declarer, call.name)) {
-        lend(call, argument, before, after);
+        lend(call, argument, FilledRange.push(declarer, call.name, arguments, i), before, after);
       } else {
         before.add(new LdcInsnNode(callee));
         String hook = ArrayCallees.mayKeepUnguarded(call, declarer) ? "giveAway" : "refuseIfShared";
@@ -234,7 +237,12 @@ final class ArrayWeaver {
   }
 
   /** Turns the two copies of an argument on the stack into the array that the callee gets. */
-  private void lend(MethodInsnNode call, Temporary argument, InsnList before, InsnList after) {
+  private void lend(
+      MethodInsnNode call,
+      Temporary argument,
+      @Nullable InsnList filled,
+      InsnList before,
+      InsnList after) {
     Temporary loan = Temporary.in(method, OBJECT);
     before.add(Code.hook(ArrayCalls.class, "lend", OBJECT, OBJECT));
     before.add(new InsnNode(DUP));
@@ -243,6 +251,11 @@ final class ArrayWeaver {
     before.add(new TypeInsnNode(CHECKCAST, argument.type().getInternalName()));
     after.add(loan.load());
     after.add(Code.hook(ArrayCalls.class, "settle", VOID_TYPE, OBJECT));
+    if (filled != null) {
+      after.add(loan.load());
+      after.add(filled);
+      after.add(Code.hook(ArrayCalls.class, "filled", VOID_TYPE, OBJECT, INT_TYPE, INT_TYPE));
+    }
     Type result = Type.getReturnType(call.desc);
     if (result.equals(argument.type())) {
       after.add(loan.load());

@@ -2,6 +2,7 @@ package io.oneheap.protocol;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.zip.CRC32C;
 
@@ -11,12 +12,26 @@ import java.util.zip.CRC32C;
  * @param dependencies the numbers of earlier batches of its node, none of which may be refused
  * @param bases what the writes to each object were based on. A bucket needs none, because it is
  *     only ever written under its own lock.
+ * @param locks the write locks that the batch was published under
+ * @param unseen changes that the batch overwrites though its writer never saw them. The active logs
+ *     only those that no lock excuses, and any of those refuses the batch.
  */
-public record Premises(List<Long> dependencies, List<Base> bases) {
+public record Premises(
+    List<Long> dependencies, List<Base> bases, List<Long> locks, List<Unseen> unseen) {
   public static final Premises NONE = new Premises(List.of(), List.of());
 
   /** Stands for the stamp of a copy that the node knows to be out of date. */
   public static final long OUTDATED = -1;
+
+  /** Among a batch's locks, stands for those of other nodes' threads that it was made for. */
+  public static final long ANY_LOCK = 0;
+
+  /** The {@link #bitOf bits} of every slot. */
+  public static final int ALL_SLOTS = (1 << 28) - 1;
+
+  public Premises(List<Long> dependencies, List<Base> bases) {
+    this(dependencies, bases, List.of(), List.of());
+  }
 
   /** How much of an object a write relies on. The order is part of the wire and disk formats. */
   public enum Scope {
@@ -54,8 +69,30 @@ public record Premises(List<Long> dependencies, List<Base> bases) {
    * @param stamp the node has checked the writes against every change up to this stamp, and against
    *     all of its own batches; or {@link #OUTDATED}
    * @param digest of what the writer saw in the scope; 0 for {@link Scope#WHOLE}
+   * @param slots the {@link #bitOf bits} of the slots that the batch changes
    */
-  public record Base(long id, long stamp, Scope scope, int digest) {}
+  public record Base(long id, long stamp, Scope scope, int digest, int slots) {
+    public Base(long id, long stamp, Scope scope, int digest) {
+      this(id, stamp, scope, digest, ALL_SLOTS);
+    }
+  }
+
+  /** A change to one of these slots, after a stamp. It must have been made under such a lock. */
+  public record Unseen(long id, int slots, long afterStamp, List<Long> locks) {}
+
+  /** Returns a slot's bit, so that a set of slots fits in a number, though roughly. */
+  public static int bitOf(int slot) {
+    return 1 << (slot % Integer.bitCount(ALL_SLOTS));
+  }
+
+  /** Returns whether a batch with the first locks was made under one of the second. */
+  public static boolean shareALock(List<Long> ofBatch, List<Long> held) {
+    return ofBatch.contains(ANY_LOCK) || !Collections.disjoint(ofBatch, held);
+  }
+
+  public Premises withUnseen(List<Unseen> changes) {
+    return new Premises(dependencies, bases, locks, changes);
+  }
 
   /**
    * Returns the digest of a scope: the length, unless the scope is {@link Scope#FIELDS}, and then
@@ -68,36 +105,60 @@ public record Premises(List<Long> dependencies, List<Base> bases) {
   }
 
   public Output write(Output out) {
-    out.writeVar(dependencies.size());
-    for (long number : dependencies) {
-      out.writeVar(number);
-    }
+    writeAll(out, dependencies);
     out.writeVar(bases.size());
     for (Base base : bases) {
       out.writeVar(base.id).writeVar(base.stamp - OUTDATED).writeChoice(base.scope);
-      for (int i = 0; base.scope != Scope.WHOLE && i < Integer.BYTES; i++) {
-        out.writeByte(base.digest >> (i * Byte.SIZE));
+      if (base.scope != Scope.WHOLE) {
+        out.writeVar(base.slots);
+        for (int i = 0; i < Integer.BYTES; i++) {
+          out.writeByte(base.digest >> (i * Byte.SIZE));
+        }
       }
+    }
+    writeAll(out, locks);
+    out.writeVar(unseen.size());
+    for (Unseen change : unseen) {
+      out.writeVar(change.id).writeVar(change.slots).writeVar(change.afterStamp);
+      writeAll(out, change.locks);
     }
     return out;
   }
 
-  public static Premises read(Input in) {
-    List<Long> dependencies = new ArrayList<>(0);
-    for (int left = in.readCount(Limits.WINDOW_BYTES); left > 0; left--) {
-      dependencies.add(in.readVar());
+  private static void writeAll(Output out, List<Long> numbers) {
+    out.writeVar(numbers.size());
+    for (long number : numbers) {
+      out.writeVar(number);
     }
+  }
+
+  private static List<Long> readAll(Input in) {
+    List<Long> numbers = new ArrayList<>(0);
+    for (int left = in.readCount(Limits.WINDOW_BYTES); left > 0; left--) {
+      numbers.add(in.readVar());
+    }
+    return numbers;
+  }
+
+  public static Premises read(Input in) {
+    List<Long> dependencies = readAll(in);
     List<Base> bases = new ArrayList<>(4);
     for (int left = in.readCount(Integer.MAX_VALUE); left > 0; left--) {
       long id = Ids.read(in);
       long stamp = in.readVar() + OUTDATED;
       Scope scope = in.readChoice(Scope.ALL);
+      int slots = scope == Scope.WHOLE ? ALL_SLOTS : in.readInt(ALL_SLOTS);
       int digest = 0;
       for (int i = 0; scope != Scope.WHOLE && i < Integer.BYTES; i++) {
         digest |= in.readByte() << (i * Byte.SIZE);
       }
-      bases.add(new Base(id, stamp, scope, digest));
+      bases.add(new Base(id, stamp, scope, digest, slots));
     }
-    return new Premises(dependencies, bases);
+    List<Long> locks = readAll(in);
+    List<Unseen> unseen = new ArrayList<>(0);
+    for (int left = in.readCount(Integer.MAX_VALUE); left > 0; left--) {
+      unseen.add(new Unseen(Ids.read(in), in.readInt(ALL_SLOTS), in.readVar(), readAll(in)));
+    }
+    return new Premises(dependencies, bases, locks, unseen);
   }
 }

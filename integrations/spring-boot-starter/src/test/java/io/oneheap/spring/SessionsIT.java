@@ -405,7 +405,7 @@ class SessionsIT {
 
   @Test
   void aSessionLivesWhileAnyNodeUsesIt_andThenExpiresOnce() {
-    String id = keepASessionInUse();
+    String id = keepASessionInUse(2);
     await(() -> onBoth("destroyed " + id) > 0);
     assertThat(user.get(a, "/id")).isEqualTo("none");
     assertThat(onBoth(EXPIRED + " " + id + " with 0")).isOne();
@@ -415,7 +415,7 @@ class SessionsIT {
    * Returns a session of 3 s that has lasted through 5 s of use. One may be lost only if this
    * machine really left it alone for its whole timeout, and then another is tried.
    */
-  private String keepASessionInUse() {
+  private String keepASessionInUse(int attemptsLeft) {
     long lastUse = System.nanoTime();
     String id = user.get(a, "/open?lines=0");
     user.get(a, "/timeout?seconds=3");
@@ -426,7 +426,8 @@ class SessionsIT {
         assertThat(Duration.ofNanos(System.nanoTime() - lastUse))
             .as("the longest that the lost session can have been idle")
             .isGreaterThanOrEqualTo(Duration.ofSeconds(3));
-        return keepASessionInUse();
+        assertThat(attemptsLeft).as("attempts left after a stall of the machine").isPositive();
+        return keepASessionInUse(attemptsLeft - 1);
       }
       lastUse = sent;
     }

@@ -14,6 +14,7 @@ import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.HeldLock;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Dependents;
 import io.oneheap.node.strand.Failures;
@@ -90,7 +91,7 @@ public final class Batches {
   /** Returns the strand's draft of an object, laid over {@code base}. */
   public Edit draft(Strand strand, Handle handle, Slots base) {
     Edit draft = open(strand, handle, base);
-    draft.basedOn(base, strand.holds.horizon());
+    draft.basedOn(base, Conflicts.writeLocksOf(strand));
     strand.drafts.noteLast(handle, draft);
     return draft;
   }
@@ -128,7 +129,7 @@ public final class Batches {
   /** Returns whether it is time to {@link #publish}; if not, the strand is woken when it may be. */
   public boolean isReady(Strand strand) {
     List<Handle> lacking = Conflicts.lackingStamps(strand);
-    if (!lacking.isEmpty() && conflicts.check(strand) == null) {
+    if (!lacking.isEmpty() && conflicts.check(strand, new ArrayList<>()) == null) {
       copies.fetch(lacking);
       waitingForCopies.add(strand);
       return false;
@@ -156,7 +157,8 @@ public final class Batches {
 
   /** With a list of {@link Answers}, the batch is a run. */
   public @Nullable Supplier<HeapException> publish(Strand strand, @Nullable Output answers) {
-    Supplier<HeapException> conflict = conflicts.check(strand);
+    Set<Premises.Unseen> unseen = new LinkedHashSet<>();
+    Supplier<HeapException> conflict = conflicts.check(strand, unseen);
     if (conflict != null) {
       return conflict;
     }
@@ -165,7 +167,18 @@ public final class Batches {
     if (changes != null && answers != null) {
       changes = Answers.before(answers.toInput(), changes.toInput());
     }
-    Premises premises = new Premises(strand.dependencies.frontier(), Conflicts.basesOf(strand));
+    List<Premises.Base> bases = Conflicts.basesOf(strand);
+    // A run does not know which locks its callers hold.
+    List<Long> locks =
+        answers != null
+            ? List.of(Premises.ANY_LOCK)
+            : HeldLock.ids(Conflicts.writeLocksOf(strand), lock -> true);
+    Premises premises =
+        new Premises(
+            strand.dependencies.frontier(),
+            bases,
+            bases.isEmpty() ? List.of() : locks,
+            List.copyOf(unseen));
     scratch.clear();
     if (changes == null || changes.size() + premises.write(scratch).size() > Limits.BATCH_BYTES) {
       return Failures.TOO_LARGE;
@@ -173,6 +186,10 @@ public final class Batches {
     long confirmed = lastNumber - unacknowledged.size();
     Batch batch = new Batch(++published, ++lastNumber);
     batch.author = strand.reads;
+    if (strand.isTask()) {
+      batch.parents = strand.parents.strands().stream().map(parent -> parent.reads).toList();
+    }
+    batch.writeLocks = locks;
     batch.locks = Conflicts.locksOf(strand);
     batch.dependencies = strand.dependencies;
     for (Handle handle : encoder.creations()) {
@@ -184,6 +201,7 @@ public final class Batches {
     strand.drafts.forEach(
         (handle, edit) -> {
           copies.addOverlay(handle, batch, edit);
+          strand.reads.wrote(handle);
           handle.pins++;
         });
     Pending pending =

@@ -4,37 +4,35 @@ import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Copies;
 import io.oneheap.node.state.Batch;
-import io.oneheap.node.state.Change;
 import io.oneheap.node.state.Conflict;
 import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Horizon;
+import io.oneheap.node.state.HeldLock;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Base;
-import io.oneheap.protocol.Premises.Scope;
+import io.oneheap.protocol.Premises.Unseen;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Stops a batch that would overwrite a change which its thread never saw. The node checks it
  * against every change that it knows of, and gives the stripe a {@link Base} to check the rest.
- *
- * <p>A thread has seen a change if its section's first read of that object showed it, or if the
- * change came before a write lock that it holds for its own write was last handed on.
  */
 public final class Conflicts {
   private static final int MAX_NAMED = 4;
+  private static final int[] NO_SLOTS = {};
 
   private final Cache cache;
   private final Copies copies;
@@ -47,12 +45,17 @@ public final class Conflicts {
     this.recent = recent;
   }
 
-  /** Returns why the strand's drafts must not be published, or null. */
-  public @Nullable Supplier<HeapException> check(Strand strand) {
+  /**
+   * Returns why the strand's drafts must not be published, or null. It adds to {@code unseen} what
+   * the stripe must check.
+   */
+  public @Nullable Supplier<HeapException> check(Strand strand, Collection<Unseen> unseen) {
     for (Map.Entry<Handle, Edit> draft : strand.drafts.entries()) {
       Handle handle = draft.getKey();
-      Conflict conflict = find(strand, handle, draft.getValue());
-      if (conflict != null) {
+      Conflict conflict = find(strand, handle, draft.getValue(), unseen);
+      if (conflict != null && conflict.isPresumed()) {
+        return Failures.readTooMany(names.ofSlot(handle, conflict.slot()));
+      } else if (conflict != null) {
         return Failures.conflict(
             names.ofSlot(handle, conflict.slot()),
             nameLocks(locksOf(strand)),
@@ -62,50 +65,54 @@ public final class Conflicts {
     return null;
   }
 
-  private @Nullable Conflict find(Strand strand, Handle handle, Edit draft) {
+  private @Nullable Conflict find(
+      Strand strand, Handle handle, Edit draft, Collection<Unseen> unseen) {
     if (Ids.isBucket(handle.id())) {
       return null;
     }
     Slots copy = handle.goodCopy();
     Slots present =
         copy == null || copy == Slots.COLLECTED ? null : copies.withOverlays(strand, handle, copy);
+    ObjectCheck check = new ObjectCheck(cache, copies, recent, strand, handle, unseen);
     return draft.findConflict(
         (slot, basis) -> {
-          Change missed = missedChange(strand, handle, slot, basis.locks());
-          if (missed != null) {
-            return new Conflict(slot, missed.batch());
-          }
-          // A moment may have shown a version from before anything that the node remembers.
-          boolean same = present == null || isSame(basis.version(), present, slot, handle.scope);
-          return same ? null : new Conflict(slot, null);
+          Conflict found = check.find(slot, basis);
+          // The stripe checks only what came after the present copy.
+          boolean same =
+              present == null || ObjectCheck.isSame(basis.version(), present, slot, handle.scope);
+          return found != null || same ? found : new Conflict(slot, null, false);
         });
   }
 
-  private @Nullable Change missedChange(Strand strand, Handle handle, int slot, Horizon locks) {
-    if (!handle.hasOverlays && !recent.hasAny(handle)) {
-      return null;
+  /**
+   * Returns those slots of a version, from {@code from} up to {@code to}, where a write might be
+   * refused. A range that begins at {@link Edit#ANY_SLOT} stands for a resize.
+   */
+  public int[] contested(Strand strand, Handle handle, Slots version, int from, int to) {
+    List<Unseen> unseen = new ArrayList<>(0);
+    ObjectCheck check = new ObjectCheck(cache, copies, recent, strand, handle, unseen);
+    if (!check.hasWork()) {
+      return NO_SLOTS;
     }
-    Predicate<Change> seen =
-        change ->
-            locks.covers(change)
-                || strand.reads.knows(change.batch())
-                || strand.reads.first(handle.id()).covers(change);
-    Change saved = recent.unseen(handle, slot, seen);
-    return saved != null || !handle.hasOverlays
-        ? saved
-        : copies.overlays(handle).unseen(slot, seen);
+    Edit.Basis basis = new Edit.Basis(version, writeLocksOf(strand));
+    return IntStream.range(from, to)
+        .filter(
+            slot -> {
+              unseen.clear();
+              return check.find(slot, basis) != null || !unseen.isEmpty();
+            })
+        .toArray();
   }
 
-  private static boolean isSame(Slots seen, Slots present, int slot, Scope scope) {
-    if (seen == present) {
-      return true;
-    } else if (slot != Edit.ANY_SLOT) {
-      return (scope == Scope.FIELDS || seen.length() == present.length())
-          && seen.isSameAt(slot, present);
+  /** Returns the write locks of a strand, and of those whose task it runs. */
+  public static @Nullable HeldLock writeLocksOf(Strand strand) {
+    HeldLock all = strand.holds.writeLocks();
+    for (Strand parent : strand.parents.strands()) {
+      for (HeldLock lock = parent.holds.writeLocks(); lock != null; lock = lock.outer()) {
+        all = new HeldLock(lock.id(), lock.before(), all);
+      }
     }
-    boolean[] same = {true};
-    seen.diff(present, changed -> same[0] = false);
-    return same[0];
+    return all;
   }
 
   /**

@@ -1,17 +1,17 @@
 package io.oneheap.node.conflicts;
 
 import io.oneheap.node.cache.Cache;
-import io.oneheap.node.cache.Handles;
+import io.oneheap.node.link.Timeline;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Change;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.KeptVersion;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.ChangeClock;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Ids;
-import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises.Scope;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -46,27 +46,7 @@ public final class RecentChanges {
     /** While the copy is out of date: since when, and what it would be if only by this node. */
     @Nullable Change outdating;
 
-    @Nullable Slots expected;
-
-    /**
-     * Replaces an old {@link #expected}, which would keep what it refers to from being collected.
-     */
-    @Nullable Output encoded;
-
-    void encode() {
-      if (expected != null) {
-        encoded = new Output();
-        expected.write(encoded);
-        expected = null;
-      }
-    }
-
-    void decode(Handles handles) {
-      if (encoded != null) {
-        expected = Slots.read(encoded.toInput(), handles::find);
-        encoded = null;
-      }
-    }
+    @Nullable KeptVersion expected;
   }
 
   /** By object, in the order of their last changes. */
@@ -75,10 +55,16 @@ public final class RecentChanges {
   private final Cache cache;
   private final List<Strand> strands;
   private final ChangeClock time;
+  private final Timeline timeline;
   private long ticks;
+  private long forgottenThrough;
+
+  /** Finding the unread objects takes a while, so it waits until there may be many. */
+  private int pruneAt = MAX_UNREAD;
 
   /** {@code strands} is a view that includes every strand with an open section. */
-  public RecentChanges(Cache cache, ChangeClock time, List<Strand> strands) {
+  public RecentChanges(Cache cache, ChangeClock time, Timeline timeline, List<Strand> strands) {
+    this.timeline = timeline;
     this.time = time;
     this.cache = cache;
     this.strands = strands;
@@ -103,9 +89,8 @@ public final class RecentChanges {
         entry.bySlot.put(slot, change);
       }
     }
-    entry.decode(cache.handles);
     if (entry.expected != null) {
-      entry.expected = edit.over(entry.expected);
+      entry.expected = new KeptVersion(edit.over(entry.expected.get(cache.handles::find)));
     }
   }
 
@@ -115,11 +100,10 @@ public final class RecentChanges {
         && handle != null
         && handle.hasGoodCopy()
         && !Ids.isBucket(handle.id())) {
-      Change change = new Change(time.now() + 1, null);
+      Change change = new Change(time.now() + 1, null, timeline.through());
       Entry entry = touch(handle, change);
       entry.outdating = change;
-      entry.expected = handle.copy();
-      entry.encoded = null;
+      entry.expected = new KeptVersion(Objects.requireNonNull(handle.copy()));
     }
   }
 
@@ -140,14 +124,10 @@ public final class RecentChanges {
     Entry entry = entries.get(id);
     Handle handle = entry == null ? null : cache.peek(id);
     Slots after = handle == null ? null : handle.goodCopy();
-    if (entry == null || handle == null || after == null) {
+    if (entry == null || handle == null || after == null || entry.expected == null) {
       return;
     }
-    entry.decode(cache.handles);
-    if (entry.expected == null) {
-      return;
-    }
-    Slots before = entry.expected;
+    Slots before = entry.expected.get(cache.handles::find);
     Change change = Objects.requireNonNull(entry.outdating);
     entry.expected = null;
     if (handle.scope != Scope.FIELDS && before.length() != after.length()) {
@@ -168,6 +148,16 @@ public final class RecentChanges {
 
   boolean hasAny(Handle handle) {
     return entries.containsKey(handle.id());
+  }
+
+  boolean isResize(Handle handle, Change change) {
+    Entry entry = entries.get(handle.id());
+    return entry != null && change.equals(entry.resize);
+  }
+
+  /** Returns the time of the last change that was forgotten though a section may have missed it. */
+  long forgottenThrough() {
+    return forgottenThrough;
   }
 
   /** Returns the last change to a slot, to its place or to any slot, if it is not {@code seen}. */
@@ -193,17 +183,31 @@ public final class RecentChanges {
     while (!entries.isEmpty() && entries.get(entries.firstLongKey()).newest <= oldestStart) {
       entries.removeFirst();
     }
-    if (entries.size() > MAX_UNREAD) {
-      LongSet read = new LongOpenHashSet();
-      int excess = entries.size() - (addReadsTo(read) ? MAX_UNREAD : MAX_UNLISTED);
-      for (LongIterator oldest = entries.keySet().iterator(); excess > 0; excess--) {
-        if (!read.contains(oldest.nextLong())) {
-          oldest.remove();
+    pruneAt = Math.min(pruneAt, MAX_UNREAD + 2 * entries.size());
+    if (entries.size() > pruneAt) {
+      forgetUnread();
+      pruneAt = MAX_UNREAD + entries.size() + entries.size() / 4;
+    }
+    time.stamp(timeline.through());
+    if (++ticks % TICKS_BETWEEN_ENCODINGS == 0) {
+      strands.forEach(strand -> strand.reads.encodeOlder());
+      for (Entry entry : entries.values()) {
+        if (entry.expected != null) {
+          entry.expected.encode();
         }
       }
     }
-    if (++ticks % TICKS_BETWEEN_ENCODINGS == 0) {
-      entries.values().forEach(Entry::encode);
+  }
+
+  private void forgetUnread() {
+    LongSet read = new LongOpenHashSet();
+    int excess = entries.size() - (addReadsTo(read) ? MAX_UNREAD : MAX_UNLISTED);
+    for (LongIterator oldest = entries.keySet().iterator(); excess > 0; excess--) {
+      long id = oldest.nextLong();
+      if (!read.contains(id)) {
+        forgottenThrough = Math.max(forgottenThrough, entries.get(id).newest);
+        oldest.remove();
+      }
     }
   }
 

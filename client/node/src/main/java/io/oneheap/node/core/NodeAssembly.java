@@ -74,7 +74,7 @@ final class NodeAssembly {
     Subscriptions subscriptions = new Subscriptions(link, clock);
     copies = new Copies(link, cache, subscriptions, timeline, lease, this::versionFor);
     occupants = new Occupants(clock);
-    recent = new RecentChanges(cache, changes, occupants.strands());
+    recent = new RecentChanges(cache, changes, timeline, occupants.strands());
     conflicts = new Conflicts(cache, copies, recent);
     batches = new Batches(link, cache, copies, dependents, recent, conflicts);
     locks = new Locks(link, cache, occupants, dependents, changes, clock, this::servesCalls);

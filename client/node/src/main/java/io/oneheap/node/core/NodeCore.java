@@ -3,6 +3,7 @@ package io.oneheap.node.core;
 import io.oneheap.HeapException;
 import io.oneheap.NodeStatistics;
 import io.oneheap.UnshareableException;
+import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.conflicts.Names;
 import io.oneheap.node.delegation.Run;
 import io.oneheap.node.link.Membership;
@@ -98,6 +99,11 @@ public final class NodeCore {
 
   public boolean splice(Strand strand, Handle handle, int index, int removed, int inserted) {
     return node.objects.splice(strand, handle, index, removed, inserted);
+  }
+
+  /** See {@link Conflicts#contested}. */
+  public int[] contested(Strand strand, Handle handle, Slots version, int from, int to) {
+    return node.conflicts.contested(strand, handle, version, from, to);
   }
 
   public boolean acquire(Strand strand, Handle handle, Mode mode) {

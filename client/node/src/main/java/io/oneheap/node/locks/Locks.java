@@ -118,7 +118,7 @@ public final class Locks {
     hold.writesBefore = strand.writes().count();
     if (mode == Mode.WRITE) {
       long handedOnAt = Math.max(lock.handedOnAt, lock.dependencies().settledAt());
-      hold.horizon = new Horizon(handedOnAt, lock.dependencies(), null);
+      hold.horizon = new Horizon(handedOnAt, lock.dependencies());
     }
     return hold;
   }
@@ -215,6 +215,7 @@ public final class Locks {
   public void onGrant(long id, Mode mode, long token) {
     Lock lock = lockOf(cache.handle(id));
     lock.grant(mode, token, clock.getAsLong());
+    changes.advance(); // A grant may stand for changes to objects that this node does not follow.
     lock.handedOnAt = changes.now();
     if (Ids.isBucket(id)) {
       lock.cameEmpty = isEmpty(lock.handle);

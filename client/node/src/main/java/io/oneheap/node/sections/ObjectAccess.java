@@ -17,6 +17,7 @@ import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Refusal;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** A strand's reads and writes of objects, when the lock-free path cannot serve them. */
@@ -90,6 +91,7 @@ public final class ObjectAccess {
         strand.fetched = null; // After a lapse it could be any age.
       } else {
         strand.reads.add(handle, strand.shownBatches());
+        strand.reads.noteIfOlder(strand.viewpoint(), handle, Objects.requireNonNull(version));
       }
       return version == null ? null : strand.parents.over(handle, version, slot);
     } catch (HeapException | MomentLostException e) {

@@ -19,6 +19,12 @@ public final class Batch {
   /** The ids of the locks that its thread held, for errors. */
   public long[] locks = {};
 
+  /** Stands for the strands whose task it was. */
+  public List<?> parents = List.of();
+
+  /** The ids of the write locks that its thread, or those parents, held. */
+  public List<Long> writeLocks = List.of();
+
   /** What it depends on, until it is settled. */
   public Dependencies dependencies = Dependencies.NONE;
 
@@ -33,6 +39,11 @@ public final class Batch {
   public Batch(long order, long number) {
     this.order = order;
     this.number = number;
+  }
+
+  /** Returns whether a strand or one of its tasks published this. */
+  public boolean isFrom(Object strand) {
+    return strand.equals(author) || parents.contains(strand);
   }
 
   public boolean isSettled() {

@@ -2,5 +2,10 @@ package io.oneheap.node.state;
 
 import org.jspecify.annotations.Nullable;
 
-/** A slot that a draft must not write, and the batch in its way if that is this node's. */
-public record Conflict(int slot, @Nullable Batch batch) {}
+/**
+ * A slot whose change a write would overwrite.
+ *
+ * @param batch null unless this node is known to have made the change
+ * @param isPresumed whether the node merely cannot rule out such a change
+ */
+public record Conflict(int slot, @Nullable Batch batch, boolean isPresumed) {}

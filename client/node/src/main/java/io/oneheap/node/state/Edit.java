@@ -25,8 +25,8 @@ public final class Edit {
   /** Stands for all of an object's slots. */
   public static final int ANY_SLOT = -1;
 
-  /** What a step was based on: the version beneath the draft, and what its locks showed. */
-  public record Basis(Slots version, Horizon locks) {}
+  /** What a step was based on: the version beneath the draft, and the locks held. */
+  public record Basis(Slots version, @Nullable HeldLock locks) {}
 
   /** Looks for a change to a slot that a step's thread never saw. */
   public interface Finder {
@@ -43,8 +43,8 @@ public final class Edit {
 
   private final Scope scope;
 
-  /** What the thread's locks show it, for the steps that follow. */
-  private Horizon locks = Horizon.NONE;
+  /** The thread's write locks, for the steps that follow. */
+  private @Nullable HeldLock locks;
 
   /** That of the first step that added, removed or moved a slot. */
   private @Nullable Basis resizeBasis;
@@ -57,7 +57,7 @@ public final class Edit {
   }
 
   /** Says what the steps that follow are based on. */
-  public void basedOn(Slots version, Horizon held) {
+  public void basedOn(Slots version, @Nullable HeldLock held) {
     over(version);
     locks = held;
   }
@@ -103,14 +103,19 @@ public final class Edit {
     if (scope != Scope.FIELDS) {
       seen.writeVar(((Write) steps.get(0)).basis.version.length());
     }
-    for (int slot : scope.slotsBehind(slots())) {
+    int[] written = slots();
+    int bits = 0;
+    for (int slot : written) {
+      bits |= Premises.bitOf(slot);
+    }
+    for (int slot : scope.slotsBehind(written)) {
       Write write = earlierWrite(slot);
       Objects.requireNonNull(write == null ? earlierWrite(slot + 1) : write)
           .basis
           .version
           .write(seen, slot);
     }
-    return new Base(id, stamp, scope, Premises.digest(seen));
+    return new Base(id, stamp, scope, Premises.digest(seen), bits);
   }
 
   /** Returns the length of the last result. */

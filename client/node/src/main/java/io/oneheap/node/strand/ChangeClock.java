@@ -3,6 +3,7 @@ package io.oneheap.node.strand;
 /** Counts the changes that this node has heard of, which dates them for the check on conflicts. */
 public final class ChangeClock {
   private volatile long now;
+  private volatile long stamp;
 
   /** Any thread may call this. Every copy that it loads afterwards has the changes up to then. */
   public long now() {
@@ -10,9 +11,17 @@ public final class ChangeClock {
   }
 
   /** Moves the time past a change, once no copy lacks it. */
-  @SuppressWarnings("NonAtomicVolatileUpdate")
-  public // Only the core writes it.
-  void advance() {
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the core writes it.
+  public void advance() {
     now++;
+  }
+
+  /** Returns a recent stamp up to which no good copy lacks a change. Any thread may call this. */
+  long stamp() {
+    return stamp;
+  }
+
+  public void stamp(long through) {
+    stamp = through;
   }
 }

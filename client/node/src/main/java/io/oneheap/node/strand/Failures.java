@@ -93,6 +93,15 @@ public final class Failures {
                 ONE_LOCK));
   }
 
+  public static Supplier<HeapException> readTooMany(String slot) {
+    return refusal(
+        ("It may overwrite a change to %s that this thread never saw. The thread has read over %d"
+                + " objects without leaving its outermost shared lock, so OneHeap can no longer"
+                + " tell. Leave that lock now and then, or write under an inner lock that guards"
+                + " the data.")
+            .formatted(slot, ReadList.MAX_OBJECTS));
+  }
+
   static Supplier<HeapException> lockInBody(String method) {
     return () ->
         new UnshareableException(

@@ -1,7 +1,7 @@
 package io.oneheap.node.strand;
 
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Horizon;
+import io.oneheap.node.state.HeldLock;
 import io.oneheap.node.state.Lock;
 import io.oneheap.protocol.Mode;
 import java.util.ArrayList;
@@ -22,6 +22,11 @@ public final class Holds {
 
   private final List<Hold> holds = new ArrayList<>(2);
   private int writeHolds;
+
+  /** The write locks among the first {@link #chained} holds. */
+  private @Nullable HeldLock chain;
+
+  private int chained;
 
   public int count() {
     return holds.size();
@@ -64,11 +69,29 @@ public final class Holds {
 
   public void downgrade(Hold hold) {
     hold.mode = Mode.READ;
+    forgetChain();
     writeHolds--;
+  }
+
+  /** Returns the write locks. Call it under the node's mutex. */
+  public @Nullable HeldLock writeLocks() {
+    for (; chained < holds.size(); chained++) {
+      Hold hold = holds.get(chained);
+      if (hold.mode == Mode.WRITE) {
+        chain = new HeldLock(hold.lock.handle.id(), hold.horizon, chain);
+      }
+    }
+    return chain;
+  }
+
+  private void forgetChain() {
+    chain = null;
+    chained = 0;
   }
 
   public void remove(Hold hold) {
     holds.remove(holds.lastIndexOf(hold));
+    forgetChain();
     writeHolds -= hold.mode == Mode.WRITE ? 1 : 0;
   }
 
@@ -77,17 +100,5 @@ public final class Holds {
     for (Hold hold : holds) {
       hold.showedOld = hold.keptMoment;
     }
-  }
-
-  /** Returns what was published under the write locks before the strand took them. */
-  public Horizon horizon() {
-    Horizon all = null;
-    for (int i = 0; i < holds.size(); i++) {
-      Horizon next = holds.get(i).horizon;
-      if (holds.get(i).mode == Mode.WRITE) {
-        all = all == null ? next : new Horizon(next.time(), next.batches(), all);
-      }
-    }
-    return all == null ? Horizon.NONE : all;
   }
 }

@@ -1,6 +1,7 @@
 package io.oneheap.node.strand;
 
 import io.oneheap.node.state.Batch;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -37,6 +38,7 @@ public final class Parent {
   public Parent(Strand strand, Runnable onEnd) {
     this.strand = strand;
     this.onEnd = onEnd;
+    strand.reads.beginTasks();
   }
 
   /** Returns null once the section has ended. Any thread may call this. */
@@ -65,6 +67,7 @@ public final class Parent {
 
   public void end() {
     dropped();
+    Objects.requireNonNull(strand).reads.endTasks();
     strand = null;
     onEnd.run();
   }

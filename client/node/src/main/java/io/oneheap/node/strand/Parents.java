@@ -71,11 +71,14 @@ public final class Parents {
 
   public void links(List<Link> now) {
     links = now;
+    task.reads.workFor(strands());
   }
 
   /** Returns the other strands whose drafts this one reads. */
   public List<Strand> strands() {
-    return links.stream().map(this::strandOf).filter(Objects::nonNull).toList();
+    return links.isEmpty()
+        ? List.of()
+        : links.stream().map(this::strandOf).filter(Objects::nonNull).toList();
   }
 
   public boolean any(Predicate<Strand> test) {

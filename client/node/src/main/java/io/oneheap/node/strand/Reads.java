@@ -3,110 +3,121 @@ package io.oneheap.node.strand;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Horizon;
-import it.unimi.dsi.fastutil.HashCommon;
+import io.oneheap.node.state.KeptVersion;
+import io.oneheap.node.state.Slots;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The objects that a strand's section has read, and how much it saw of each the first time. Only
- * the strand's own thread adds to it, with no lock. Times are those of the {@link ChangeClock}.
+ * Notes a strand's reads, for its own section and for the sections whose task it runs. Only the
+ * strand's own thread adds to it. Times are those of the {@link ChangeClock}.
  */
 public final class Reads {
-  /** Any further object counts as read when the last of these was. */
-  private static final int MAX_READS = 1 << 12;
+  private static final TaskReads.Task[] NO_TASKS = {};
 
-  private static final int FILTER_SIZE = 64;
-  private static final long[] NO_READS = {};
-
-  /** Null between sections. */
-  private @Nullable ChangeClock changes;
-
-  private long start;
-
-  /** A read now shows every change up to this time. */
-  private long time;
-
-  private int count;
-  private long[] ids = NO_READS;
-  private long[] times = NO_READS;
-
-  /**
-   * For each read that showed unsaved batches, the strand's dependencies. Most sections have none.
-   */
-  private @Nullable Dependencies @Nullable [] unsaved;
+  public final ReadList own = new ReadList();
 
   /** The drafts of other threads that a task has read. */
   private final List<Parent.WriteSet> drafts = new ArrayList<>(0);
 
-  /** Where an id may be, by its hash. It keeps most repeated reads out of the list. */
-  private final short[] places = new short[FILTER_SIZE];
+  /** One list for each section whose task the strand runs. */
+  private TaskReads.Task[] asTask = NO_TASKS;
+
+  /** What the section's own tasks have read, once it has handed one over. */
+  private volatile @Nullable TaskReads ofTasks;
+
+  /** Null until the strand first takes a lock or runs a task. */
+  private @Nullable ChangeClock changes;
+
+  private boolean inSection;
+  private long start;
+
+  /** A read of a good copy now shows every change up to this time. */
+  private long time;
 
   public void begin(ChangeClock clock) {
     changes = clock;
+    inSection = true;
     start = clock.now();
     time = start;
-    count = 0;
-    unsaved = null;
+    own.clear();
   }
 
   public void end() {
-    changes = null;
+    inSection = false;
     drafts.clear();
-    unsaved = null;
+    own.clear();
   }
 
   /** Returns when the section began, or the largest time if there is none. */
   public long start() {
-    return changes == null ? Long.MAX_VALUE : start;
+    return inSection ? start : Long.MAX_VALUE;
   }
 
   /** Notes that the reads which follow show the latest copies. Call it before loading one. */
   void catchUp() {
     ChangeClock clock = changes;
-    if (clock != null) {
+    if (clock != null && (inSection || asTask.length > 0)) {
       time = clock.now();
     }
   }
 
-  /** Notes a read. Returns whether it has taken a new place in the list. */
-  boolean add(long id) {
-    if (changes == null) {
-      return false;
+  void add(long id) {
+    add(id, null);
+  }
+
+  private void add(long id, @Nullable Dependencies unsaved) {
+    ChangeClock clock = changes;
+    if (clock == null) {
+      return;
     }
-    int hash = (int) HashCommon.mix(id) & (FILTER_SIZE - 1);
-    int place = places[hash];
-    if ((place < count && ids[place] == id) || count == MAX_READS) {
-      return false;
+    if (inSection && own.add(id, time, clock) && unsaved != null) {
+      own.showed(unsaved);
     }
-    if (count == ids.length) {
-      times = Arrays.copyOf(times, Math.max(16, 2 * count));
-      ids = Arrays.copyOf(ids, times.length);
+    for (TaskReads.Task task : asTask) {
+      if (task.section.isOpen() && task.list.add(id, time, clock) && unsaved != null) {
+        task.list.showed(unsaved);
+      }
     }
-    ids[count] = id;
-    times[count] = time;
-    places[hash] = (short) count++;
-    return true;
   }
 
   /** Notes a read that shows those of the object's unsaved edits that are in {@code visible}. */
   public void add(Handle handle, Dependencies visible) {
-    if (add(handle.id()) && handle.hasOverlays) {
-      if (unsaved == null || unsaved.length < count) {
-        unsaved =
-            unsaved == null ? new Dependencies[ids.length] : Arrays.copyOf(unsaved, ids.length);
-      }
-      unsaved[count - 1] = visible;
+    add(handle.id(), handle.hasOverlays ? visible : null);
+  }
+
+  /** Keeps the version that was just read, if it is a moment's and may not be the latest. */
+  public void noteIfOlder(Viewpoint view, Handle handle, Slots version) {
+    if (!view.isInMoment() || (handle.hasGoodCopy() && handle.since <= view.stamp)) {
+      return;
+    }
+    ReadList.Older older = new ReadList.Older(new KeptVersion(version), view.stamp);
+    if (inSection) {
+      own.showed(handle.id(), older);
+    }
+    for (TaskReads.Task task : asTask) {
+      task.list.showed(handle.id(), older);
     }
   }
 
   /** Notes a read through the drafts of the thread that handed a task over. */
   void add(Parent.WriteSet read) {
-    if (changes != null && !drafts.contains(read)) {
+    if (inSection && !drafts.contains(read)) {
       drafts.add(read);
+    }
+  }
+
+  /** Notes that the strand has published a change to an object. */
+  public void wrote(Handle handle) {
+    if (own.isFull()) {
+      own.wrote(handle.id());
+    }
+    for (TaskReads.Task task : asTask) {
+      task.list.wrote(handle.id());
     }
   }
 
@@ -116,24 +127,80 @@ public final class Reads {
         && (batch.author == this || drafts.stream().anyMatch(read -> read.batch() == batch));
   }
 
-  /** Returns what the section's first read of an object showed. */
-  public Horizon first(long id) {
-    for (int i = 0; i < count; i++) {
-      if (ids[i] == id) {
-        Dependencies seen = unsaved == null || i >= unsaved.length ? null : unsaved[i];
-        return new Horizon(times[i], seen == null ? Dependencies.NONE : seen, null);
-      }
-    }
-    return new Horizon(count == MAX_READS ? times[count - 1] : start, Dependencies.NONE, null);
+  /** Notes that the section has tasks, until {@link #endTasks}. */
+  void beginTasks() {
+    ofTasks = new TaskReads();
   }
 
-  /** Adds the ids to a set, from any thread. Returns false if the section has read others too. */
-  public boolean addTo(LongSet read) {
-    long[] known = ids;
-    int size = changes == null ? 0 : Math.min(count, known.length);
-    for (int i = 0; i < size; i++) {
-      read.add(known[i]);
+  void endTasks() {
+    TaskReads tasks = ofTasks;
+    ofTasks = null;
+    if (tasks != null) {
+      tasks.close();
     }
-    return size < MAX_READS;
+  }
+
+  /** Has the reads that follow count for these strands' sections too, and for no others. */
+  void workFor(List<Strand> parents) {
+    if (parents.isEmpty() && asTask.length == 0) {
+      return;
+    }
+    List<TaskReads.Task> ended = new ArrayList<>(Arrays.asList(asTask));
+    List<TaskReads.Task> now = new ArrayList<>(parents.size());
+    for (Strand parent : parents) {
+      TaskReads section = parent.reads.ofTasks;
+      ChangeClock clock = parent.reads.changes;
+      if (section != null && clock != null) {
+        TaskReads.Task task = listFor(section);
+        if (task == null) {
+          // A fork reads its parent's moment. Any earlier time would do, and only refuse more.
+          time = inSection ? Math.min(time, parent.reads.time) : parent.reads.time;
+          changes = clock;
+          task = section.add(clock);
+        }
+        now.add(task);
+      }
+    }
+    asTask = now.toArray(NO_TASKS);
+    ended.removeAll(now);
+    ended.forEach(task -> task.isOver = true);
+  }
+
+  private TaskReads.@Nullable Task listFor(TaskReads section) {
+    return Arrays.stream(asTask).filter(task -> task.section == section).findAny().orElse(null);
+  }
+
+  /** Visits the lists of the section's tasks. */
+  public void forEachTask(Consumer<ReadList> action) {
+    TaskReads tasks = ofTasks;
+    if (tasks != null) {
+      tasks.forEach(action);
+    }
+  }
+
+  /** Returns whether the section has only its own reads, and the node can date all they missed. */
+  public boolean isSimple() {
+    return ofTasks == null && asTask.length == 0 && !own.mayLackUndated();
+  }
+
+  /** Adds the ids that the section has read to a set. Returns false if it has read others too. */
+  public boolean addTo(LongSet read) {
+    boolean[] listed = {true};
+    forEachList(
+        list -> {
+          list.addIdsTo(read);
+          listed[0] &= !list.isFull();
+        });
+    return listed[0];
+  }
+
+  /** Does {@link KeptVersion#encode} for the versions that the section's reads keep. */
+  public void encodeOlder() {
+    forEachList(ReadList::encodeOlder);
+  }
+
+  private void forEachList(Consumer<ReadList> action) {
+    action.accept(own);
+    forEachTask(action);
   }
 }

@@ -42,6 +42,7 @@ public final class Node implements AutoCloseable {
   private final NodeCore core;
   private final IdBlocks ids = new IdBlocks(this);
   private final Tasks tasks;
+  private final Rewrites rewrites;
 
   @SuppressWarnings("ThreadLocalUsage") // A process has one node, apart from tests.
   private final ThreadLocal<Strand> strands =
@@ -50,6 +51,7 @@ public final class Node implements AutoCloseable {
   private Node(CoreRunner runner) {
     this.runner = runner;
     core = runner.core();
+    rewrites = new Rewrites(this, runner);
     tasks = new Tasks(runner, strands);
   }
 
@@ -90,6 +92,10 @@ public final class Node implements AutoCloseable {
     Strand strand = runner.newStrand();
     strand.thread = Thread.currentThread();
     return strand;
+  }
+
+  public Rewrites rewrites() {
+    return rewrites;
   }
 
   public Tasks tasks() {

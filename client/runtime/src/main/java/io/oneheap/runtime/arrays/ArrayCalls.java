@@ -74,6 +74,13 @@ public final class ArrayCalls {
     }
   }
 
+  /** Follows {@link #settle} if the callee sets these elements, perhaps to what they held. */
+  public static void filled(@Nullable Object loan, int from, int to) {
+    if (loan instanceof Loan lent) {
+      Shared.node().rewrites().ofSlots(lent.handle(), from, to);
+    }
+  }
+
   /** Follows a call that may have written to the real elements of an array that was not shared. */
   public static void written(@Nullable Object array) {
     if (SharedSorts.mask() != 0 && array != null && array.getClass().isArray()) {

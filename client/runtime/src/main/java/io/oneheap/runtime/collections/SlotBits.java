@@ -47,11 +47,22 @@ final class SlotBits extends BitSet {
   /** Combines each word from {@code first} up to {@code end} with its mask. */
   private void change(int first, int end, IntToLongFunction masks, LongBinaryOperator how) {
     Slots version = contents.read();
+    int firstKept = Integer.MAX_VALUE;
+    int endKept = 0;
     for (int index = first; index < end; index++) {
-      long word = how.applyAsLong(word(version, index), masks.applyAsLong(index));
+      long mask = masks.applyAsLong(index);
+      long word = how.applyAsLong(word(version, index), mask);
       if (word != word(version, index)) {
         contents.set(index, word);
+      } else if (how.applyAsLong(0, mask) != 0 || how.applyAsLong(-1L, mask) != -1L) {
+        firstKept = Math.min(firstKept, index);
+        endKept = index + 1;
       }
+    }
+    if (firstKept < version.length()) {
+      contents.wasSet(firstKept, endKept);
+    } else if (firstKept < endKept) {
+      contents.removal(false); // The words may have been dropped when they became zero.
     }
     Slots changed = contents.read();
     int inUse = changed.length();
@@ -110,7 +121,7 @@ final class SlotBits extends BitSet {
   @Override
   public void clear() {
     int words = contents.read().length();
-    if (words > 0) {
+    if (contents.removal(words > 0)) {
       contents.splice(0, words, 0);
     }
   }

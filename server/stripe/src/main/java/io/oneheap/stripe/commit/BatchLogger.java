@@ -46,8 +46,12 @@ public final class BatchLogger {
     beforeLogging.accept(changes);
     window.logging(number, confirmed, changes.remaining());
     boolean full = Capacity.isFull(settings, saved.store(), log.unsavedBytes());
+    Premises judged =
+        premises.unseen().isEmpty()
+            ? premises
+            : premises.withUnseen(saved.lockHistory().underOtherLocks(premises.unseen()));
     var batch =
-        new Records.Batch(incarnation, number, confirmed, premises, ++lastStamp, full, changes);
+        new Records.Batch(incarnation, number, confirmed, judged, ++lastStamp, full, changes);
     log.append(out -> Records.batch(out, batch));
   }
 }

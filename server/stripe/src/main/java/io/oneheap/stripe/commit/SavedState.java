@@ -59,6 +59,7 @@ public final class SavedState implements Records.Visitor {
   private final Counters counters;
   private final LongList foreseen = new LongArrayList();
   private final Long2ObjectMap<UnconfirmedBatches> trails = new Long2ObjectLinkedOpenHashMap<>();
+  private final LockHistory lockHistory = new LockHistory();
   private Roster roster = new Roster();
   private SavedAnswers answers = new SavedAnswers(roster);
   private long lastStamp;
@@ -82,6 +83,10 @@ public final class SavedState implements Records.Visitor {
 
   public SavedAnswers answers() {
     return answers;
+  }
+
+  LockHistory lockHistory() {
+    return lockHistory;
   }
 
   public long lastStamp() {
@@ -143,6 +148,8 @@ public final class SavedState implements Records.Visitor {
     Refusal refusal = outcome.refusal();
     if (refusal != null) {
       sender.refuseLast(refusal, isRun);
+    } else {
+      lockHistory.add(batch.stamp(), batch.premises());
     }
     counters.batches++;
     if (observer != null) {
@@ -161,7 +168,7 @@ public final class SavedState implements Records.Visitor {
         || (isRun && !answers.admits(batch))) {
       return ObjectStore.Outcome.refused(Refusal.DEPENDS_ON_REFUSED);
     }
-    return wellBased
+    return wellBased && batch.premises().unseen().isEmpty()
         ? store.apply(batch.changes(), batch.stamp(), batch.storeFull())
         : ObjectStore.Outcome.refused(Refusal.CONFLICT);
   }
@@ -275,6 +282,7 @@ public final class SavedState implements Records.Visitor {
     roster = new Roster();
     answers = new SavedAnswers(roster);
     lastStamp = 0;
+    lockHistory.startAfter(0);
     tokenEra = 0;
     graceNanos = 0;
     leaseNanos = ServerSettings.LEASE_NANOS;
@@ -285,6 +293,7 @@ public final class SavedState implements Records.Visitor {
     switch (kind) {
       case CLOCKS_CHUNK -> {
         lastStamp = chunk.readVar();
+        lockHistory.startAfter(lastStamp);
         tokenEra = chunk.readVar();
         graceNanos = chunk.hasRemaining() ? chunk.readVar() : 0;
         leaseNanos = chunk.hasRemaining() ? chunk.readVar() : ServerSettings.LEASE_NANOS;

@@ -32,6 +32,8 @@ public final class Census {
           "Slots.references",
           "Guesses.scores",
           "Locks.all",
+          "LockHistory.newer",
+          "LockHistory.older",
           "StripeLink.servers",
           "Batches.recalledRefusals",
           "ServerCore.callers",

@@ -5,6 +5,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
+import io.oneheap.node.threads.Rewrites;
 import io.oneheap.node.threads.StackRoom;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Premises.Scope;
@@ -100,6 +101,19 @@ public final class Contents {
     } catch (OutOfMemoryError e) {
       throw outOfMemory(e);
     }
+  }
+
+  /** Notes that slots already held what a call would have set. See {@link Rewrites}. */
+  public void wasSet(int from, int to) {
+    node().rewrites().ofSlots(handle, from, to);
+  }
+
+  /** Returns {@code removed}, after noting a call that found nothing to remove. */
+  public boolean removal(boolean removed) {
+    if (!removed) {
+      node().rewrites().ofSize(handle);
+    }
+    return removed;
   }
 
   /** Notes that elements have changed places, which ends this thread's iterations. */

@@ -93,12 +93,12 @@ public final class SlotDeque<E extends @Nullable Object> extends SlotList<E> imp
 
   @Override
   public @Nullable E pollFirst() {
-    return isEmpty() ? null : removeFirst();
+    return contents().removal(!isEmpty()) ? removeFirst() : null;
   }
 
   @Override
   public @Nullable E pollLast() {
-    return isEmpty() ? null : removeLast();
+    return contents().removal(!isEmpty()) ? removeLast() : null;
   }
 
   @Override
@@ -117,7 +117,7 @@ public final class SlotDeque<E extends @Nullable Object> extends SlotList<E> imp
     if (index >= 0) {
       remove(index);
     }
-    return index >= 0;
+    return contents().removal(index >= 0);
   }
 
   @Override

@@ -41,6 +41,16 @@ public final class SlotHeap<E> extends BinaryHeap<E> implements Backing {
     return super.addAll(all);
   }
 
+  @Override
+  public @Nullable E poll() {
+    return contents.removal(!isEmpty()) ? super.poll() : null;
+  }
+
+  @Override
+  public boolean remove(@Nullable Object element) {
+    return contents.removal(super.remove(element));
+  }
+
   private static final class Elements<E> extends SlotList<E> {
     Elements(Contents contents) {
       super(contents);

@@ -114,8 +114,13 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
   }
 
   @Override
+  public boolean remove(@Nullable Object element) {
+    return contents.removal(super.remove(element));
+  }
+
+  @Override
   protected void removeRange(int from, int to) {
-    if (from < to) {
+    if (contents.removal(from < to)) {
       splice(offset() + from, to - from, 0);
     }
   }
@@ -150,7 +155,7 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
     if (end > 0) {
       closeGaps(unwanted, end);
     }
-    return !unwanted.isEmpty();
+    return contents.removal(!unwanted.isEmpty());
   }
 
   /** Removes the unwanted elements before {@code end} by moving the others down. */
@@ -191,6 +196,7 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
         contents.set(offset() + index, values[index]);
       }
     }
+    contents.wasSet(offset(), offset() + old.length);
   }
 
   @Override

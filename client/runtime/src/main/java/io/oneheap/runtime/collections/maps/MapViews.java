@@ -51,7 +51,22 @@ public final class MapViews {
         cursor.advance();
         changed |= filter.test(element(cursor)) && removeJudged(cursor);
       }
-      return changed;
+      return map.removal(changed);
+    }
+
+    @Override
+    public boolean remove(@Nullable Object element) {
+      return map.removal(super.remove(element));
+    }
+
+    @Override
+    public boolean removeAll(Collection<?> unwanted) {
+      return map.removal(super.removeAll(unwanted));
+    }
+
+    @Override
+    public boolean retainAll(Collection<?> wanted) {
+      return map.removal(super.retainAll(wanted));
     }
 
     /** A verdict on an old value must not remove a new one. */
@@ -244,7 +259,7 @@ public final class MapViews {
     @Override
     public boolean remove(@Nullable Object element) {
       return element instanceof Map.Entry<?, ?> entry
-          && map.containsEntry(entry.getKey(), entry.getValue())
+          && map.removal(map.containsEntry(entry.getKey(), entry.getValue()))
           && map.remove(entry.getKey(), entry.getValue());
     }
 

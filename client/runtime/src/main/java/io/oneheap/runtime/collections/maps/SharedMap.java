@@ -123,6 +123,11 @@ public abstract class SharedMap<K extends @Nullable Object, V extends @Nullable 
   /** Returns whether the key was there, even with a null value. */
   public abstract boolean removeKey(@Nullable Object key);
 
+  /** See {@link Contents#removal}. A map that takes its own locks has nothing to note. */
+  boolean removal(boolean removed) {
+    return removed;
+  }
+
   /** Carries out {@code entrySet().add}, which few maps allow. */
   public boolean addEntry(Map.Entry<K, V> entry) {
     throw new UnsupportedOperationException();

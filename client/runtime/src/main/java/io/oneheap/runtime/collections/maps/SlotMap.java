@@ -11,6 +11,7 @@ import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,6 +60,9 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
   /** Returns a copy of an entry, which it may also remove, or null for {@link #ABSENT}. */
   final Map.@Nullable Entry<K, V> copyOf(Slots version, int entry, boolean remove) {
     if (entry == ABSENT) {
+      if (remove) {
+        contents.removal(false);
+      }
       return null;
     }
     Map.Entry<K, V> copy =
@@ -135,6 +139,8 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
         fill(insert(version, entry), stored[i], stored[i + 1]);
       } else if (!isSurelySame(version.get(entry + VALUE), stored[i + 1])) {
         contents.set(entry + VALUE, stored[i + 1]);
+      } else {
+        contents.wasSet(entry, entry + VALUE + 1);
       }
     }
     return size() != size(before);
@@ -167,7 +173,7 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
   public final @Nullable V remove(@Nullable Object key) {
     Slots version = contents.read();
     int entry = find(version, key);
-    if (entry < 0) {
+    if (!removal(entry >= 0)) {
       return null;
     }
     V removed = contents.get(version, entry + VALUE);
@@ -182,13 +188,60 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
     if (entry >= 0) {
       delete(version, entry);
     }
-    return entry >= 0;
+    return removal(entry >= 0);
+  }
+
+  @Override
+  public boolean remove(@Nullable Object key, @Nullable Object value) {
+    return removal(super.remove(key, value));
+  }
+
+  @Override
+  final boolean removal(boolean removed) {
+    return contents.removal(removed);
+  }
+
+  @Override
+  public @Nullable V putIfAbsent(K key, V value) {
+    V present = super.putIfAbsent(key, value);
+    if (present != null) {
+      wasPut(key);
+    }
+    return present;
+  }
+
+  @Override
+  public @Nullable V computeIfAbsent(K key, Function<? super K, ? extends V> function) {
+    Objects.requireNonNull(function);
+    V present = get(key);
+    if (present == null) {
+      return super.computeIfAbsent(key, function);
+    }
+    wasPut(key);
+    return present;
+  }
+
+  @Override
+  public boolean replace(K key, V expected, V value) {
+    boolean replaced = super.replace(key, expected, value);
+    if (!replaced) {
+      wasPut(key);
+    }
+    return replaced;
+  }
+
+  /** Notes a call that left a key's entry as it found it. */
+  private void wasPut(K key) {
+    int entry = contents.node().strand().holdsWriteLock() ? find(contents.read(), key) : ABSENT;
+    if (entry >= 0) {
+      contents.wasSet(entry, entry + VALUE + 1);
+    }
   }
 
   @Override
   public void clear() {
     int slots = contents.read().length() - headerSlots;
-    if (slots > 0) {
+    if (removal(slots > 0)) {
       contents.splice(headerSlots, slots, 0);
     }
   }

@@ -1,0 +1,165 @@
+package io.oneheap.node.conflicts;
+
+import io.oneheap.node.cache.Cache;
+import io.oneheap.node.cache.Copies;
+import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Change;
+import io.oneheap.node.state.Conflict;
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.HeldLock;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.ReadList;
+import io.oneheap.node.strand.ReadList.Read;
+import io.oneheap.node.strand.Reads;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Premises.Scope;
+import io.oneheap.protocol.Premises.Unseen;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks a strand's writes to one object against the changes that the node knows of.
+ *
+ * <p>A write may rest on any read of the object by the section, by its tasks or by the sections
+ * whose task it is. If one of those missed a change, only a lock can excuse the write: the change
+ * must have been made under it, before the writer took it.
+ */
+final class ObjectCheck implements Edit.Finder {
+  /** A first read. It has also seen what {@code team}, or any task of that, has published. */
+  private record Reader(Read read, @Nullable Reads team) {
+    boolean saw(Change change) {
+      Batch batch = change.batch();
+      return read.seen().covers(change) || (team != null && batch != null && batch.isFrom(team));
+    }
+  }
+
+  private final Cache cache;
+  private final Copies copies;
+  private final RecentChanges recent;
+  private final Strand strand;
+  private final Handle handle;
+  private final Collection<Unseen> unseen;
+  private final List<Reader> readers = new ArrayList<>(1);
+
+  /** Adds to {@code unseen} the missed changes whose locks only the stripe knows. */
+  ObjectCheck(
+      Cache cache,
+      Copies copies,
+      RecentChanges recent,
+      Strand strand,
+      Handle handle,
+      Collection<Unseen> unseen) {
+    this.cache = cache;
+    this.copies = copies;
+    this.recent = recent;
+    this.strand = strand;
+    this.handle = handle;
+    this.unseen = unseen;
+    if (handle.hasOverlays || recent.hasAny(handle) || !strand.reads.isSimple()) {
+      findReaders();
+    }
+  }
+
+  private void findReaders() {
+    Read own = strand.reads.own.first(handle.id());
+    if (own != null) {
+      readers.add(new Reader(own, null));
+    }
+    strand.reads.forEachTask(this::addTask);
+    for (Strand parent : strand.parents.strands()) {
+      Read read = parent.reads.own.first(handle.id());
+      if (read != null && read.presumedAt() == Read.LISTED) {
+        readers.add(new Reader(read, parent.reads));
+      }
+    }
+  }
+
+  /** Tasks that take turns at an object are checked against one another when they publish. */
+  private void addTask(ReadList list) {
+    Read read = list.first(handle.id());
+    if (read != null) {
+      readers.add(new Reader(read, read.isWritten() ? strand.reads : null));
+    }
+  }
+
+  /** Returns false if no slot can have changed since it was read. */
+  boolean hasWork() {
+    return !readers.isEmpty();
+  }
+
+  @Override
+  public @Nullable Conflict find(int slot, Edit.Basis basis) {
+    for (Reader reader : readers) {
+      Change missed = findDated(slot, change -> isAllowed(reader, change, slot, basis));
+      if (missed != null) {
+        return new Conflict(slot, missed.batch(), false);
+      }
+      missed = findUndated(reader, slot, basis);
+      boolean presumed = reader.read.presumedAt() != Read.LISTED;
+      if (missed != null && !isExcused(missed, presumed ? Edit.ANY_SLOT : slot, basis)) {
+        return new Conflict(slot, null, presumed);
+      }
+    }
+    return null;
+  }
+
+  private @Nullable Change findDated(int slot, Predicate<Change> allowed) {
+    Change saved = recent.unseen(handle, slot, allowed);
+    return saved != null || !handle.hasOverlays
+        ? saved
+        : copies.overlays(handle).unseen(slot, allowed);
+  }
+
+  /** Finds a change that an older moment hid, or that may be among those the node forgot. */
+  private @Nullable Change findUndated(Reader reader, int slot, Edit.Basis basis) {
+    Read read = reader.read;
+    long justAfter = read.seen().time() + 1;
+    if (read.presumedAt() != Read.LISTED) {
+      boolean unknown = recent.forgottenThrough() >= justAfter && handle.stamp > read.presumedAt();
+      return unknown ? new Change(justAfter, null, read.presumedAt()) : null;
+    }
+    ReadList.Older older = read.older();
+    if (older == null
+        || findDated(slot, read.seen()::covers) != null // That one has been judged.
+        || isSame(older.version().get(cache.handles::find), basis.version(), slot, handle.scope)) {
+      return null;
+    }
+    return new Change(justAfter, null, older.stamp());
+  }
+
+  private boolean isAllowed(Reader reader, Change change, int slot, Edit.Basis basis) {
+    return reader.saw(change)
+        || strand.reads.knows(change.batch())
+        || isExcused(change, recent.isResize(handle, change) ? Edit.ANY_SLOT : slot, basis);
+  }
+
+  private boolean isExcused(Change change, int slot, Edit.Basis basis) {
+    List<Long> locks = HeldLock.ids(basis.locks(), lock -> lock.before().covers(change));
+    if (locks.isEmpty()) {
+      return false;
+    } else if (change.batch() != null) {
+      return Premises.shareALock(change.batch().writeLocks, locks);
+    }
+    int slots = slot == Edit.ANY_SLOT ? Premises.ALL_SLOTS : Premises.bitOf(slot);
+    unseen.add(new Unseen(handle.id(), slots, change.afterStamp(), locks));
+    return true;
+  }
+
+  /** Returns whether two versions agree in all that a write to the slot relies on. */
+  static boolean isSame(Slots seen, Slots present, int slot, Scope scope) {
+    if (seen == present) {
+      return true;
+    } else if (slot != Edit.ANY_SLOT) {
+      return (scope == Scope.FIELDS || seen.length() == present.length())
+          && seen.isSameAt(slot, present);
+    }
+    boolean[] same = {true};
+    seen.diff(present, changed -> same[0] = false);
+    return same[0];
+  }
+}

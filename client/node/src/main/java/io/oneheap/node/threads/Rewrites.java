@@ -1,0 +1,49 @@
+package io.oneheap.node.threads;
+
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Body;
+
+/**
+ * Handles writes that find nothing to change, such as setting a bit that is set. Most are skipped.
+ * But another thread may have just done the same under another lock, and both would believe that
+ * they had done it. Such a write is drafted after all, so that its release is checked. Thread-safe.
+ */
+public final class Rewrites {
+  private final Node node;
+  private final CoreRunner runner;
+
+  Rewrites(Node node, CoreRunner runner) {
+    this.node = node;
+    this.runner = runner;
+  }
+
+  /** Follows a call that would have set these slots, had they been different. */
+  public void ofSlots(Handle handle, int from, int to) {
+    Strand strand = node.strand();
+    if (!strand.holdsWriteLock() || strand.isInSnapshot()) {
+      return;
+    }
+    Slots version = node.read(strand, handle);
+    int end = Math.min(to, version.length());
+    for (int slot :
+        runner.call(() -> runner.core().contested(strand, handle, version, from, end))) {
+      if (slot == Edit.ANY_SLOT) {
+        node.splice(strand, handle, 0, 0, 0);
+      } else if (version.width() == Body.VALUES) {
+        node.set(strand, handle, slot, version.get(slot));
+      } else {
+        node.set(strand, handle, slot, version.bits(slot));
+      }
+    }
+  }
+
+  /**
+   * Follows a call that would have removed from a collection, had there been anything to remove.
+   */
+  public void ofSize(Handle handle) {
+    ofSlots(handle, Edit.ANY_SLOT, 0);
+  }
+}

@@ -1,0 +1,100 @@
+package io.oneheap.stripe.commit;
+
+import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Premises.Base;
+import io.oneheap.protocol.Premises.Unseen;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Under which locks the latest batches changed which objects. Servers keep different amounts of it,
+ * so only the active consults it, before it logs a batch.
+ */
+final class LockHistory {
+  /** The size of each half. A small batch takes about ten numbers. */
+  private static final int MAX_NUMBERS = 1 << 19;
+
+  /**
+   * For each batch: its locks, an id and slots for each object, both counts and its stamp. So it
+   * can be read from the end.
+   */
+  private LongArrayList newer = new LongArrayList();
+
+  private LongArrayList older = new LongArrayList();
+
+  /** Batches up to this stamp may be missing. */
+  private long forgottenThrough;
+
+  /** Forgets everything. The next batch comes after {@code stamp}. */
+  void startAfter(long stamp) {
+    newer.clear();
+    older.clear();
+    forgottenThrough = stamp;
+  }
+
+  void add(long stamp, Premises premises) {
+    if (premises.bases().isEmpty()) {
+      return;
+    }
+    if (newer.size() >= MAX_NUMBERS) {
+      LongArrayList oldest = older;
+      forgottenThrough = oldest.isEmpty() ? forgottenThrough : oldest.topLong();
+      oldest.clear();
+      older = newer;
+      newer = oldest;
+    }
+    newer.addAll(premises.locks());
+    for (Base base : premises.bases()) {
+      newer.add(base.id());
+      newer.add(base.slots());
+    }
+    newer.add((long) premises.locks().size() << Integer.SIZE | premises.bases().size());
+    newer.add(stamp);
+  }
+
+  /**
+   * Returns those of the changes that were not made under any of the locks that they name. One that
+   * is too old to look up passes, since a slot with one lock must never be refused.
+   */
+  List<Unseen> underOtherLocks(List<Unseen> changes) {
+    Long2ObjectMap<List<Unseen>> open = new Long2ObjectOpenHashMap<>();
+    long after = Long.MAX_VALUE;
+    for (Unseen change : changes) {
+      if (change.afterStamp() >= forgottenThrough) {
+        open.computeIfAbsent(change.id(), first -> new ArrayList<>()).add(change);
+        after = Math.min(after, change.afterStamp());
+      }
+    }
+    excuse(open, newer, after);
+    excuse(open, older, after);
+    return open.values().stream().flatMap(List::stream).toList();
+  }
+
+  private static void excuse(Long2ObjectMap<List<Unseen>> open, LongArrayList log, long after) {
+    for (int end = log.size(); end > 0 && !open.isEmpty() && log.getLong(end - 1) > after; ) {
+      long stamp = log.getLong(end - 1);
+      long counts = log.getLong(end - 2);
+      int objectsAt = end - 2 - 2 * (int) counts;
+      int locksAt = objectsAt - (int) (counts >>> Integer.SIZE);
+      for (int at = objectsAt; at < end - 2; at += 2) {
+        List<Unseen> changes = open.get(log.getLong(at));
+        if (changes != null) {
+          long slots = log.getLong(at + 1);
+          List<Long> locks = log.subList(locksAt, objectsAt);
+          changes.removeIf(
+              change ->
+                  stamp > change.afterStamp()
+                      && (slots & change.slots()) != 0
+                      && Premises.shareALock(locks, change.locks()));
+          if (changes.isEmpty()) {
+            open.remove(log.getLong(at));
+          }
+        }
+      }
+      end = locksAt;
+    }
+  }
+}
