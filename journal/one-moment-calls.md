@@ -99,7 +99,8 @@ The aims were 5 ns for a cached field and 5% for unshared objects. Plain code me
 - The brackets for serialization and streams existed, but nothing wove them into the JDK. A library method that only slept was
   not woven either.
 - `serializeValue` was taken to be under every Jackson rendering. Jackson 3's `valueToTree` bypasses it, which the test showed.
-- A `List.of` is a value: the JDK's own object, with nothing to tell it from an unshared one. Its `toString` has no moment.
+- A `List.of` is a value: the JDK's own object, with nothing to tell it from an unshared one. Its `toString` had no moment,
+  so now every collection's is a rendering. Its `stream` and `forEach` still have none, since any stream may run for hours.
 
 The tests do not race. The reader stops between its two reads, on a pipe, since a latch would start a new moment. Before the node
 kept moments, all 28 kinds of read that were then tested showed the batch in part.

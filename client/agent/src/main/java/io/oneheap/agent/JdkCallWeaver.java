@@ -9,6 +9,9 @@ import io.oneheap.agent.classfile.Bracket;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
+import java.util.AbstractCollection;
+import java.util.AbstractMap;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Function;
@@ -22,9 +25,16 @@ import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
-/** Puts a {@link Bracket} around Java serialization, and around a stream's terminal operation. */
+/**
+ * Puts a {@link Bracket} around Java serialization, the {@code toString} of containers, and a
+ * stream's terminal operation.
+ */
 final class JdkCallWeaver {
   static final String PIPELINE = "java.util.stream.AbstractPipeline";
+
+  /** Their {@code toString} may meet shared objects, in a container that is not itself shared. */
+  static final List<Class<?>> PRINTERS =
+      List.of(AbstractCollection.class, AbstractMap.class, Arrays.class);
 
   private JdkCallWeaver() {}
 
@@ -40,10 +50,22 @@ final class JdkCallWeaver {
 
   static void weaveSerialization(ClassNode stream) {
     for (MethodNode method : require(stream, Set.of("writeObject", "writeUnshared"))) {
-      InsnList enter = Code.listOf(Bridge.ENTER_RENDERING.load());
-      enter.add(callForCell("Supplier", "get", "()"));
-      Bracket.weaveInJdk(method, enter);
+      weaveRendering(method);
     }
+  }
+
+  static void weavePrinter(ClassNode printer) {
+    for (MethodNode method : Bracket.methodsOf(printer, Set.of("toString", "deepToString"))) {
+      if (method.desc.startsWith("()") || method.desc.startsWith("([Ljava/lang/Object;)")) {
+        weaveRendering(method);
+      }
+    }
+  }
+
+  private static void weaveRendering(MethodNode method) {
+    InsnList enter = Code.listOf(Bridge.ENTER_RENDERING.load());
+    enter.add(callForCell("Supplier", "get", "()"));
+    Bracket.weaveInJdk(method, enter);
   }
 
   static void weaveStreams(ClassNode pipeline) {

@@ -123,6 +123,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
       change(
           List.of(Class.forName(JdkCallWeaver.PIPELINE)),
           classFile -> rewrite(classFile, JdkCallWeaver::weaveStreams));
+      change(JdkCallWeaver.PRINTERS, classFile -> rewrite(classFile, JdkCallWeaver::weavePrinter));
     } catch (Throwable e) {
       throw new HeapSetupException(
           "The OneHeap agent cannot rewrite serialization and streams on Java %s (%s). Use Java 17, 21 or 25."

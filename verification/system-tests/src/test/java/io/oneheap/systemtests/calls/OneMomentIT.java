@@ -21,11 +21,13 @@ import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.io.StringReader;
+import java.util.AbstractCollection;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.LinkedList;
 import java.util.List;
@@ -85,8 +87,27 @@ class OneMomentIT {
     final Map<String, Object> map = new LinkedHashMap<>(sorted);
     final List<Object> immutable = List.copyOf(list);
     final Parts record = new Parts(stock.free, stock.gap, stock.sold);
+    final PartList inheriting = new PartList(immutable);
     final Unrelated unrelated = new Unrelated();
     final Label label = new Label(stock, unrelated);
+  }
+
+  static class PartList extends AbstractCollection<Object> {
+    private final List<Object> parts;
+
+    PartList(List<Object> parts) {
+      this.parts = parts;
+    }
+
+    @Override
+    public Iterator<Object> iterator() {
+      return parts.iterator();
+    }
+
+    @Override
+    public int size() {
+      return parts.size();
+    }
   }
 
   record Parts(Object free, Object gap, Object sold) {}
@@ -143,7 +164,13 @@ class OneMomentIT {
     INNER_CLASS(shop -> shop.stock.new Report().text()),
     CALLBACK(shop -> shop.stock.during(() -> Stock.describe(shop.stock))),
     RECORD(shop -> shop.record.toString()),
-    VALUE_INSIDE_A_CALL(shop -> shop.stock.during(shop.immutable::toString)),
+    VALUE_INSIDE_A_CALL(shop -> shop.stock.during(() -> byForEach(shop.immutable))),
+    VALUE(shop -> shop.immutable.toString()),
+    UNSHARED_LIST(shop -> new ArrayList<>(shop.list).toString()),
+    UNSHARED_MAP(shop -> new TreeMap<>(shop.sorted).toString()),
+    ARRAY(shop -> Arrays.toString(shop.list.toArray())),
+    NESTED_ARRAY(shop -> Arrays.deepToString(new Object[] {shop.list.toArray()})),
+    INHERITED_TO_STRING(shop -> shop.inheriting.toString()),
     UNMODIFIABLE_VIEW(shop -> Collections.unmodifiableList(shop.list).toString()),
     LIST(shop -> shop.list.toString()),
     SUBLIST(shop -> shop.list.subList(0, 3).toString()),
