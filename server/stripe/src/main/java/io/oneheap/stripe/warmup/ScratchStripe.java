@@ -38,6 +38,10 @@ public final class ScratchStripe {
           ReplicaSettings.DEFAULTS.snapshotBytesPerSecond(),
           0);
 
+  /** Short rests, so that each view has a cycle. */
+  private static final GarbageSettings GARBAGE =
+      new GarbageSettings(GarbageSettings.DEFAULTS.stepsPerTick(), 500_000_000, 1, 0, 0);
+
   private static final List<Address> ADDRESSES =
       IntStream.rangeClosed(1, 3).mapToObj(port -> new Address("scratch", port)).toList();
 
@@ -110,7 +114,7 @@ public final class ScratchStripe {
 
   private MemoryServer start(int index, MemoryDirectory directory) {
     return new MemoryServer(
-        new ServerSettings(ADDRESSES, index, CAPACITY_BYTES, REPLICA, GarbageSettings.DEFAULTS),
+        new ServerSettings(ADDRESSES, index, CAPACITY_BYTES, REPLICA, GARBAGE),
         directory,
         this::dial,
         () -> nowNanos,
