@@ -159,8 +159,12 @@
     </subpackage>
   </subpackage>
   <!-- settings, metrics, log < member, commit < copies < locks
-       < delegation, moments, garbage < session < core -->
+       < delegation, moments, garbage < session < core < memory < warmup -->
   <subpackage name="stripe">
+    <disallow regex="true" pkg=".*\.stripe\.(memory|warmup)"/>
+    <subpackage name="warmup">
+      <allow regex="true" pkg=".*\.stripe\.(memory|warmup)"/>
+    </subpackage>
     <subpackage name="settings">
       <disallow regex="true" pkg=".*\.stripe\.(metrics|log|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
     </subpackage>
