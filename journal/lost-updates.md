@@ -39,14 +39,44 @@ number or none. The first release's records keep their kind and their range rule
   Keeping the time fixed instead refuses an object that was taken from a queue inside a section. So each section lists
   the objects that it reads, and a lock vouches only for writes that are made while it is held.
 - **That a read shows all that the node has heard.** Inside a call it may show an older moment. So the node
-  also compares the version beneath each write with its latest copy. One gap remains: a read from an older moment of a change
-  that the node never dated, followed by a new moment before the write.
+  also compares the version beneath each write with its latest copy. A section also keeps each older version that it
+  reads, since the node may never have cached the object, and so has no date for the change.
 - **That old copies are harmless to keep.** While a thread held a lock for good, they kept expired web sessions
   from being collected. Within a second they now become bytes, which refer to nothing.
 - **That a task's view is its own.** It reads its parent's drafts, so the batch that those become counts as seen.
 
 The list is by object, not by slot, since collections read whole versions. So a section that reads one field,
 waits for another thread to change a second under a different lock, and then updates that, is refused.
+
+## What a second look found
+
+About 160 staged races, written apart from this code, found three kinds that were still lost.
+
+**A write that changed nothing** was skipped, so it was never checked: `bits.set(seat)` sold a seat twice. Drafting every
+such write would send a batch for each `add` of a present element, and would throw where no lock is held. So it is drafted only if
+the section has missed a change to that slot. A JDK method that is lent an array is known by name to fill a range of it.
+
+**A task's read** was not the section's. Dating every object from the first hand-over is simpler, but refuses any section
+that logs through an executor and then takes an item from a queue. So each task has a list, and those of finished tasks are merged.
+
+**Any inner lock excused all that came before it**, whoever had held it.
+
+| Option | Why not |
+|---|---|
+| Excuse only a slot that is read again under the lock | Refuses a blind write under the right lock |
+| A grant says when the lock was last used | A busy lock excuses everything, and a failover forgets it |
+| An invalidation names the locks | Only the first of several changes sends one |
+| Store the locks with each object | A show is written under thousands of sessions' locks |
+| **Batches name their locks, and servers keep 8 MiB of that history** | Chosen. It adds no round trip, and mirrors have it too |
+
+The history is finite, so a change can be too old to look up. Refusing then would fail a long job that scans the accounts and later locks each
+properly. It passes instead: one JVM would lose that update too.
+
+We had also guessed that copying a thread's locks for each write was cheap. A `putAll` of 20,000 entries holds many locks at once,
+and left 400 MB in a 512 MB heap. That showed as a garbage test that failed one run in six, with a full pause or with nothing freed,
+because the node judged its heap too large to collect. Writes now share one chain of locks, and new garbage no longer counts.
+That uncovered a second cause. G1's cycles stopped once a witness was cleared, but after one short run the next witness was young.
+Each run was then a single young pause, 9 s apart, and no handle went. A run now ages its own witness first.
 
 ## Cost
 

@@ -1,5 +1,7 @@
 package io.oneheap.node.garbage;
 
+import org.jspecify.annotations.Nullable;
+import java.lang.management.GarbageCollectorMXBean;
 import com.sun.management.HotSpotDiagnosticMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
@@ -9,8 +11,8 @@ import java.util.concurrent.locks.LockSupport;
 /**
  * Has G1 clear weak references with no full pause, by turning its periodic cycles on for a while.
  *
- * <p>One cycle is not enough: marking takes a young weak reference for a strong one. The cycles go
- * on until a new weak reference to an old object is cleared, which takes about 16 of them.
+ * <p>One cycle is not enough: marking takes a young weak reference for a strong one. So the cycles
+ * go on until every object is old, and then until a weak reference of that age is cleared.
  */
 final class ConcurrentCycles {
   private static final String INTERVAL = "G1PeriodicGCInterval";
@@ -19,8 +21,12 @@ final class ConcurrentCycles {
   /** A JVM can be told to skip periodic cycles under load. */
   private static final long LIMIT_NANOS = Duration.ofMinutes(2).toNanos();
 
-  /** Has lived through the last run, and so is as old as any handle. */
-  private Object elder = new Object();
+  /** The most collections that an object can survive and still be young. */
+  private static final int MAX_AGE = 15;
+
+  /** Keeps the witness while it grows old. A young one would be cleared by any collection. */
+  @SuppressWarnings("UnusedVariable")
+  private @Nullable Object witness;
 
   /** Returns whether the JVM uses G1, and would stop for {@link System#gc}. */
   boolean areNeeded() {
@@ -28,15 +34,26 @@ final class ConcurrentCycles {
   }
 
   void run() {
-    WeakReference<Object> witness = new WeakReference<>(elder);
-    elder = new Object();
+    witness = new Object();
+    WeakReference<Object> weak = new WeakReference<>(witness);
+    long oldAt = collections() + MAX_AGE + 1;
     String usual = jvm().getVMOption(INTERVAL).getValue();
     jvm().setVMOption(INTERVAL, "10");
     long startNanos = System.nanoTime();
-    while (!witness.refersTo(null) && System.nanoTime() - startNanos < LIMIT_NANOS) {
+    while (!weak.refersTo(null) && System.nanoTime() - startNanos < LIMIT_NANOS) {
+      if (collections() >= oldAt) {
+        witness = null;
+      }
       LockSupport.parkNanos(POLL_NANOS);
     }
     jvm().setVMOption(INTERVAL, usual);
+  }
+
+  private static long collections() {
+    return ManagementFactory.getGarbageCollectorMXBeans().stream()
+        .filter(collector -> collector.getName().equals("G1 Young Generation"))
+        .mapToLong(GarbageCollectorMXBean::getCollectionCount)
+        .sum();
   }
 
   private static boolean isOn(String option) {

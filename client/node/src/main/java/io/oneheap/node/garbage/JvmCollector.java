@@ -1,5 +1,9 @@
 package io.oneheap.node.garbage;
 
+import java.lang.management.MemoryUsage;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.ManagementFactory;
 import io.oneheap.node.cache.LocalCollector;
 import io.oneheap.node.cache.WeakHandle;
 import io.oneheap.node.state.Handle;
@@ -57,8 +61,10 @@ public final class JvmCollector implements LocalCollector {
 
   @Override
   public void suggestRun(long gainBytes) {
-    Runtime jvm = Runtime.getRuntime();
-    long usedBytes = jvm.totalMemory() - jvm.freeMemory();
+    if (gainBytes == 0 && runsWanted == 0 && System.nanoTime() - ranAtNanos < PATIENCE_NANOS) {
+      return;
+    }
+    long usedBytes = survivingBytes();
     if (usedBytes > LARGE_HEAP_BYTES && gainBytes != Long.MAX_VALUE) {
       return;
     }
@@ -74,6 +80,23 @@ public final class JvmCollector implements LocalCollector {
       thread.setDaemon(true);
       thread.start();
     }
+  }
+
+  /**
+   * Returns how much of the heap has survived a collection. New garbage costs a run nothing, and an
+   * idle JVM would keep it for good.
+   */
+  private static long survivingBytes() {
+    long bytes = 0;
+    for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
+      // A young collection adds to the old generation, but leaves its last figure as it was.
+      boolean isOld = pool.getName().contains("Old") || pool.getName().contains("Tenured");
+      MemoryUsage usage = isOld ? pool.getUsage() : pool.getCollectionUsage();
+      if (pool.getType() == MemoryType.HEAP && usage != null) {
+        bytes += usage.getUsed();
+      }
+    }
+    return bytes;
   }
 
   private void run() {
