@@ -116,13 +116,25 @@ public record Premises(
         }
       }
     }
-    writeAll(out, locks);
-    out.writeVar(unseen.size());
+    out.writeVar(2L * locks.size() + (unseen.isEmpty() ? 0 : 1));
+    for (long lock : locks) {
+      out.writeVar(lock ^ firstId(bases));
+    }
+    if (!unseen.isEmpty()) {
+      out.writeVar(unseen.size());
+    }
     for (Unseen change : unseen) {
       out.writeVar(change.id).writeVar(change.slots).writeVar(change.afterStamp);
       writeAll(out, change.locks);
     }
     return out;
+  }
+
+  /**
+   * A lock is written as its difference from this, since it is often that object or a neighbour.
+   */
+  private static long firstId(List<Base> bases) {
+    return bases.isEmpty() ? 0 : bases.get(0).id;
   }
 
   private static void writeAll(Output out, List<Long> numbers) {
@@ -154,9 +166,13 @@ public record Premises(
       }
       bases.add(new Base(id, stamp, scope, digest, slots));
     }
-    List<Long> locks = readAll(in);
+    int locksAndFlag = in.readInt(Limits.BATCH_BYTES);
+    List<Long> locks = new ArrayList<>(2);
+    for (int left = locksAndFlag / 2; left > 0; left--) {
+      locks.add(in.readVar() ^ firstId(bases));
+    }
     List<Unseen> unseen = new ArrayList<>(0);
-    for (int left = in.readCount(Integer.MAX_VALUE); left > 0; left--) {
+    for (int left = locksAndFlag % 2 == 0 ? 0 : in.readCount(Integer.MAX_VALUE); left > 0; left--) {
       unseen.add(new Unseen(Ids.read(in), in.readInt(ALL_SLOTS), in.readVar(), readAll(in)));
     }
     return new Premises(dependencies, bases, locks, unseen);

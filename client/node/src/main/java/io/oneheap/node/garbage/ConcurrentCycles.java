@@ -1,12 +1,12 @@
 package io.oneheap.node.garbage;
 
-import org.jspecify.annotations.Nullable;
-import java.lang.management.GarbageCollectorMXBean;
 import com.sun.management.HotSpotDiagnosticMXBean;
+import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
 import java.util.concurrent.locks.LockSupport;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Has G1 clear weak references with no full pause, by turning its periodic cycles on for a while.

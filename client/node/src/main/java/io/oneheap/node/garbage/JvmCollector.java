@@ -1,12 +1,12 @@
 package io.oneheap.node.garbage;
 
-import java.lang.management.MemoryUsage;
-import java.lang.management.MemoryType;
-import java.lang.management.MemoryPoolMXBean;
-import java.lang.management.ManagementFactory;
 import io.oneheap.node.cache.LocalCollector;
 import io.oneheap.node.cache.WeakHandle;
 import io.oneheap.node.state.Handle;
+import java.lang.management.ManagementFactory;
+import java.lang.management.MemoryPoolMXBean;
+import java.lang.management.MemoryType;
+import java.lang.management.MemoryUsage;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
