@@ -246,7 +246,7 @@
       <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|locks|moments|commit|tasks|sections)" regex="true"/>
     </subpackage>
     <subpackage name="delegation">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|locks|commit|tasks|sections|delegation)" regex="true"/>
+      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|conflicts|locks|commit|tasks|sections|delegation)" regex="true"/>
     </subpackage>
     <subpackage name="core">
       <disallow pkg="io.oneheap.node.threads"/>

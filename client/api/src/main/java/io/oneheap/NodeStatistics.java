@@ -14,8 +14,9 @@ import java.util.Map;
  * @param bytesSent bytes of all frames sent, their headers included, apart from upkeep
  * @param bytesReceived bytes of all frames received
  * @param upkeepBytesSent bytes of the renewals and pings that a node sends even when idle
- * @param callsSent {@link Delegated} calls that went to the stripe
+ * @param callsSent {@link Delegated} calls, and offers of sections, that went to the stripe
  * @param callsServed such calls, from any node, whose bodies this node ran and published
+ * @param sectionsShipped sections of this node's threads that their lock's holder ran
  * @param hotLocks the plain locks that would gain from {@link Delegated}, by class and call site.
  *     Each counts the times that it was found moving between nodes, at most four a second
  */
@@ -31,4 +32,5 @@ public record NodeStatistics(
     long upkeepBytesSent,
     long callsSent,
     long callsServed,
+    long sectionsShipped,
     Map<String, Long> hotLocks) {}

@@ -3,8 +3,8 @@ package io.oneheap.protocol;
 import java.util.function.LongConsumer;
 
 /**
- * The answers to delegated calls, as they ride at the head of a batch's {@link Changes}: a zero,
- * which is no id, and then a sized list. Such a batch is a <i>run</i>.
+ * The answers to calls, as they ride at the head of a batch's {@link Changes}: a zero, which is no
+ * id, and then a sized list. Such a batch is a <i>run</i>.
  *
  * <p>A call's arguments, and its answer, are each a <i>parcel</i>: a row of {@link Values}. The
  * empty answer <i>declines</i> the call, which then never takes effect.
@@ -46,7 +46,12 @@ public final class Answers {
 
   /** Passes on a run's answers, without consuming its changes. */
   public static void read(Input changes, Visitor to) {
-    for (Input list = take(changes.duplicate()); list.hasRemaining(); ) {
+    readList(take(changes.duplicate()), to);
+  }
+
+  /** Consumes a list of answers. */
+  public static void readList(Input list, Visitor to) {
+    while (list.hasRemaining()) {
       to.answer(list.readFixed(), list.readVar(), list.readSized());
     }
   }

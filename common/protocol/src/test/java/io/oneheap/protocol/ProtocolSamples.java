@@ -134,6 +134,8 @@ final class ProtocolSamples {
     to.scanAt(21, 25, 22, ID, Ids.bucket(23), 24);
     to.holds(new long[] {26, 27}, true);
     to.call(ID, 28, new Input(encode("argument")));
+    to.offer(ID, 51, List.of(new Want(52, 53)), shipment(), new Input(encode("input")));
+    to.reply(-54, 55, new Input(encode("cause")));
     to.decline(-29, 30);
     to.confirmCalls(33, new long[] {31, 32});
     to.inspected(50, new Input(body()));
@@ -168,8 +170,24 @@ final class ProtocolSamples {
     to.unreachable(new long[] {25, 26});
     to.serve(ID, -27, 28, new Input(encode("argument")));
     to.answered(29, new Input(encode("result")));
+    to.serveShipped(ID, -51, 52, shipment(), new Input(encode("input")));
+    to.queued(53);
     to.answersForgotten();
     to.inspect(50, true);
+  }
+
+  private static Shipment shipment() {
+    Output drafts = new Output();
+    Changes.begin(drafts, ID);
+    Changes.splice(drafts, 0, 1, 2);
+    Changes.end(drafts);
+    return new Shipment(
+        60,
+        61,
+        List.of(new Shipment.HeldLock(62, Mode.WRITE, 2)),
+        List.of(new Want(ID, 63)),
+        List.of(new Premises.Base(ID, Shipment.AS_CREATED, Premises.Scope.WHOLE, 0)),
+        drafts.toInput());
   }
 
   static byte[] toStripeFrame() {
@@ -205,7 +223,15 @@ final class ProtocolSamples {
   }
 
   private static Object comparable(Object argument) {
-    if (argument instanceof Input in) {
+    if (argument instanceof Shipment shipment) {
+      return List.of(
+          shipment.floor(),
+          shipment.afterBatch(),
+          shipment.locks(),
+          shipment.needs(),
+          shipment.bases(),
+          comparable(shipment.drafts()));
+    } else if (argument instanceof Input in) {
       return HexFormat.of().formatHex(in.array(), in.position(), in.position() + in.remaining());
     }
     return argument instanceof long[] ids ? Arrays.toString(ids) : argument;

@@ -31,6 +31,7 @@ final class Audit {
     List<SimulatedNode> nodes = simulation.nodes.stream().filter(SimulatedNode::isAlive).toList();
     nodes.forEach(node -> node.threads.forEach(simulation::finish));
     simulation.tills.audit();
+    simulation.transfers.audit();
     simulation.garden.audit();
     demandProgress(nodes);
     drain(nodes);

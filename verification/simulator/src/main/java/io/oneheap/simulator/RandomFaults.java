@@ -25,7 +25,8 @@ final class RandomFaults {
   private static final List<String> NODE_CUES =
       List.of(
           ("batch saved refused grant recall giveBack claim acquire copy invalidate checkIn welcome"
-                  + " expired leave report holds call serve answered decline lend lent patch subscribe")
+                  + " expired leave report holds call serve answered decline lend lent patch subscribe"
+                  + " offer serveShipped reply queued")
               .split(" ", -1));
   private static final List<String> DISK_CUES =
       Arrays.stream(Disk.Lane.values()).map(Disk.Lane::name).toList();

@@ -30,6 +30,8 @@ final class RandomRun {
     }
     if (world.oneIn(2)) {
       simulation.tills.open();
+      simulation.transfers.open();
+      simulation.races.ship();
     }
     if (world.oneIn(2)) {
       simulation.races.open();

@@ -70,7 +70,8 @@ final class RandomWorkload {
             : SimulatedNode.ROOMY_CACHE_BYTES;
     SimulatedNode node = simulation.node(host, cacheBytes);
     simulation.garden.tend(node);
-    simulation.tills.staff(node);
+    simulation.tills.staff(node, simulation.transfers);
+    simulation.transfers.staff(node);
     simulation.races.staff(node);
     for (long count = world.between(1, 4); count > 0; count--) {
       SimulatedThread thread = node.thread();
@@ -83,6 +84,7 @@ final class RandomWorkload {
     rushEndNanos = Math.max(rushEndNanos, world.nowNanos() + nanos);
     List.copyOf(dozing).forEach(this::rouse);
     simulation.tills.rush(nanos);
+    simulation.transfers.rush(nanos);
     simulation.races.rush(nanos);
   }
 

@@ -6,6 +6,7 @@ import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.workload.Garden;
 import io.oneheap.simulator.workload.RaceCheck;
 import io.oneheap.simulator.workload.Tills;
+import io.oneheap.simulator.workload.Transfers;
 import io.oneheap.simulator.world.World;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -15,6 +16,7 @@ final class Simulation extends SimulatedCluster {
   final Faults faults = new Faults(this);
   final Garden garden = new Garden(this);
   final Tills tills = new Tills(this, garden);
+  final Transfers transfers = new Transfers(this, garden);
   final RaceCheck races = new RaceCheck(this);
 
   Simulation(World world, Setup setup, @Nullable Consumer<String> lines) {

@@ -116,6 +116,11 @@ public final class Batches {
     }
   }
 
+  /** Drops the strand's undoable writes. */
+  public void undo(Strand strand) {
+    strand.drafts.undo(this::undraft);
+  }
+
   /** Drops the last mark in the strand's drafts and, unless {@code keep}, every write since. */
   public void unmark(Strand strand, boolean keep) {
     // A doomed strand publishes nothing, and its drafts hide what it must not read.

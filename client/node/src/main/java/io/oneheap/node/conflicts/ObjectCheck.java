@@ -135,6 +135,7 @@ final class ObjectCheck implements Edit.Finder {
   private boolean isAllowed(Reader reader, Change change, int slot, Edit.Basis basis) {
     return reader.saw(change)
         || strand.reads.knows(change.batch())
+        || strand.reads.shippedWrites.cover(handle.id(), slot, change)
         || isExcused(change, recent.isResize(handle, change) ? Edit.ANY_SLOT : slot, basis);
   }
 

@@ -6,9 +6,14 @@ import io.oneheap.node.cache.Subscriptions;
 import io.oneheap.node.commit.Batches;
 import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.conflicts.RecentChanges;
+import io.oneheap.node.delegation.BroughtCopies;
 import io.oneheap.node.delegation.CallExecutors;
 import io.oneheap.node.delegation.Calls;
+import io.oneheap.node.delegation.CarriedDrafts;
+import io.oneheap.node.delegation.InnerLocks;
+import io.oneheap.node.delegation.Offers;
 import io.oneheap.node.delegation.RunBatches;
+import io.oneheap.node.delegation.SetAsideCalls;
 import io.oneheap.node.garbage.GcReporter;
 import io.oneheap.node.link.Lease;
 import io.oneheap.node.link.Membership;
@@ -57,6 +62,8 @@ final class NodeAssembly {
   final ObjectAccess objects;
   final CallExecutors executors;
   final Calls calls;
+  final Offers offers;
+  final InnerLocks innerLocks;
   private final TaskOrder taskOrder;
   private final LongSupplier clock;
 
@@ -86,9 +93,18 @@ final class NodeAssembly {
     taskMoments = new TaskMoments(checks, moments, dependents);
     sections = new Sections(membership, checks, stalls, cache, locks, batches, taskOrder);
     objects = new ObjectAccess(checks, stalls, copies, moments, locks, batches);
-    RunBatches runs = new RunBatches(checks, batches, taskOrder, dependents, changes);
-    executors = new CallExecutors(membership, checks, cache, locks, sections, runs, clock);
-    calls = new Calls(membership, checks, stalls, cache, sections, executors, clock);
+    innerLocks = new InnerLocks(checks, locks, sections, clock);
+    CarriedDrafts carried = new CarriedDrafts(cache, copies, objects);
+    RunBatches runs =
+        new RunBatches(checks, batches, taskOrder, dependents, changes, carried, innerLocks);
+    SetAsideCalls setAside = new SetAsideCalls(membership, checks, locks, sections, objects);
+    BroughtCopies brought = new BroughtCopies(cache, copies, this::letGo);
+    executors =
+        new CallExecutors(
+            membership, checks, cache, locks, sections, runs, setAside, brought, clock);
+    calls =
+        new Calls(membership, checks, stalls, cache, sections, executors, locks, changes, clock);
+    offers = new Offers(membership, checks, conflicts, batches, sections, calls);
   }
 
   void tick() {

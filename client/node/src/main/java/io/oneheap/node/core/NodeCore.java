@@ -5,6 +5,7 @@ import io.oneheap.NodeStatistics;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.conflicts.Names;
+import io.oneheap.node.delegation.Outcome;
 import io.oneheap.node.delegation.Run;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.locks.HotLocks;
@@ -108,6 +109,9 @@ public final class NodeCore {
 
   public boolean acquire(Strand strand, Handle handle, Mode mode) {
     checks.requireMayTake(strand, handle);
+    if (strand.shipped != null) {
+      return node.innerLocks.acquire(strand, handle, mode);
+    }
     Hold hold = strand.holds.on(handle);
     if (strand.isInSnapshot()) {
       return true;
@@ -168,6 +172,8 @@ public final class NodeCore {
   public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
     if (strand.holds(handle) || strand.isInSnapshot() || strand.body() != null) {
       return acquire(strand, handle, mode);
+    } else if (strand.shipped != null) {
+      return node.innerLocks.tryAcquire(strand, handle, mode);
     }
     return checks.mayGoOn(strand)
         && node.locks.isFreeFor(strand, handle, mode)
@@ -179,7 +185,7 @@ public final class NodeCore {
    * grant elsewhere is recalled. The result is whether the lock was taken.
    */
   public @Nullable Boolean acquireUnlessUsed(Strand strand, Handle handle, Mode mode) {
-    if (!strand.holds(handle) && !strand.isInSnapshot()) {
+    if (!strand.holds(handle) && !strand.isInSnapshot() && strand.shipped == null) {
       if (node.locks.isUsedAgainst(strand, handle, mode)) {
         cancel(strand, handle);
         return false;
@@ -195,7 +201,13 @@ public final class NodeCore {
    * depends on is saved. The lock is let go even if this throws.
    */
   public boolean release(Strand strand, Handle handle) {
-    return strand.isInSnapshot() || sections.release(strand, handle, true);
+    return release(strand, handle, true);
+  }
+
+  private boolean release(Strand strand, Handle handle, boolean mayHaveWritten) {
+    return strand.shipped != null
+        ? node.innerLocks.release(strand, handle)
+        : strand.isInSnapshot() || sections.release(strand, handle, mayHaveWritten);
   }
 
   /**
@@ -203,12 +215,13 @@ public final class NodeCore {
    * no gap. One hold is gone even if this throws. The strand must not be in an atomic stretch.
    */
   public boolean downgrade(Strand strand, Handle handle) {
+    trap(strand, "keeps a read lock");
     return sections.downgrade(strand, handle);
   }
 
   /** Leaves a lock under which the strand wrote nothing, as if it had only been a read lock. */
   public boolean releaseUnchanged(Strand strand, Handle handle) {
-    return strand.isInSnapshot() || sections.release(strand, handle, false);
+    return release(strand, handle, false);
   }
 
   /**
@@ -219,6 +232,20 @@ public final class NodeCore {
   public @Nullable Object @Nullable [] call(
       Strand strand, Handle lock, @Nullable Object[] arguments) {
     return node.calls.call(strand, lock, arguments);
+  }
+
+  /**
+   * Offers a section to the node that has its lock, if {@link Strand#mayOffer}. The parcel is slot
+   * values, and the first names the section. Unless the outcome has values, the strand should take
+   * the lock and run the section itself.
+   */
+  public @Nullable Outcome offer(Strand strand, Handle lock, @Nullable Object[] parcel) {
+    return node.offers.offer(strand, lock, parcel);
+  }
+
+  /** Throws if the strand is running a shipped section, which then goes back to its caller. */
+  public void trap(Strand strand, String cause) {
+    node.innerLocks.trap(strand, cause);
   }
 
   /** Takes back the run that a worker has ended, if any, and gives it the next. */
@@ -253,6 +280,7 @@ public final class NodeCore {
    * held. Stretches nest.
    */
   public void beginAtomic(Strand strand) {
+    trap(strand, "calls atomically");
     strand.drafts.mark();
     strand.writes().mark();
   }
@@ -284,6 +312,7 @@ public final class NodeCore {
    * MomentLostException}.
    */
   public boolean openMoment(Strand strand) {
+    trap(strand, "takes a snapshot");
     try {
       return checks.finish(strand, checks.mayGoOn(strand) && node.moments.openSnapshot(strand));
     } catch (HeapException e) {
@@ -299,6 +328,7 @@ public final class NodeCore {
 
   /** Returns up to {@code limit} of a concurrent map's buckets, as saved. */
   public @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit) {
+    trap(strand, "counts or iterates a concurrent collection");
     try {
       Page page = checks.mayGoOn(strand) ? node.scans.scan(strand, map, afterBucket, limit) : null;
       checks.finish(strand, page != null);
@@ -340,6 +370,7 @@ public final class NodeCore {
   }
 
   public long fencingToken(Strand strand, Handle handle) {
+    trap(strand, "asks for a fencing token");
     long token = strand.holds.require(handle).lock.token;
     checks.throwIfFailed(
         strand); // The lock may have been lost and granted again, with a newer token.
@@ -369,6 +400,7 @@ public final class NodeCore {
         membership.link.upkeepBytesSent,
         node.calls.sent(),
         node.executors.served(),
+        node.offers.shipped(),
         node.hotLocks.samples());
   }
 

@@ -6,6 +6,7 @@ import io.oneheap.node.locks.Occupants;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToStripe;
@@ -210,7 +211,19 @@ final class StripeReceiver implements ToNode {
   @Override
   public void serve(long lock, long caller, long number, Input parcel) {
     link.expectActive();
-    node.executors.onServe(lock, caller, number, parcel);
+    node.executors.onServe(lock, caller, number, null, parcel);
+  }
+
+  @Override
+  public void serveShipped(long lock, long caller, long number, Shipment shipment, Input parcel) {
+    link.expectActive();
+    node.executors.onServe(lock, caller, number, shipment, parcel);
+  }
+
+  @Override
+  public void queued(long number) {
+    link.expectActive();
+    node.calls.onQueued(number);
   }
 
   @Override

@@ -1,22 +1,25 @@
 package io.oneheap.node.delegation;
 
 import io.oneheap.HeapException;
+import io.oneheap.node.delegation.SetAsideCalls.Lack;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Lock;
 import io.oneheap.node.strand.SectionChecks;
+import io.oneheap.node.strand.ShippedBody;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Serves the delegated calls on one lock. Its strand queues for the lock like any other, but has no
- * thread of its own: the core drives it, and lends it to a worker for each {@link Run}.
+ * Serves the calls on one lock. Its strand queues for the lock like any other, but has no thread of
+ * its own: the core drives it, and lends it to a worker for each {@link Run}.
  *
  * <p>It keeps the lock until its last run has a result. So runs follow one another without waiting,
  * and no other thread ever depends on one: the stripe may refuse a run for another node's sake.
@@ -35,7 +38,7 @@ final class CallExecutor {
   private final Sections sections;
   private final CallExecutors executors;
   private final Strand strand;
-  private final ArrayDeque<Run.Call> queue = new ArrayDeque<>(2);
+  private final ArrayDeque<ServedCall> queue = new ArrayDeque<>(2);
   private final ArrayDeque<Unsettled> unsettled = new ArrayDeque<>(2);
 
   /** Null while the executor is idle. */
@@ -71,8 +74,9 @@ final class CallExecutor {
   }
 
   /** Queues for the lock at once, so that a recall which follows the call waits for it. */
-  void add(Handle target, Run.Call call) {
+  void add(Handle target, ServedCall call) {
     lock = target;
+    target.isServed = true;
     queue.add(call);
     if (queue.size() == 1) {
       advance();
@@ -87,14 +91,14 @@ final class CallExecutor {
 
   /** Returns a run for the worker, or null if there is none after all. */
   @Nullable Run lendTo(Strand thread, long nowNanos) {
-    while (!queue.isEmpty() && nowNanos - queue.element().arrivedNanos() > STALE_NANOS) {
+    while (!queue.isEmpty() && nowNanos - queue.element().arrivedNanos > STALE_NANOS) {
       decline(queue.remove());
     }
     if (lock == null || queue.isEmpty() || strand.holds.count() == 0 || hasFailed()) {
       advance();
       return null;
     }
-    List<Run.Call> calls = new ArrayList<>(Math.min(queue.size(), RUN_CALLS));
+    List<ServedCall> calls = new ArrayList<>(Math.min(queue.size(), RUN_CALLS));
     while (!queue.isEmpty() && calls.size() < RUN_CALLS) {
       calls.add(queue.remove());
     }
@@ -102,7 +106,19 @@ final class CallExecutor {
     worker = thread;
     servedSinceEntry = true;
 
-    return new Run(this, strand, lock, calls, executors.clock);
+    return new Run(this, strand, lock, calls, runs, executors.clock);
+  }
+
+  /** Deals with a call that was undone. If its body lacked something, it may be tried again. */
+  void sendBack(Handle target, ServedCall call, @Nullable ShippedBody body, String cause) {
+    String why = body == null || body.trap == null ? cause : body.trap;
+    if (body == null) {
+      decline(call);
+    } else if (body.missing != null && call.timesSetAside < SetAsideCalls.TRIES) {
+      executors.setAside(target, new Lack(call, body.missing, body.missingMode, why));
+    } else {
+      executors.replies.sendBack(call, why);
+    }
   }
 
   void takeBack(Run run) {
@@ -128,6 +144,7 @@ final class CallExecutor {
     while (!unsettled.isEmpty() && unsettled.element().batch().isSettled()) {
       unsettled.remove();
     }
+    runs.releaseInnerLocks(strand);
     if (strand.holds.count() > 0 && (queue.isEmpty() || mustYield(target)) && !leave(target)) {
       return;
     }
@@ -168,6 +185,7 @@ final class CallExecutor {
 
   private void stopWaiting(Handle target) {
     sections.stopWaiting(strand, target);
+    target.isServed = false;
     lock = null;
   }
 
@@ -186,37 +204,42 @@ final class CallExecutor {
 
   /** Returns false if the run must wait for the lease, or for room. */
   private boolean publish(Run run) {
-    boolean failed = false;
+    List<ServedCall> again = run.leftOver();
     try {
-      if (!run.undone && !run.results.isEmpty()) {
+      if (runs.isVoid(strand)) { // Nothing has left, and the executor lets go of the lock next.
+        again = Stream.concat(run.answered.stream(), again.stream()).toList();
+      } else if (!run.answered.isEmpty()) {
         if (!runs.isReady(strand)) {
           return false;
         }
-        failed = !publishNow(run);
+        publishNow(run);
       }
     } catch (HeapException e) {
-      failed = true; // So has the section, and the executor lets go of the lock next.
+      run.answered.forEach(this::decline);
     }
     ended = null;
     runs.end(strand);
-    (failed ? run.calls : run.declined).forEach(this::decline);
-    List<Run.Call> leftOver = failed ? List.of() : run.leftOver();
-    for (int i = leftOver.size() - 1; i >= 0; i--) {
-      queue.addFirst(leftOver.get(i));
+    for (int i = again.size() - 1; i >= 0; i--) {
+      queue.addFirst(again.get(i));
     }
     return true;
   }
 
-  private void decline(Run.Call call) {
-    executors.decline(call.caller(), call.number());
+  private void decline(ServedCall call) {
+    executors.replies.decline(call.caller, call.number);
   }
 
-  private boolean publishNow(Run run) {
-    Batch batch = runs.publish(run);
-    if (batch != null) {
+  private void publishNow(Run run) {
+    if (runs.needsBatch(run)) {
+      Batch batch = runs.publish(run);
+      if (batch == null) {
+        run.answered.forEach(this::decline);
+        return;
+      }
       unsettled.add(new Unsettled(batch, run));
-      executors.served(run.results.size());
+    } else {
+      executors.replies.sendAll(run.answers.toInput());
     }
-    return batch != null;
+    executors.served(run.answered.size());
   }
 }

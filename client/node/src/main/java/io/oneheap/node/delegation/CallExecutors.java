@@ -11,6 +11,7 @@ import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Shipment;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.function.LongSupplier;
@@ -18,11 +19,11 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The locks on which delegated calls have lately flowed here, and the threads that serve them. It
- * decides when a lock had better go to its caller: when it is cold, or has no other caller.
+ * The locks on which calls have lately flowed here, and the threads that serve them. It decides
+ * when a lock had better go to its caller: when it is cold, or has no other caller.
  */
 public final class CallExecutors {
-  /** A lock with no delegated call for this long is not contended. */
+  /** A lock with no call for this long is not contended. */
   private static final long WARM_NANOS = 2_000_000_000;
 
   /** A node that has made this many calls in a row, over this long, is the only caller. */
@@ -47,6 +48,9 @@ public final class CallExecutors {
   private final Cache cache;
   private final Locks locks;
   private final Supplier<CallExecutor> newExecutor;
+  private final SetAsideCalls setAside;
+  private final BroughtCopies brought;
+  final Replies replies;
   final LongSupplier clock;
 
   /** By lock, least recently called first. */
@@ -68,10 +72,15 @@ public final class CallExecutors {
       Locks locks,
       Sections sections,
       RunBatches runs,
+      SetAsideCalls setAside,
+      BroughtCopies brought,
       LongSupplier clock) {
     this.membership = membership;
     this.cache = cache;
     this.locks = locks;
+    this.setAside = setAside;
+    this.brought = brought;
+    this.replies = new Replies(membership.link);
     this.newExecutor = () -> new CallExecutor(membership, checks, sections, runs, this);
     this.clock = clock;
     this.nowNanos = clock.getAsLong();
@@ -104,31 +113,44 @@ public final class CallExecutors {
     note(flowOf(lock.id()), membership.id());
   }
 
-  public void onServe(long id, long caller, long number, Input parcel) {
+  /** With a shipment, the stripe has found the lock hot. */
+  public void onServe(
+      long id, long caller, long number, @Nullable Shipment shipment, Input parcel) {
     Handle lock = cache.handle(id);
-    boolean cold = !isWarm(id) && (lock.lock == null || !lock.lock.isInUse());
+    long through = membership.timeline.through();
+    boolean cold = shipment == null && !isWarm(id) && (lock.lock == null || !lock.lock.isInUse());
     Flow flow = flowOf(id);
     note(flow, caller);
     if (cold || (flow.streakCalls > SOLE_CALLS && nowNanos - flow.streakSinceNanos > SOLE_NANOS)) {
       if (caller != membership.id()) {
         locks.letGo(lock); // That saves a recall.
       }
-      decline(caller, number);
-      return;
+      replies.decline(caller, number);
+    } else if (shipment != null && shipment.floor() > through) {
+      replies.decline(caller, number); // The body could miss what its caller has seen.
+    } else {
+      if (shipment != null) {
+        brought.note(shipment);
+      }
+      @Nullable Object[] arguments = Parcels.read(parcel, cache);
+      serve(flow, lock, new ServedCall(caller, number, arguments, shipment, nowNanos, through));
     }
+  }
+
+  private void serve(Flow flow, Handle lock, ServedCall call) {
     if (flow.executor == null) {
       flow.executor = newExecutor.get();
     }
-    flow.executor.add(lock, new Run.Call(caller, number, Parcels.read(parcel, cache), nowNanos));
+    flow.executor.add(lock, call);
+  }
+
+  void setAside(Handle lock, SetAsideCalls.Lack lack) {
+    setAside.add(lack, () -> serve(flowOf(lock.id()), lock, lack.call()));
   }
 
   /** Returns whether calls flow on a lock, which should then stay here. */
   public boolean isWarm(long lock) {
     return flows.containsKey(lock);
-  }
-
-  void decline(long caller, long number) {
-    membership.link.send(stripe -> stripe.decline(caller, number));
   }
 
   /** Takes back the run that a worker has ended, if any, and gives it the next. */
@@ -173,17 +195,21 @@ public final class CallExecutors {
   }
 
   public boolean hasDue() {
-    return !due.isEmpty();
+    return !due.isEmpty() || setAside.hasDue();
   }
 
   public void advanceDue() {
-    for (CallExecutor executor; (executor = due.poll()) != null; ) {
-      executor.isDue = false;
-      executor.advance();
+    while (hasDue()) {
+      setAside.advanceDue();
+      for (CallExecutor executor; (executor = due.poll()) != null; ) {
+        executor.isDue = false;
+        executor.advance();
+      }
     }
   }
 
   public void forgetQueues() {
+    setAside.forgetAll();
     for (Flow flow : flows.values()) {
       if (flow.executor != null) {
         flow.executor.forgetQueue();
@@ -193,6 +219,8 @@ public final class CallExecutors {
 
   public void tick() {
     nowNanos = clock.getAsLong();
+    setAside.tick();
+    brought.tick();
     while (!flows.isEmpty() && nowNanos - flows.get(flows.firstLongKey()).lastNanos > WARM_NANOS) {
       long oldest = flows.firstLongKey();
       if (flows.get(oldest).isBeingServed()) {

@@ -3,10 +3,13 @@ package io.oneheap.node.delegation;
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.link.Membership;
+import io.oneheap.node.locks.Locks;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Lock;
+import io.oneheap.node.strand.ChangeClock;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Stalls;
@@ -14,27 +17,39 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.message.ToStripe;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The delegated calls that this node's threads make. A call is sent once. If its connection breaks,
- * the node declines it on the next, and so learns whether it took effect.
+ * The calls, delegated or shipped, that this node's threads make. A call is sent once. If its
+ * connection breaks, the node declines it on the next, and so learns whether it took effect.
  */
 public final class Calls {
   private static final long CONFIRM_NANOS = 250_000_000;
 
   /** A call that has left. It keeps its objects from being collected until it is answered. */
-  private static final class Call {
+  static final class Call {
+    final Handle lock;
+    final @Nullable Object[] arguments;
+
+    /** When the answer came, by the node's count of changes. */
+    long answeredAt;
+
+    /** Whether the stripe has made an offer into a request for the lock. */
+    boolean isQueued;
+
     private final Batch fate = new Batch(0, 0);
-    private final Handle lock;
-    private final @Nullable Object[] arguments;
     private @Nullable Object[] answer = Parcels.DECLINED;
     private boolean outlivedConnection;
+
+    /** The locks of a caller that has given up waiting. The call may yet write under them. */
+    private List<Lock> pinned = List.of();
 
     private Call(Handle lock, @Nullable Object[] arguments) {
       this.lock = lock;
@@ -42,11 +57,18 @@ public final class Calls {
     }
   }
 
+  /** Writes the message that makes a call. */
+  interface Message {
+    void write(ToStripe stripe, long number, Input parcel);
+  }
+
   private final Membership membership;
   private final SectionChecks checks;
   private final Stalls stalls;
   private final Cache cache;
   private final CallExecutors executors;
+  private final Locks locks;
+  private final ChangeClock changes;
   private final Sections sections;
   private final LongSupplier clock;
   private final Long2ObjectLinkedOpenHashMap<Call> open = new Long2ObjectLinkedOpenHashMap<>();
@@ -64,12 +86,16 @@ public final class Calls {
       Cache cache,
       Sections sections,
       CallExecutors executors,
+      Locks locks,
+      ChangeClock changes,
       LongSupplier clock) {
     this.membership = membership;
     this.checks = checks;
     this.stalls = stalls;
     this.cache = cache;
     this.executors = executors;
+    this.locks = locks;
+    this.changes = changes;
     this.sections = sections;
     this.clock = clock;
     this.confirmAtNanos = clock.getAsLong();
@@ -79,60 +105,91 @@ public final class Calls {
     return lastNumber;
   }
 
-  /** Returns the answer, an empty one if the call is declined, or null if the strand must wait. */
+  /**
+   * Makes a delegated call. Returns the answer, an empty one if the call is declined, or null if
+   * the strand must wait.
+   */
   public @Nullable Object @Nullable [] call(
       Strand strand, Handle lock, @Nullable Object[] arguments) {
-    Call call = byStrand.get(strand);
+    Call call = of(strand);
     if (call == null) {
-      if (!strand.section.awaitingResult
-          && (strand.isAtomic() || strand.body() != null || executors.runsHere(lock))) {
-        stalls.done(strand);
+      if (staysHere(strand, lock)) {
         return Parcels.DECLINED;
       } else if (!sections.saveAll(strand)) {
         return null;
-      }
-      call = send(lock, arguments);
-      if (call == null) {
+      } else if (!Parcels.unsavedIn(arguments).isEmpty() || !pack(lock, arguments)) {
         return Parcels.DECLINED;
       }
-      byStrand.put(strand, call);
+      call =
+          send(
+              strand,
+              lock,
+              arguments,
+              (stripe, number, parcel) -> stripe.call(lock.id(), number, parcel));
     }
+    @Nullable Object[] answer = await(strand, call);
+    // Without a new try, a failover would put every caller in the lock's queue.
+    boolean again = answer != null && answer.length == 0 && call.outlivedConnection;
+    return again ? call(strand, lock, arguments) : answer;
+  }
+
+  /** Returns the call that the strand is waiting for. */
+  @Nullable Call of(Strand strand) {
+    return byStrand.get(strand);
+  }
+
+  /** Returns whether the strand had better take the lock than make a call. */
+  boolean staysHere(Strand strand, Handle lock) {
+    boolean stays =
+        !strand.section.awaitingResult
+            && (strand.isAtomic()
+                || strand.body() != null
+                || strand.shipped != null
+                || executors.runsHere(lock));
+    if (stays) {
+      stalls.done(strand);
+    }
+    return stays;
+  }
+
+  /** Readies the arguments for {@link #send}, and returns whether the call can be made. */
+  boolean pack(Handle lock, @Nullable Object[] arguments) {
+    scratch.clear();
+    return open.size() < Answers.OPEN_CALLS
+        && lock.creation == Creation.SAVED
+        && Parcels.write(scratch, arguments);
+  }
+
+  Call send(Strand strand, Handle lock, @Nullable Object[] arguments, Message message) {
+    Call call = new Call(lock, arguments);
+    open.put(++lastNumber, call);
+    byStrand.put(strand, call);
+    membership.link.send(stripe -> message.write(stripe, lastNumber, scratch.toInput()));
+    return call;
+  }
+
+  /** Returns the call's answer, or null if the strand must wait. */
+  @Nullable Object @Nullable [] await(Strand strand, Call call) {
     if (!call.fate.isSettled() && !membership.isStopped() && stalls.mayWait(strand)) {
       call.fate.wakeWhenSettled(strand.waiter);
       return null;
     }
-    return end(strand, call);
-  }
-
-  private @Nullable Call send(Handle lock, @Nullable Object[] arguments) {
-    scratch.clear();
-    if (open.size() == Answers.OPEN_CALLS
-        || lock.creation != Creation.SAVED
-        || !Parcels.unsavedIn(arguments).isEmpty()
-        || !Parcels.write(scratch, arguments)) {
-      return null;
-    }
-    Call call = new Call(lock, arguments);
-    open.put(++lastNumber, call);
-    membership.link.send(stripe -> stripe.call(lock.id(), lastNumber, scratch.toInput()));
-    return call;
-  }
-
-  private @Nullable Object @Nullable [] end(Strand strand, Call call) {
     byStrand.remove(strand);
     strand.restartMoment();
     stalls.done(strand);
     if (!call.fate.isSettled()) {
       strand.section.owed = call.fate;
+      call.pinned = strand.holds.all().stream().map(hold -> hold.lock).toList();
+      for (Lock lock : call.pinned) {
+        locks.pin(lock);
+      }
       throw checks.fail(strand, Failures.outcomeUnknown(checks.why()));
     }
     Supplier<HeapException> failure = call.fate.failure();
     if (failure != null) {
       throw checks.fail(strand, failure);
     }
-    // Without a new try, a failover would put every caller in the lock's queue.
-    boolean again = call.outlivedConnection && call.answer.length == 0;
-    return again ? call(strand, call.lock, call.arguments) : call.answer;
+    return call.answer;
   }
 
   /** Before a welcome, an expiry follows, and the caller must wait for that to void its copies. */
@@ -146,8 +203,25 @@ public final class Calls {
       if (welcomed) {
         open.remove(number);
         unconfirmed = true;
-        call.fate.settle(null);
+        settle(call, null);
       }
+    }
+  }
+
+  public void onQueued(long number) {
+    Call call = open.remove(number);
+    if (call != null) {
+      call.isQueued = true;
+      locks.onQueued(call.lock);
+      settle(call, null);
+    }
+  }
+
+  private void settle(Call call, @Nullable Supplier<HeapException> failure) {
+    call.answeredAt = changes.now();
+    call.fate.settle(failure);
+    for (Lock lock : call.pinned) {
+      locks.unpin(lock);
     }
   }
 
@@ -167,7 +241,7 @@ public final class Calls {
   public void onExpired(boolean allForgotten) {
     for (Call call : open.values()) {
       boolean unknown = (forgotten || allForgotten) && call.answer.length == 0;
-      call.fate.settle(unknown ? Failures.FORGOTTEN : null);
+      settle(call, unknown ? Failures.FORGOTTEN : null);
     }
     open.clear();
     forgotten = false;

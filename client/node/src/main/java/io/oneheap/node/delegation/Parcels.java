@@ -10,6 +10,7 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** A call's arguments or its answer, as slot values and as bytes. See {@link Answers}. */
@@ -18,7 +19,7 @@ final class Parcels {
 
   private Parcels() {}
 
-  /** Writes to an empty output, and returns whether the values fit a parcel. */
+  /** Adds values to a parcel, and returns whether they fit. */
   static boolean write(Output out, @Nullable Object[] values) {
     for (Object value : values) {
       Values.write(out, value);
@@ -35,16 +36,25 @@ final class Parcels {
     return values.toArray();
   }
 
+  static void forEachHandle(@Nullable Object[] values, Consumer<Handle> action) {
+    for (Object value : values) {
+      forEachHandleIn(value, action);
+    }
+  }
+
+  static void forEachHandleIn(@Nullable Object value, Consumer<Handle> action) {
+    if (value instanceof Handle handle) {
+      action.accept(handle);
+    } else if (value instanceof Composite composite) {
+      composite.parts().forEach(part -> forEachHandleIn(part, action));
+    }
+  }
+
   /** Returns those objects among the values that the stripe may not have yet. */
   static List<Handle> unsavedIn(@Nullable Object[] values) {
     List<Handle> unsaved = new ArrayList<>(0);
-    for (Object value : values) {
-      if (value instanceof Composite composite) {
-        unsaved.addAll(unsavedIn(composite.parts().toArray()));
-      } else if (value instanceof Handle handle && handle.creation != Creation.SAVED) {
-        unsaved.add(handle);
-      }
-    }
+    forEachHandle(values, unsaved::add);
+    unsaved.removeIf(handle -> handle.creation == Creation.SAVED);
     return unsaved;
   }
 }

@@ -1,18 +1,26 @@
 package io.oneheap.node.delegation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.ShippedBody;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Shipment;
+import io.oneheap.protocol.Values;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Delegated calls on one lock, whose bodies one thread runs in a row and which are saved as one
- * batch. From one {@link CallExecutors#nextRun} to the next, that thread owns the run, and works as
- * its strand, which holds the lock.
+ * Calls on one lock, whose bodies one thread runs in a row and which are saved as one batch. From
+ * one {@link CallExecutors#nextRun} to the next, that thread owns the run, and works as its strand,
+ * which holds the lock.
+ *
+ * <p>Each call that {@link #next} returns is answered, sent back or undone before the next.
  */
 public final class Run {
   /**
@@ -20,34 +28,49 @@ public final class Run {
    */
   private static final long RUN_NANOS = 5_000_000;
 
-  /** A call that this node was asked to serve. */
-  @SuppressWarnings("ArrayRecordComponent") // Never compared.
-  record Call(long caller, long number, @Nullable Object[] arguments, long arrivedNanos) {}
-
   final CallExecutor executor;
-  final List<Call> calls;
   final Output answers = new Output();
+  final List<ServedCall> answered = new ArrayList<>();
 
   /** What the answers refer to must exist, and stay, until they are saved. */
   final List<@Nullable Object[]> results = new ArrayList<>();
 
-  final List<Call> declined = new ArrayList<>(0);
-  boolean undone;
   boolean takenBack;
 
   private final Strand strand;
   private final Handle lock;
+  private final List<ServedCall> calls;
+  private final RunBatches batches;
   private final LongSupplier clock;
   private final long startNanos;
   private final Output parcel = new Output();
+  private Executor core = Runnable::run;
+  private int position;
+  private boolean isInCall;
+  private long writesBefore;
 
-  Run(CallExecutor executor, Strand strand, Handle lock, List<Call> calls, LongSupplier clock) {
-    this.clock = clock;
-    this.startNanos = clock.getAsLong();
+  /** Set when the strand has lost its lock or an earlier run, which voids all its work. */
+  private boolean isVoid;
+
+  Run(
+      CallExecutor executor,
+      Strand strand,
+      Handle lock,
+      List<ServedCall> calls,
+      RunBatches batches,
+      LongSupplier clock) {
     this.executor = executor;
     this.strand = strand;
     this.lock = lock;
     this.calls = calls;
+    this.batches = batches;
+    this.clock = clock;
+    this.startNanos = clock.getAsLong();
+  }
+
+  /** Says how the run's thread makes a call on the core, if not directly. */
+  public void callCoreWith(Executor calling) {
+    core = calling;
   }
 
   public Strand strand() {
@@ -58,45 +81,122 @@ public final class Run {
     return lock;
   }
 
-  /** Returns the next call's arguments, or null at the end. Each call is answered or declined. */
-  public @Nullable Object @Nullable [] next() {
-    boolean late = position() > 0 && clock.getAsLong() - startNanos > RUN_NANOS;
-    return undone || late || position() == calls.size() ? null : calls.get(position()).arguments();
+  /** Returns the node that has made the present call. */
+  public long caller() {
+    return calls.get(position).caller;
   }
 
-  /** Answers with one or more slot values. If they are too large to send, it undoes the run. */
-  public void answer(@Nullable Object... values) {
-    parcel.clear();
-    if (Parcels.write(parcel, values)) {
-      Call call = calls.get(position());
-      Answers.add(answers, call.caller(), call.number(), parcel.toInput());
-      results.add(values);
-    } else {
+  /** Returns whether the present call is a shipped section. */
+  public boolean isShipped() {
+    return strand.shipped != null;
+  }
+
+  /**
+   * Begins the next call and returns its arguments, or null at the end. A shipped call's strand
+   * then has its caller's drafts and locks.
+   */
+  public @Nullable Object @Nullable [] next() {
+    while (!isVoid && position < calls.size()) {
+      long nowNanos = clock.getAsLong();
+      if (position > 0
+          && (nowNanos - startNanos > RUN_NANOS || strand.holds.count() > InnerLocks.RUN_LOCKS)) {
+        break;
+      }
+      ServedCall call = calls.get(position);
+      if (begin(call, nowNanos)) {
+        return call.arguments;
+      }
       undo();
     }
+    return null;
   }
 
-  /** Leaves a call to its caller. Its body must not have started. */
-  public void decline() {
-    declined.add(calls.get(position()));
-  }
-
-  /** Declines a call whose body has started. All writes are dropped, so the others run again. */
-  public void undo() {
-    if (!undone && position() < calls.size()) {
-      decline();
+  private boolean begin(ServedCall call, long nowNanos) {
+    isInCall = true;
+    strand.drafts.beginUndoable();
+    Shipment shipment = call.shipment;
+    if (shipment != null) {
+      strand.shipped = new ShippedBody(lock, shipment.locks(), nowNanos);
+      if (shipment.drafts().hasRemaining() || call.fetcher != null) {
+        core.execute(() -> batches.prepare(strand, call));
+      }
     }
-    undone = true;
+    writesBefore = strand.writes().count();
+    return !isStopped();
   }
 
-  /** Returns the calls that a later run must serve. */
-  List<Call> leftOver() {
-    return undone
-        ? calls.stream().filter(call -> !declined.contains(call)).toList()
-        : calls.subList(position(), calls.size());
+  private boolean isStopped() {
+    return strand.section.failure != null
+        || (strand.shipped != null && strand.shipped.trap != null);
   }
 
-  private int position() {
-    return results.size() + declined.size();
+  /** Answers with one or more slot values, unless the body was stopped or they are too large. */
+  public void answer(@Nullable Object... values) {
+    ServedCall call = calls.get(position);
+    ShippedBody body = strand.shipped;
+    if (isStopped() || (body != null && body.isInsideAny())) {
+      sendBack("leaves a lock held");
+      return;
+    }
+    boolean wrote = strand.writes().count() != writesBefore;
+    parcel.clear();
+    if (body != null) {
+      boolean goesOn = wrote && !requireNonNull(call.shipment).locks().isEmpty();
+      Values.write(parcel, Receipt.of(wrote, body.fetched, goesOn ? strand.drafts : null));
+    }
+    if (!Parcels.write(parcel, values)) {
+      sendBack("hands back too much");
+      return;
+    }
+    if (wrote || !strand.drafts.hasUndoable()) {
+      strand.drafts.keepUndoable();
+    } else {
+      core.execute(() -> batches.undoCall(strand)); // Its caller keeps its drafts.
+    }
+    Answers.add(answers, call.caller, call.number, parcel.toInput());
+    answered.add(call);
+    results.add(values);
+    end();
+  }
+
+  /** Leaves the present call to its caller, because this node cannot run it. */
+  public void decline() {
+    sendBack("would meet a node that lacks its code");
+  }
+
+  /** Undoes the present call, if there is one, and leaves it to its caller. */
+  public void undo() {
+    if (isInCall) {
+      sendBack("fails on the lock's holder");
+    }
+  }
+
+  /**
+   * Undoes the present call alone, and tells a shipped one's caller why. If the node has trapped
+   * the body, that cause wins, and the call may be tried again.
+   */
+  public void sendBack(String cause) {
+    ServedCall call = calls.get(position);
+    ShippedBody body = strand.shipped;
+    core.execute(
+        () -> {
+          isVoid = !batches.undoCall(strand);
+          if (!isVoid) {
+            executor.sendBack(lock, call, body, cause);
+          }
+        });
+    end();
+    position -= isVoid ? 1 : 0;
+  }
+
+  private void end() {
+    strand.shipped = null;
+    isInCall = false;
+    position++;
+  }
+
+  /** Returns the calls that have not begun. */
+  List<ServedCall> leftOver() {
+    return calls.subList(position, calls.size());
   }
 }

@@ -1,10 +1,12 @@
 package io.oneheap.node.delegation;
 
+import io.oneheap.HeapException;
 import io.oneheap.node.commit.Batches;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.ChangeClock;
 import io.oneheap.node.strand.Dependents;
+import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.tasks.TaskOrder;
@@ -17,13 +19,19 @@ public final class RunBatches {
   private final TaskOrder taskOrder;
   private final Dependents dependents;
   private final ChangeClock changes;
+  private final CarriedDrafts carried;
+  private final InnerLocks innerLocks;
 
   public RunBatches(
       SectionChecks checks,
       Batches batches,
       TaskOrder taskOrder,
       Dependents dependents,
-      ChangeClock changes) {
+      ChangeClock changes,
+      CarriedDrafts carried,
+      InnerLocks innerLocks) {
+    this.carried = carried;
+    this.innerLocks = innerLocks;
     this.checks = checks;
     this.batches = batches;
     this.taskOrder = taskOrder;
@@ -37,18 +45,65 @@ public final class RunBatches {
     strand.reads.begin(changes);
   }
 
+  /** Gives a shipped body its caller's drafts, and the lock that it lacked last time. */
+  void prepare(Strand strand, ServedCall call) {
+    try {
+      checks.throwIfFailed(strand);
+      if (call.fetcher != null) {
+        innerLocks.takeOver(strand, call.fetcher);
+        call.fetcher = null;
+      }
+      carried.lay(strand, call);
+    } catch (HeapException e) {
+      checks.fail(strand, Failures.like(e));
+    }
+  }
+
+  /** Drops the present call's writes and its failure. Returns false if the whole run is void. */
+  boolean undoCall(Strand strand) {
+    strand.section.failure = null;
+    strand.writes().refusal(null);
+    if (isVoid(strand)) {
+      strand.drafts.keepUndoable(); // They hide what it must not read.
+      return false;
+    }
+    batches.undo(strand);
+    return true;
+  }
+
+  /** Returns whether the strand has lost its lease, or a batch that it depends on. */
+  boolean isVoid(Strand strand) {
+    try {
+      checks.throwIfFailed(strand);
+      return false;
+    } catch (HeapException e) {
+      return true;
+    }
+  }
+
+  /** Between runs, lets go of the inner locks that are done with. */
+  void releaseInnerLocks(Strand strand) {
+    innerLocks.releaseSettled(strand);
+  }
+
   /** Returns false if the run must wait for the lease, or for room. */
   boolean isReady(Strand strand) {
     return checks.finish(strand, checks.mayGoOn(strand) && batches.isReady(strand));
   }
 
-  /** Returns the run's batch, or null if it is refused here. */
-  @Nullable Batch publish(Run run) {
+  /** Returns whether the run has written, or has read what is not yet saved. */
+  boolean needsBatch(Run run) {
     Strand strand = run.strand();
     for (@Nullable Object[] result : run.results) {
       // An empty draft makes the batch carry the creation.
       Parcels.unsavedIn(result).forEach(made -> batches.draft(strand, made, Slots.of()));
     }
+    return strand.hasDrafts() || strand.dependencies.newestUnsettled() != null;
+  }
+
+  /** Returns the run's batch, or null if it is refused here. */
+  @Nullable Batch publish(Run run) {
+    Strand strand = run.strand();
     if (batches.publish(strand, run.answers) != null) {
       return null;
     }

@@ -83,7 +83,7 @@ public final class Locks {
     boolean justFound = arrives && guesses.locking(handle.id());
     boolean entered = lock.mayEnter(strand.waiter, mode);
     if (entered) {
-      if (arrives && !justFound) {
+      if (arrives && !justFound && !lock.isExpected) {
         Affinity.reused(handle);
       }
       lock.enter(strand.waiter, mode);
@@ -168,6 +168,27 @@ public final class Locks {
     return entries != null && entries.length() == 0;
   }
 
+  /** Passes a strand's only hold to another strand, which holds some lock already. */
+  public void handOver(Strand from, Hold hold, Strand to) {
+    from.holds.remove(hold);
+    from.reads.end();
+    dependents.removeHeir(from);
+    to.holds.add(hold);
+    to.dependencies = to.dependencies.plus(from.dependencies);
+    dependents.addHeir(to);
+  }
+
+  /** Keeps a held lock on this node, and closed to threads, even once its holder has left. */
+  public void pin(Lock lock) {
+    lock.pins++;
+  }
+
+  public void unpin(Lock lock) {
+    lock.pins--;
+    lock.handedOnAt = changes.now();
+    advance(lock);
+  }
+
   /** Lets readers in, on every node, while the strand keeps writers out. */
   public void downgrade(Strand strand, Hold hold) {
     strand.holds.downgrade(hold);
@@ -210,6 +231,16 @@ public final class Locks {
 
   public void tick() {
     guesses.tick();
+  }
+
+  /** Hears that the stripe has made an offer into a request for the write grant. */
+  public void onQueued(Handle handle) {
+    cache.use(handle);
+    Lock lock = lockOf(handle);
+    if (lock.granted() != Mode.WRITE) {
+      lock.isExpected = true;
+      lock.passesOn = Affinity.isPassing(handle) && Wants.anyOutdated(Wants.underLock(handle));
+    }
   }
 
   public void onGrant(long id, Mode mode, long token) {

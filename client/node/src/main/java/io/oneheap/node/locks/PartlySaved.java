@@ -44,6 +44,16 @@ public final class PartlySaved {
     }
   }
 
+  /** Follows a shipped section that has saved the strand's work so far. */
+  public static void shipped(StripeLink link, Strand strand, Handle inner, String section) {
+    Hold outer = outerHold(strand, inner);
+    if (outer != null && !outer.isPartlySaved) {
+      outer.splitAt = section.substring(Math.max(0, section.length() - Limits.CALL_SITE_CHARS));
+      outer.isPartlySaved = true;
+      link.sendWithNext(stripe -> tell(stripe, outer));
+    }
+  }
+
   /** Follows the outer lock's release. */
   static void left(StripeLink link, Hold hold) {
     if (hold.isPartlySaved) {

@@ -89,6 +89,9 @@ public final class ObjectAccess {
       }
       if (!checks.finish(strand, version != null)) {
         strand.fetched = null; // After a lapse it could be any age.
+        if (strand.shipped != null) {
+          strand.shipped.fetched.add(handle);
+        }
       } else {
         strand.reads.add(handle, strand.shownBatches());
         strand.reads.noteIfOlder(strand.viewpoint(), handle, Objects.requireNonNull(version));

@@ -138,6 +138,13 @@ public final class Sections {
         && awaitResult(strand);
   }
 
+  /** Waits for the batches that the strand depends on, and publishes nothing. */
+  public boolean awaitDependencies(Strand strand) {
+    strand.section.published = false;
+    return (strand.section.awaitingResult || checks.finish(strand, checks.mayGoOn(strand)))
+        && awaitResult(strand);
+  }
+
   private boolean publish(Strand strand, @Nullable Handle leaving, boolean wrote) {
     boolean writes = wrote && strand.hasDrafts();
     HeapException refusal = strand.writes().refusal();

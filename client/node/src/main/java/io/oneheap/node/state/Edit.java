@@ -33,6 +33,27 @@ public final class Edit {
     @Nullable Conflict find(int slot, Basis basis);
   }
 
+  /** The edit as it was, and the writes that have been made or replaced since. */
+  private static final class Undo {
+    final int steps;
+    final int firstSinceSplice;
+    final @Nullable Basis resizeBasis;
+    final Slots base;
+    final Slots result;
+    final List<Write> writes = new ArrayList<>(4);
+    boolean resized;
+
+    Undo(Edit edit) {
+      steps = edit.steps.size();
+      firstSinceSplice = edit.firstSinceSplice;
+      resizeBasis = edit.resizeBasis;
+      base = edit.base;
+      result = edit.result;
+    }
+  }
+
+  private @Nullable Undo undo;
+
   private final List<Step> steps = new ArrayList<>(4);
   private int firstSinceSplice;
   private @Nullable Int2ObjectOpenHashMap<Write> writesSinceSplice;
@@ -138,6 +159,39 @@ public final class Edit {
     return copy;
   }
 
+  /** Starts steps that can be undone. Returns false if they have started already. */
+  public boolean beginUndoable() {
+    boolean begins = undo == null;
+    undo = begins ? new Undo(this) : undo;
+    return begins;
+  }
+
+  /** Returns the slots that those steps set, or just {@link #ANY_SLOT} if they resize. */
+  public int[] undoableSlots() {
+    Undo since = Objects.requireNonNull(undo);
+    int[] slots = new int[since.resized ? 1 : since.writes.size()];
+    Arrays.setAll(slots, i -> since.resized ? ANY_SLOT : since.writes.get(i).slot);
+    return slots;
+  }
+
+  public void keepUndoable() {
+    if (undo != null) {
+      undo.writes.forEach(write -> write.isUndoable = false);
+      undo = null;
+    }
+  }
+
+  public void undo() {
+    Undo to = Objects.requireNonNull(undo);
+    to.writes.forEach(write -> write.value = write.valueBefore);
+    steps.subList(to.steps, steps.size()).clear();
+    firstSinceSplice = to.firstSinceSplice;
+    writesSinceSplice = null;
+    resizeBasis = to.resizeBasis;
+    base = to.base;
+    result = to.result;
+  }
+
   public Slots over(Slots version) {
     if (version != base) {
       base = version;
@@ -157,6 +211,11 @@ public final class Edit {
     }
     if (scope != Scope.FIELDS && slot >= result.length()) {
       resize();
+    }
+    if (undo != null && !write.isUndoable) {
+      write.isUndoable = true;
+      write.valueBefore = write.value;
+      undo.writes.add(write);
     }
     write.value = value;
     result = write.applyTo(result);
@@ -184,6 +243,9 @@ public final class Edit {
   }
 
   private void resize() {
+    if (undo != null) {
+      undo.resized = true;
+    }
     if (resizeBasis == null) {
       resizeBasis = new Basis(base, locks);
     }
@@ -227,6 +289,8 @@ public final class Edit {
   private static final class Write implements Step {
     final int slot;
     @Nullable Object value;
+    @Nullable Object valueBefore;
+    boolean isUndoable;
 
     /** That of the first write to the slot. */
     final Basis basis;

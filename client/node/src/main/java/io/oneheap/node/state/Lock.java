@@ -46,6 +46,12 @@ public final class Lock {
   /** Whether this is a bucket that had no entry when its grant came. */
   public boolean cameEmpty;
 
+  /** Counts the open calls whose callers held the lock. It neither leaves nor admits a thread. */
+  public int pins;
+
+  /** Whether the stripe has queued this node for a thread that has yet to ask for the lock. */
+  public boolean isExpected;
+
   /** What the stripe lets this node keep; WRITE while there is no recall. */
   private byte keep = code(Mode.WRITE);
 
@@ -118,7 +124,7 @@ public final class Lock {
   }
 
   public boolean isInUse() {
-    return isHeld() || queue != null || requested() != Mode.NONE;
+    return isHeld() || pins > 0 || queue != null || requested() != Mode.NONE;
   }
 
   public @Nullable Waiter next() {
@@ -187,7 +193,7 @@ public final class Lock {
   }
 
   public boolean mayEnter(Waiter waiter, Mode mode) {
-    if (!granted().covers(mode) || (mode == Mode.WRITE ? holders != 0 : holders < 0)) {
+    if (pins > 0 || !granted().covers(mode) || (mode == Mode.WRITE ? holders != 0 : holders < 0)) {
       return false;
     }
     return (queue == null || waiter == next() || bypasses < MAX_BYPASSES)
@@ -240,6 +246,7 @@ public final class Lock {
     dequeue(waiter);
     holders = mode == Mode.WRITE ? -1 : holders + 1;
     usedSinceGrant = true;
+    isExpected = false;
   }
 
   /** Turns the writer into the only reader. */
@@ -281,7 +288,7 @@ public final class Lock {
     if (next == null || !granted().covers(next.queuedFor) || !inTime) {
       turnEntries = 0;
     }
-    return turnEntries == 0 && (holders == 0 || (holders > 0 && keep() == Mode.READ))
+    return pins == 0 && turnEntries == 0 && (holders == 0 || (holders > 0 && keep() == Mode.READ))
         ? keep()
         : null;
   }

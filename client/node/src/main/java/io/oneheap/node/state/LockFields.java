@@ -1,5 +1,6 @@
 package io.oneheap.node.state;
 
+import io.oneheap.protocol.Mode;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Handle} that makes it a shared lock. */
@@ -10,10 +11,26 @@ public abstract class LockFields extends CacheFields {
   /** Scores how likely this node is to use the lock next. It outlasts the grant. */
   public byte affinity;
 
+  /** Whether this node is serving calls on the lock. */
+  public boolean isServed;
+
+  /** Whether the last section that this node offered on the lock went to its holder. */
+  public boolean isShipped;
+
   /** The object whose guard this is, and whose copy should therefore come with the grant. */
   public @Nullable Handle guarded;
 
   LockFields(long id, Creation creation) {
     super(id, creation);
+  }
+
+  /**
+   * Returns whether a thread had better take the lock than offer its section. Any thread may ask,
+   * and the answer is only a hint.
+   */
+  public boolean isIdleHere() {
+    Lock grant = lock;
+    return (grant != null && grant.granted() == Mode.WRITE && !grant.isRecalled() && !isServed)
+        || creation != Creation.SAVED;
   }
 }

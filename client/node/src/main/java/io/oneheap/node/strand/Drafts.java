@@ -20,6 +20,11 @@ public final class Drafts {
   /** The edits as they were when each open atomic stretch began, innermost last. */
   private final List<Map<Handle, Edit>> marks = new ArrayList<>(0);
 
+  /** While one call's writes can be undone alone: the edits that it has touched. */
+  private final Map<Handle, Edit> undoable = new LinkedHashMap<>(4);
+
+  private boolean isUndoable;
+
   // The latest of the edits. Only the strand's own calls change these.
   private @Nullable Handle lastHandle;
   private @Nullable Edit last;
@@ -58,7 +63,11 @@ public final class Drafts {
     return Objects.equals(handle, lastHandle) ? last : null;
   }
 
+  /** Precedes a write to the edit. */
   public void noteLast(Handle handle, Edit edit) {
+    if (isUndoable && edit.beginUndoable()) {
+      undoable.put(handle, edit);
+    }
     lastHandle = handle;
     last = edit;
   }
@@ -66,6 +75,40 @@ public final class Drafts {
   public void forgetLast() {
     lastHandle = null;
     last = null;
+  }
+
+  /** Starts writes that can be undone. Unlike a mark, this copies nothing and does not nest. */
+  public void beginUndoable() {
+    isUndoable = true;
+    forgetLast();
+  }
+
+  public boolean hasUndoable() {
+    return !undoable.isEmpty();
+  }
+
+  public void forEachUndoable(BiConsumer<Handle, Edit> action) {
+    undoable.forEach(action);
+  }
+
+  public void keepUndoable() {
+    undoable.values().forEach(Edit::keepUndoable);
+    undoable.clear();
+    isUndoable = false;
+  }
+
+  /** Undoes those writes. Reports each object that no longer has an edit. */
+  public void undo(Consumer<Handle> undrafted) {
+    forgetLast();
+    undoable.forEach(
+        (handle, edit) -> {
+          edit.undo();
+          if (edit.isEmpty()) {
+            edits.remove(handle);
+            undrafted.accept(handle);
+          }
+        });
+    keepUndoable();
   }
 
   boolean isMarked() {

@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Horizon;
 import io.oneheap.node.state.Lock;
 import io.oneheap.protocol.Mode;
@@ -23,6 +24,9 @@ public final class Hold {
 
   /** Whether that moment has since shown something other than what the lock guards now. */
   public boolean showedOld;
+
+  /** For a lock that shipped bodies took: the last run that used it, once that has left. */
+  public @Nullable Batch keptFor;
 
   // Where the section first published under an inner lock, and whether the stripe has been told.
   public @Nullable String splitAt;

@@ -20,6 +20,7 @@ public final class Reads {
   private static final TaskReads.Task[] NO_TASKS = {};
 
   public final ReadList own = new ReadList();
+  public final ShippedWrites shippedWrites = new ShippedWrites();
 
   /** The drafts of other threads that a task has read. */
   private final List<Parent.WriteSet> drafts = new ArrayList<>(0);
@@ -48,6 +49,7 @@ public final class Reads {
   }
 
   public void end() {
+    shippedWrites.clear();
     inSection = false;
     drafts.clear();
     own.clear();

@@ -21,4 +21,7 @@ public final class Section {
 
   /** Whether that release published a batch of the strand's own. */
   public boolean published;
+
+  /** Whether the strand's last offer was declined, and this is its second try. */
+  public boolean isOfferingAgain;
 }

@@ -48,6 +48,9 @@ public final class Strand {
   /** Never read: storing it keeps the JIT from dropping the loads that warm an object. */
   public int touched;
 
+  /** Set while the strand runs a section that was shipped to it. */
+  public @Nullable ShippedBody shipped;
+
   /** The delegated method whose body the strand is in, and the only lock that it may enter. */
   private @Nullable String body;
 
@@ -72,7 +75,7 @@ public final class Strand {
 
   /** Returns whether releasing a lock once would publish a batch. */
   public boolean wouldPublish(Handle handle) {
-    Hold hold = holds.on(handle);
+    Hold hold = shipped == null ? holds.on(handle) : null;
     return hold != null && hold.depth == 1 && !isAtomic() && hasDrafts() && hasWrittenUnder(hold);
   }
 
@@ -83,11 +86,14 @@ public final class Strand {
   }
 
   public boolean holds(Handle handle) {
-    return holds.on(handle) != null;
+    return shipped != null ? shipped.holds(handle) : holds.on(handle) != null;
   }
 
   /** Returns how many times over the strand holds a lock, and so must release it. */
   public int depth(Handle handle) {
+    if (shipped != null) {
+      return shipped.depth(handle);
+    }
     Hold hold = holds.on(handle);
     return hold == null ? 0 : hold.depth - (holds.kept.contains(handle) ? 1 : 0);
   }
@@ -148,7 +154,22 @@ public final class Strand {
 
   /** Returns whether nothing about the strand itself stands in the way of taking a lock. */
   public boolean isUntroubled() {
-    return section.failure == null && section.owed == null && !isInSnapshot() && body == null;
+    return section.failure == null
+        && section.owed == null
+        && !isInSnapshot()
+        && body == null
+        && shipped == null;
+  }
+
+  /** Returns whether a section on this lock could run elsewhere, with the strand's drafts. */
+  public boolean mayOffer(Handle lock) {
+    return isUntroubled()
+        && !holds(lock)
+        && !isAtomic()
+        && !viewpoint.keepsItsMoment()
+        && writes.refusal() == null
+        && asParent == null
+        && !isTask();
   }
 
   /** Returns whether the strand is in no delegated body, or this is that body's lock. */

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
@@ -90,11 +91,11 @@ final class CoreRunner {
   }
 
   void start() {
-    startThread("oneheap-clock", this::keepTime);
+    startThread(work -> new Thread(null, work, "", 0, false), "oneheap-clock", this::keepTime);
   }
 
   /** Starts a thread that the node cannot do without. */
-  void startThread(String name, Runnable work) {
+  void startThread(ThreadFactory threads, String name, Runnable work) {
     Runnable watched =
         () -> {
           try {
@@ -103,7 +104,8 @@ final class CoreRunner {
             breakdown.cause(e);
           }
         };
-    Thread thread = new Thread(null, watched, name, 0, false);
+    Thread thread = threads.newThread(watched);
+    thread.setName(name);
     thread.setDaemon(true);
     thread.start();
   }

@@ -7,6 +7,7 @@ import io.oneheap.NodeStatistics;
 import io.oneheap.node.conflicts.Names;
 import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.core.NodeSettings;
+import io.oneheap.node.delegation.Outcome;
 import io.oneheap.node.delegation.Run;
 import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.PartlySaved;
@@ -24,6 +25,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
@@ -292,6 +294,10 @@ public final class Node implements AutoCloseable {
    */
   public boolean awaitChange(Strand strand, Handle handle, Slots seen, long limitNanos)
       throws InterruptedException {
+    Strand own = strand();
+    if (own.shipped != null) {
+      runner.run(() -> core.trap(own, "waits"));
+    }
     return runner.blockUntil(
         () -> core.awaitChange(strand, handle, seen),
         limitNanos,
@@ -475,9 +481,31 @@ public final class Node implements AutoCloseable {
     return runner.block(() -> core.call(strand, lock, arguments));
   }
 
-  /** Has threads of the node's own pass each run of delegated calls to {@code bodies}. */
-  public void serveCalls(Consumer<Run> bodies) {
-    new Workers(runner, strands::set, bodies).hire();
+  /** See {@link Handle#isIdleHere}. */
+  public static boolean isIdleHere(Handle lock) {
+    return lock.isIdleHere();
+  }
+
+  /** See {@link Strand#mayOffer}. It takes no lock. */
+  public boolean mayOffer(Strand strand, Handle lock) {
+    return strand.mayOffer(lock);
+  }
+
+  /** See {@link NodeCore#offer}. */
+  public Outcome offer(Strand strand, Handle lock, @Nullable Object[] parcel) {
+    return runner.block(() -> core.offer(strand, lock, parcel));
+  }
+
+  /** Makes a strand the current thread's, and returns the one that was. */
+  public Strand swapStrand(Strand strand) {
+    Strand old = strand();
+    strands.set(strand);
+    return old;
+  }
+
+  /** Has threads of the node's own pass each run of calls to {@code bodies}. */
+  public void serveCalls(ThreadFactory threads, Consumer<Run> bodies) {
+    new Workers(runner, strands::set, threads, bodies).hire();
   }
 
   /** Says what errors call slots and locks. */

@@ -2,6 +2,7 @@ package io.oneheap.node.threads;
 
 import io.oneheap.node.delegation.Run;
 import io.oneheap.node.strand.Strand;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 
@@ -15,12 +16,14 @@ final class Workers {
 
   private final CoreRunner runner;
   private final Consumer<Strand> adopt;
+  private final ThreadFactory threads;
   private final Consumer<Run> bodies;
   private final AtomicInteger started = new AtomicInteger();
   private final AtomicInteger spare = new AtomicInteger();
 
   /** {@code adopt} makes a strand the current thread's. */
-  Workers(CoreRunner runner, Consumer<Strand> adopt, Consumer<Run> bodies) {
+  Workers(CoreRunner runner, Consumer<Strand> adopt, ThreadFactory threads, Consumer<Run> bodies) {
+    this.threads = threads;
     this.runner = runner;
     this.adopt = adopt;
     this.bodies = bodies;
@@ -29,7 +32,7 @@ final class Workers {
   void hire() {
     if (started.get() < MAX_THREADS) {
       spare.incrementAndGet();
-      runner.startThread("oneheap-delegated-" + started.incrementAndGet(), this::work);
+      runner.startThread(threads, "oneheap-delegated-" + started.incrementAndGet(), this::work);
     }
   }
 
@@ -51,6 +54,7 @@ final class Workers {
       }
       adopt.accept(run.strand());
       run.strand().thread = Thread.currentThread();
+      run.callCoreWith(runner::run);
       bodies.accept(run);
     } catch (Throwable e) {
       run.undo();

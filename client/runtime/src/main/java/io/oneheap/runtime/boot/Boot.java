@@ -74,7 +74,7 @@ public final class Boot {
   static synchronized Heap start(Node node) {
     node.names(new HeapNames());
     Heap started = new ConnectedHeap(node);
-    node.serveCalls(Delegation::serve);
+    node.serveCalls(work -> new Thread(null, work, "", 0, false), Delegation::serve);
     TaskHooks.connect(node.tasks());
     CallMoments.start(node);
     JoinedHeap.use(node);

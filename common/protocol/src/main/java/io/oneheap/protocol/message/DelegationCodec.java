@@ -2,6 +2,10 @@ package io.oneheap.protocol.message;
 
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Shipment;
+import io.oneheap.protocol.Want;
+import java.util.List;
 
 /** Writes and reads {@link DelegationMessages}. */
 public final class DelegationCodec {
@@ -11,6 +15,10 @@ public final class DelegationCodec {
   private static final int SERVE = Tags.DELEGATION + 4;
   private static final int ANSWERED = Tags.DELEGATION + 5;
   private static final int ANSWERS_FORGOTTEN = Tags.DELEGATION + 6;
+  private static final int OFFER = Tags.DELEGATION + 7;
+  private static final int REPLY = Tags.DELEGATION + 8;
+  private static final int SERVE_SHIPPED = Tags.DELEGATION + 9;
+  private static final int QUEUED = Tags.DELEGATION + 10;
 
   private DelegationCodec() {}
 
@@ -19,6 +27,19 @@ public final class DelegationCodec {
     @Override
     default void call(long lock, long number, Input parcel) {
       begin(CALL).writeVar(lock).writeVar(number).writeSized(parcel);
+    }
+
+    @Override
+    default void offer(long lock, long number, List<Want> wants, Shipment shipment, Input parcel) {
+      Output out = begin(OFFER).writeVar(lock).writeVar(number);
+      Want.writeAll(out, wants);
+      shipment.write(out);
+      out.writeSized(parcel);
+    }
+
+    @Override
+    default void reply(long caller, long number, Input parcel) {
+      begin(REPLY).writeFixed(caller).writeVar(number).writeSized(parcel);
     }
 
     @Override
@@ -35,6 +56,9 @@ public final class DelegationCodec {
   static void readToStripe(int tag, Input in, DelegationMessages.ToStripe to) {
     switch (tag) {
       case CALL -> to.call(Ids.read(in), in.readVar(), in.readSized());
+      case OFFER ->
+          to.offer(Ids.read(in), in.readVar(), Want.readAll(in), Shipment.read(in), in.readSized());
+      case REPLY -> to.reply(in.readFixed(), in.readVar(), in.readSized());
       case DECLINE -> to.decline(in.readFixed(), in.readVar());
       case CONFIRM_CALLS -> to.confirmCalls(in.readVar(), Ids.readAll(in));
       default -> throw Tags.unknown(tag);
@@ -46,6 +70,19 @@ public final class DelegationCodec {
     @Override
     default void serve(long lock, long caller, long number, Input parcel) {
       begin(SERVE).writeVar(lock).writeFixed(caller).writeVar(number).writeSized(parcel);
+    }
+
+    @Override
+    default void serveShipped(
+        long lock, long caller, long number, Shipment shipment, Input parcel) {
+      Output out = begin(SERVE_SHIPPED).writeVar(lock).writeFixed(caller).writeVar(number);
+      shipment.write(out);
+      out.writeSized(parcel);
+    }
+
+    @Override
+    default void queued(long number) {
+      begin(QUEUED).writeVar(number);
     }
 
     @Override
@@ -62,6 +99,10 @@ public final class DelegationCodec {
   static void readToNode(int tag, Input in, DelegationMessages.ToNode to) {
     switch (tag) {
       case SERVE -> to.serve(Ids.read(in), in.readFixed(), in.readVar(), in.readSized());
+      case SERVE_SHIPPED ->
+          to.serveShipped(
+              Ids.read(in), in.readFixed(), in.readVar(), Shipment.read(in), in.readSized());
+      case QUEUED -> to.queued(in.readVar());
       case ANSWERED -> to.answered(in.readVar(), in.readSized());
       case ANSWERS_FORGOTTEN -> to.answersForgotten();
       default -> throw Tags.unknown(tag);

@@ -1,8 +1,11 @@
 package io.oneheap.protocol.message;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Shipment;
+import io.oneheap.protocol.Want;
+import java.util.List;
 
-/** The messages about delegated calls and their answers. */
+/** The messages about calls, delegated or shipped, and their answers. */
 public final class DelegationMessages {
   private DelegationMessages() {}
 
@@ -15,6 +18,18 @@ public final class DelegationMessages {
      * @param parcel as {@code Answers} defines it
      */
     void call(long lock, long number, Input parcel);
+
+    /**
+     * Offers a section. If its lock is hot, this is a {@link #call}. If not, it is a request for
+     * the write grant, with {@code wants}, and the answer is {@link ToNode#queued}.
+     */
+    void offer(long lock, long number, List<Want> wants, Shipment shipment, Input parcel);
+
+    /**
+     * Answers a call that has had no effect, and that this node will not run again. Nothing is
+     * saved: if the reply is lost, the call is declined.
+     */
+    void reply(long caller, long number, Input parcel);
 
     /**
      * Declines a call unless it has an answer. Either way, the caller is told the answer that is
@@ -32,6 +47,12 @@ public final class DelegationMessages {
   public interface ToNode {
     /** Asks the node to run another's call, or its own, and to answer it in a batch. */
     void serve(long lock, long caller, long number, Input parcel);
+
+    /** Does {@link #serve} for an offer. Copies of what it needs follow, where they are small. */
+    void serveShipped(long lock, long caller, long number, Shipment shipment, Input parcel);
+
+    /** Declines an offer that no node has seen. The node is now queued for the lock. */
+    void queued(long number);
 
     /**
      * Gives a call's only answer, after the invalidations that it caused. It may come more than

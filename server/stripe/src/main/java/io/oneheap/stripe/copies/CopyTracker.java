@@ -102,6 +102,17 @@ public final class CopyTracker {
     }
   }
 
+  /** Sends a copy that the node is likely to read next, unless it is large or followed. */
+  public void sendAhead(NodeStream stream, Want want) {
+    NodeCopies node = of(stream);
+    if (stream.isKeepingUp()
+        && store.bodyBytes(want.id()) <= Neighbours.MAX_OBJECT_BYTES
+        && follow(node, want.id())) {
+      stream.tellThrough();
+      bringUpToDate(node, want);
+    }
+  }
+
   public void answer(NodeCopies node, Want want) {
     follow(node, want.id());
     bringUpToDate(node, want);

@@ -1,11 +1,16 @@
 package io.oneheap.stripe.delegation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Shipment;
+import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.stripe.commit.SavedAnswers;
 import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.locks.LockTable;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.member.MemberNode;
@@ -15,12 +20,14 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.LongConsumer;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Passes delegated calls to the nodes that have their locks, and the answers back, during one view.
+ * Passes calls, delegated or shipped, to the nodes that have their locks, and the answers back,
+ * during one view.
  *
  * <p>A call is forwarded once. If anything goes wrong after that, it is declined, and its caller
  * takes the lock itself. So where a call goes decides only how fast it is; {@link SavedAnswers}
@@ -30,20 +37,35 @@ public final class CallRouter {
   private static final long SWEEP_NANOS = 100_000_000;
   private static final Input DECLINED = new Input(new byte[0]);
 
-  /** A call that awaits its answer from the far end of a connection. */
-  private record Forward(NodeStream to, long atNanos) {}
+  /**
+   * A call that awaits its answer.
+   *
+   * @param to its holder, or null while it is {@link Waiting}
+   * @param needs what it may change, which its caller will read next
+   */
+  private record Forward(@Nullable NodeStream to, long atNanos, List<Want> needs) {}
+
+  /** A shipped call whose new objects are not yet saved. */
+  private record Waiting(long lock, long number, Shipment shipment, Input parcel) {}
 
   private record Departure(long caller, long atNanos) {}
 
   private final SavedAnswers answers;
   private final Appender log;
   private final LockTable locks;
+  private final CopyTracker copies;
+  private final LockHeat heat = new LockHeat();
+  private final SlowHolders slowHolders = new SlowHolders();
   private final Long2ObjectMap<MemberNode> members;
   private final LongConsumer keep;
   private final long keptNanos;
 
   /** By the caller's incarnation, and then the call's number. */
   private final Long2ObjectOpenHashMap<Long2ObjectOpenHashMap<Forward>> forwards =
+      new Long2ObjectOpenHashMap<>();
+
+  /** By the caller's incarnation, in the order of their batches. */
+  private final Long2ObjectOpenHashMap<ArrayDeque<Waiting>> waiting =
       new Long2ObjectOpenHashMap<>();
 
   /** For locks that no node had: the caller that was lately sent to get each. */
@@ -58,11 +80,13 @@ public final class CallRouter {
       SavedState saved,
       Appender log,
       LockTable locks,
+      CopyTracker copies,
       Long2ObjectMap<MemberNode> members,
       long keptNanos) {
     this.answers = saved.answers();
     this.log = log;
     this.locks = locks;
+    this.copies = copies;
     this.members = members;
     this.keep = saved.store().marking()::keep;
     this.keptNanos = keptNanos;
@@ -75,17 +99,102 @@ public final class CallRouter {
     Answers.checkParcel(parcel, keep); // The holder may have made its report already.
     keep.accept(lock);
     NodeStream holder = holderFor(caller, lock);
-    if (holder == null || !holder.outbox.hasRoom()) {
-      answered(
-          caller.incarnation, number, DECLINED); // No node has seen it, so this needs no record.
+    if (forward(caller, number, holder, List.of())) {
+      requireNonNull(holder).afterThrough().serve(lock, caller.incarnation, number, parcel);
+    }
+  }
+
+  /** Counts an offer, and returns whether it should go to the lock's holder. */
+  public boolean isHot(MemberNode caller, long lock) {
+    NodeStream holder = locks.lastWriter(lock);
+    NodeStream own = requireNonNull(caller.stream());
+    if (holder != own) {
+      heat.offered(lock, nowNanos);
+    }
+    return holder != null
+        && heat.isHot(lock)
+        && (!slowHolders.isSlow(holder) || slowHolders.isSlow(own));
+  }
+
+  /** Passes on an offer, at once or, if it {@code waits}, when its creations are saved. */
+  public void ship(
+      MemberNode caller, long lock, long number, Shipment shipment, Input parcel, boolean waits) {
+    Answers.checkParcel(parcel, keep);
+    shipment.checkDrafts(keep);
+    keep.accept(lock);
+    if (waits) {
+      open(caller, number, new Forward(null, nowNanos, List.of()));
+      waiting
+          .computeIfAbsent(caller.incarnation, first -> new ArrayDeque<>(2))
+          .add(new Waiting(lock, number, shipment, parcel));
       return;
     }
+    NodeStream holder = locks.lastWriter(lock);
+    if (forward(caller, number, holder, shipment.needs())) {
+      requireNonNull(holder)
+          .afterThrough()
+          .serveShipped(lock, caller.incarnation, number, shipment, parcel);
+      for (Want need : shipment.needs()) {
+        copies.sendAhead(holder, new Want(need.id(), 0)); // No version, and no neighbours.
+      }
+    }
+  }
+
+  /** Passes on the offers that waited for a batch, or declines them if it was refused. */
+  public void batchSaved(MemberNode caller, long batch, boolean accepted) {
+    ArrayDeque<Waiting> calls = waiting.isEmpty() ? null : waiting.get(caller.incarnation);
+    while (calls != null && !calls.isEmpty() && calls.element().shipment.afterBatch() <= batch) {
+      Waiting call = calls.remove();
+      boolean isOpen = close(caller.incarnation, call.number) != null;
+      if (isOpen && accepted) {
+        ship(caller, call.lock, call.number, call.shipment, call.parcel, false);
+      } else if (isOpen) {
+        answered(caller.incarnation, call.number, DECLINED);
+      }
+    }
+    if (calls != null && calls.isEmpty()) {
+      waiting.remove(caller.incarnation);
+    }
+  }
+
+  /** Opens a call at its holder. If there is none with room, it declines the call instead. */
+  private boolean forward(
+      MemberNode caller, long number, @Nullable NodeStream holder, List<Want> needs) {
+    if (holder == null || !holder.outbox.hasRoom()) {
+      // No node has seen it, so this needs no record.
+      answered(caller.incarnation, number, DECLINED);
+      return false;
+    }
+    open(caller, number, new Forward(holder, nowNanos, needs));
+    return true;
+  }
+
+  private void open(MemberNode caller, long number, Forward forward) {
     var open = forwards.computeIfAbsent(caller.incarnation, id -> new Long2ObjectOpenHashMap<>());
     if (open.size() >= Answers.OPEN_CALLS) {
       throw new MalformedException("it has more than " + Answers.OPEN_CALLS + " open calls");
     }
-    open.put(number, new Forward(holder, nowNanos));
-    holder.afterThrough().serve(lock, caller.incarnation, number, parcel);
+    open.put(number, forward);
+  }
+
+  private @Nullable Forward find(long caller, long number) {
+    var open = forwards.get(caller);
+    return open == null ? null : open.get(number);
+  }
+
+  private @Nullable Forward close(long caller, long number) {
+    var open = forwards.get(caller);
+    return open == null ? null : open.remove(number);
+  }
+
+  /** Passes on an answer that needs no record, unless the call has been declined meanwhile. */
+  public void reply(NodeStream holder, long caller, long number, Input parcel) {
+    Answers.checkParcel(parcel, keep);
+    Forward forward = find(caller, number);
+    if (forward != null && forward.to == holder) {
+      slowHolders.answered(holder, forward.atNanos, nowNanos);
+      answered(caller, number, parcel);
+    }
   }
 
   /** Only the first caller fetches a free lock. If all did, it would visit every one of them. */
@@ -108,18 +217,30 @@ public final class CallRouter {
 
   /** Checks the answers of a run that is about to be logged. */
   public void check(Input run) {
-    Answers.read(run, (caller, number, parcel) -> Answers.checkParcel(parcel, keep));
+    boolean[] late = {true}; // The oldest calls come first.
+    Answers.read(
+        run,
+        (caller, number, parcel) -> {
+          Answers.checkParcel(parcel, keep);
+          Forward forward = late[0] ? find(caller, number) : null;
+          late[0] =
+              forward != null
+                  && forward.to != null
+                  && slowHolders.answered(forward.to, forward.atNanos, nowNanos);
+        });
   }
 
-  /** Tells a caller of an answer that is saved. */
+  /** Tells a caller of its answer, behind the new versions of what the call has changed. */
   public void answered(long caller, long number, Input parcel) {
-    var open = forwards.get(caller);
-    if (open != null) {
-      open.remove(number);
-    }
+    Forward forward = close(caller, number);
     Answers.checkParcel(parcel, keep);
     NodeStream stream = members.get(caller).stream();
     if (stream != null) {
+      for (Want need : forward == null ? List.<Want>of() : forward.needs) {
+        if (need.stamp() != Want.NO_COPY) {
+          copies.sendAhead(stream, need);
+        }
+      }
       stream.afterThrough().answered(number, parcel);
     }
   }
@@ -127,6 +248,7 @@ public final class CallRouter {
   /** The connection has ended or will be ignored. Its node declines its own calls if it returns. */
   public void lost(MemberNode member, NodeStream stream) {
     forwards.remove(member.incarnation);
+    waiting.remove(member.incarnation);
     declineAll(forward -> forward.to() == stream);
   }
 
@@ -149,6 +271,8 @@ public final class CallRouter {
     if (nowNanos - sweptAtNanos >= SWEEP_NANOS) {
       sweptAtNanos = nowNanos;
       fetchers.clear();
+      heat.tick(nowNanos);
+      slowHolders.tick(nowNanos);
       declineAll(forward -> nowNanos - forward.atNanos() >= ServerSettings.LEASE_NANOS);
     }
     while (!departures.isEmpty() && nowNanos - departures.getFirst().atNanos() >= keptNanos) {

@@ -84,7 +84,8 @@ public final class ActiveView implements SavedState.Observer {
             marking -> snapshots.forEachBody(marking::keepReferencesOf),
             settings,
             counters);
-    this.calls = new CallRouter(saved, log, locks, members, settings.garbage().graceNanos());
+    this.calls =
+        new CallRouter(saved, log, locks, copies, members, settings.garbage().graceNanos());
     this.admissions = new Admissions(this, saved, lease, members);
     this.survey = new NodeSurvey(view, admissions.all(), locks);
     meters.activated(saved.lastStamp());
@@ -172,6 +173,7 @@ public final class ActiveView implements SavedState.Observer {
     }
     writer.batches.saved(batch.number(), batch.changes().remaining());
     locks.batchSaved(writer.locks);
+    calls.batchSaved(writer.member, batch.number(), refusal == null);
   }
 
   @Override

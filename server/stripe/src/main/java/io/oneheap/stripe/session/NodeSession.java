@@ -6,6 +6,7 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.Role;
@@ -258,6 +259,27 @@ public final class NodeSession implements ToStripe {
   public void call(long lock, long number, Input parcel) {
     MemberNode caller = welcomedNode().member;
     active().calls.call(caller, lock, number, parcel);
+  }
+
+  @Override
+  public void offer(long lock, long number, List<Want> wants, Shipment shipment, Input parcel) {
+    stream().checkBacklog();
+    AdmittedNode caller = checkedInNode();
+    expect(caller.batches.hasLogged(shipment.afterBatch()), "an offer ahead of its creations");
+    if (!active().calls.isHot(caller.member, lock)) {
+      // The grant that follows takes this along, so the thread wakes once.
+      (caller.locks.mode(lock) == Mode.WRITE ? outbox.now() : outbox.soon()).queued(number);
+      active().locks.acquire(caller.locks, lock, Mode.WRITE, wants);
+    } else {
+      boolean waits = !caller.batches.hasSaved(shipment.afterBatch());
+      active().calls.ship(caller.member, lock, number, shipment, parcel, waits);
+    }
+  }
+
+  @Override
+  public void reply(long caller, long number, Input parcel) {
+    NodeStream holder = stream();
+    active().calls.reply(holder, caller, number, parcel);
   }
 
   @Override

@@ -21,6 +21,9 @@ abstract class QuietNode implements ToNode {
   public void page(long request, long entries, long[] buckets, boolean more) {}
 
   @Override
+  public void queued(long number) {}
+
+  @Override
   public void answersForgotten() {}
 
   @Override

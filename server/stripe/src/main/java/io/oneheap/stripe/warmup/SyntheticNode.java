@@ -11,6 +11,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Values;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.CheckIn;
@@ -127,7 +128,17 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   }
 
   private void call(int item) {
-    stripe().call(head(item), ++lastCall, parcel());
+    int home = random.nextInt(ITEMS / COUNT) * COUNT + index;
+    Output drafts = data.change(home);
+    Shipment shipment =
+        new Shipment(
+            through,
+            0,
+            List.of(new Shipment.HeldLock(head(home), Mode.WRITE, 1)),
+            List.of(new Want(head(home), stamps.get(head(home)))),
+            List.of(new Premises.Base(head(home), through, Premises.Scope.FIELDS, 0)),
+            drafts.toInput());
+    stripe().offer(head(item), ++lastCall, List.of(), shipment, parcel());
     if (lastCall % CALLS_PER_CONFIRMATION == 0 && lastCall > CALLS_PER_CONFIRMATION) {
       stripe().confirmCalls(lastCall - CALLS_PER_CONFIRMATION, new long[0]);
     }
@@ -316,6 +327,11 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   @Override
   public void invalidate(long id) {
     followed.remove(id);
+  }
+
+  @Override
+  public void serveShipped(long lock, long caller, long number, Shipment shipment, Input parcel) {
+    serve(lock, caller, number, parcel);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.core;
 
+import static io.oneheap.protocol.Mode.NONE;
 import static io.oneheap.protocol.Mode.WRITE;
 import static io.oneheap.stripe.core.Edits.edits;
 import static io.oneheap.stripe.core.Edits.id;
@@ -10,9 +11,13 @@ import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Values;
+import io.oneheap.protocol.Want;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.settings.GarbageSettings;
+import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class CallsTest {
@@ -96,6 +101,80 @@ class CallsTest {
     call(3);
     holder.hangUp();
     caller.hears("declined 3");
+  }
+
+  private void offer(long number, long afterBatch, Want... needs) {
+    Shipment shipment =
+        new Shipment(0, afterBatch, List.of(), List.of(needs), List.of(), new Input(new byte[0]));
+    caller.say(s -> s.offer(id(LOCK), number, List.of(), shipment, parcel("input")));
+  }
+
+  /** Has the caller's first offer move the lock, and the holder take it back. */
+  private void warmTheLock() {
+    offer(1, 0);
+    holder.hears("recall #1 NONE");
+    holder.giveBack(LOCK, NONE);
+    caller.hears("queued 1", "grant #1 WRITE");
+    caller.giveBack(LOCK, NONE);
+    holder.take(LOCK, WRITE);
+  }
+
+  @Test
+  void anOfferIsARequestForTheLockUnlessItIsTheSecondWithinASecond() {
+    warmTheLock();
+    offer(2, 0);
+    holder.hears("ship #1 " + CALLER + "/2");
+    holder.say(s -> s.reply(CALLER, 2, parcel("read")));
+    caller.hears("answered 2 read");
+
+    stripe.pass(2200);
+    offer(3, 0);
+    holder.hears("recall #1 NONE");
+  }
+
+  @Test
+  void aReplyAfterADeclineIsDropped() {
+    warmTheLock();
+    offer(2, 0);
+    caller.say(s -> s.decline(CALLER, 2));
+    holder.say(s -> s.reply(CALLER, 2, parcel("read")));
+    caller.hears("declined 2");
+  }
+
+  @Test
+  void anOfferWaitsForItsNewObjectsWhichGoToTheHolderAndComeBackChanged() {
+    warmTheLock();
+    stripe.holdDisks();
+    caller.publish(edits().create(2, 0));
+    offer(2, 1, new Want(id(2), 0));
+    holder.hearsNothing();
+    stripe.releaseDisks();
+    assertThat(holder.heard())
+        .satisfiesExactly(
+            first -> assertThat(first).isEqualTo("ship #1 " + CALLER + "/2"),
+            second -> assertThat(second).startsWith("copy #2"));
+
+    caller.heard();
+    run(2, "sold", 0, edits().set(id(2), 1));
+    assertThat(caller.heard())
+        .satisfiesExactly(
+            first -> assertThat(first).isEqualTo("invalidate #2"),
+            second -> assertThat(second).startsWith("copy #2"),
+            third -> assertThat(third).isEqualTo("answered 2 sold"));
+  }
+
+  @Test
+  void aHolderThatKeepsStallingLosesItsHotLock() {
+    warmTheLock();
+    for (long first = 2; first < 14; first += 4) {
+      LongStream.range(first, first + 4).forEach(call -> offer(call, 0));
+      assertThat(holder.heard()).hasSize(4).allMatch(line -> line.startsWith("ship"));
+      stripe.pass(50);
+      LongStream.range(first, first + 4).forEach(call -> run(call, 0, 0, edits().set(id(LOCK), 1)));
+      holder.heard();
+    }
+    offer(14, 0);
+    holder.hears("recall #1 NONE");
   }
 
   @Test

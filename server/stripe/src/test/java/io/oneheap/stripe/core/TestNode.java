@@ -11,6 +11,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Patches;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Values;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.CheckIn;
@@ -330,6 +331,16 @@ final class TestNode implements Connection.Listener, ToNode {
   @Override
   public void serve(long lock, long caller, long number, Input parcel) {
     heard.add("serve " + name(lock) + " " + caller + "/" + number);
+  }
+
+  @Override
+  public void serveShipped(long lock, long caller, long number, Shipment shipment, Input parcel) {
+    heard.add("ship " + name(lock) + " " + caller + "/" + number);
+  }
+
+  @Override
+  public void queued(long number) {
+    heard.add("queued " + number);
   }
 
   @Override

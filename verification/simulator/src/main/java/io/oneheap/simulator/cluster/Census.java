@@ -41,6 +41,7 @@ public final class Census {
           "Shelf.byId",
           "Subscriptions.paces",
           "CallExecutors.flows",
+          "Footprints.types",
           "CallExecutors.idleWorkers",
           "SavedAnswers.forgotten",
           "Contention.tallies",

@@ -9,7 +9,8 @@ public enum Promise {
   /** Whatever a thread reads is exactly what one batch left there: none is applied twice. */
   APPLIED_ONCE,
   /**
-   * A delegated call that returns took effect once, and one that throws did not, unless it says so.
+   * A delegated or shipped call that returns took effect once, and one that throws did not, unless
+   * it says so.
    */
   CALLED_ONCE,
   ACQUIRER_SEES_EARLIER_RELEASES,

@@ -2,23 +2,31 @@ package io.oneheap.simulator.workload;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.delegation.Run;
+import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
-/** A node's thread for delegated calls. Now and then it declines one, or undoes a whole run. */
-final class Cashier extends TillWorker {
+/** A node's thread for delegated and shipped calls. Now and then it declines or undoes one. */
+public final class Cashier extends TillWorker {
+  private final Transfers transfers;
   private final Garden garden;
   private @Nullable Run run;
 
-  Cashier(SimulatedCluster cluster, SimulatedNode node, Tills tills, Garden garden) {
+  public Cashier(
+      SimulatedCluster cluster,
+      SimulatedNode node,
+      Tills tills,
+      Transfers transfers,
+      Garden garden) {
     super(cluster, node, tills);
+    this.transfers = transfers;
     this.garden = garden;
   }
 
-  void start() {
+  public void start() {
     await(
         () -> {
           Run ended = run;
@@ -39,8 +47,10 @@ final class Cashier extends TillWorker {
       start();
       return;
     }
-    if (world.oneIn(100)) {
+    if (tills.isOpen() && world.oneIn(100)) {
       current.decline();
+    } else if (current.isShipped()) {
+      serveShipped(current, arguments);
     } else {
       Tills.Call call = tills.call((Integer) Objects.requireNonNull(arguments[0]));
       runBody(current.strand(), call, body -> answer(current, body));
@@ -48,10 +58,35 @@ final class Cashier extends TillWorker {
     run(() -> serve(current));
   }
 
+  private void serveShipped(Run current, @Nullable Object[] parcel) {
+    TransferBody section = new TransferBody(this, current.strand(), transfers);
+    @Nullable Object[] marker = {null};
+    if (TransferBody.PEEK.equals(parcel[0])) {
+      section.peek(
+          (Long) Objects.requireNonNull(parcel[1]),
+          last -> marker[0] = last.transfer.number < 0 ? null : last.batch.marker);
+    } else if (TransferBody.PAY.equals(parcel[0])) {
+      section.pay(
+          transfers.transfer((Integer) Objects.requireNonNull(parcel[1])),
+          (Handle) parcel[2],
+          body -> marker[0] = body.batch.marker);
+    } else {
+      steps.add(() -> core.set(current.strand(), current.lock(), 0, parcel[0]));
+    }
+    run(
+        () -> {
+          if (tills.isOpen() && world.oneIn(50)) {
+            current.sendBack("is undone");
+          } else {
+            current.answer(marker);
+          }
+        });
+  }
+
   /** The answer may hold the only reference to a new object. */
   private void answer(Run current, Tills.Body body) {
     if (world.oneIn(200)) {
-      cluster.trace.note(node, "cashier undoes a run");
+      cluster.trace.note(node, "cashier undoes a call");
       current.undo();
     } else if (garden.isOpen() && garden.hasRoom() && world.oneIn(4)) {
       long id = garden.newPlant();

@@ -46,6 +46,7 @@ public final class RaceCheck {
   private final Map<Long, Write> origins = new HashMap<>();
   private long rushEndNanos;
   private boolean open;
+  private boolean ships;
 
   public RaceCheck(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -53,6 +54,15 @@ public final class RaceCheck {
 
   public void open() {
     open = true;
+  }
+
+  /** Lets shipped sections carry some writes. The nodes must have cashiers. */
+  public void ship() {
+    ships = true;
+  }
+
+  boolean ships() {
+    return ships;
   }
 
   public void close() {

@@ -20,6 +20,8 @@ final class Racer extends Worker {
   private static final List<Long> LOCKS = List.of(lock(1), lock(2), lock(3), lock(4));
   private static final long INNER_LOCK = lock(5);
 
+  private static final long HOT_LOCK = Ids.bucket(300L << 40);
+
   private final RaceCheck races;
   private RaceCheck.@Nullable Write open;
   private boolean dozing = true;
@@ -66,8 +68,26 @@ final class Racer extends Worker {
             steps.add(() -> core.splice(strand, node.handle(object), slot, 1, 1));
           }
           steps.add(() -> core.set(strand, node.handle(object), slot, write.value));
+          if (races.ships() && world.oneIn(2)) {
+            shipWith(write);
+          }
           steps.add(() -> core.release(strand, node.handle(lock)));
           run(() -> returned(write));
+        });
+  }
+
+  /** Has a section on a hot lock carry the write. */
+  private void shipWith(RaceCheck.Write write) {
+    offer(
+        HOT_LOCK,
+        new Object[] {"race"},
+        answer -> {
+          cluster.trace.note(node, "racer's write is shipped");
+          returned(write);
+        },
+        () -> {
+          steps.add(() -> core.acquire(strand, node.handle(HOT_LOCK), Mode.WRITE));
+          steps.add(() -> core.release(strand, node.handle(HOT_LOCK)));
         });
   }
 
@@ -95,6 +115,7 @@ final class Racer extends Worker {
     }
     open = null;
     releaseIfHeld(INNER_LOCK);
+    releaseIfHeld(HOT_LOCK);
     LOCKS.forEach(this::releaseIfHeld);
   }
 

@@ -103,10 +103,10 @@ public final class Tills {
     return open;
   }
 
-  public void staff(SimulatedNode node) {
+  public void staff(SimulatedNode node, Transfers transfers) {
     World world = cluster.world;
     for (long count = open ? world.between(1, 2) : 0; count > 0; count--) {
-      new Cashier(cluster, node, this, garden).start();
+      new Cashier(cluster, node, this, transfers, garden).start();
     }
     for (long count = open ? world.between(1, 3) : 0; count > 0; count--) {
       customers.add(new TillCustomer(cluster, node, this));

@@ -2,6 +2,7 @@ package io.oneheap.simulator.workload;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.core.NodeCore;
+import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.simulator.cluster.SimulatedCluster;
@@ -59,6 +60,31 @@ public abstract class Worker {
             steps.insert(() -> then.accept(result));
           }
           return result != null;
+        });
+  }
+
+  /** Offers a section as woven code does, and runs {@code inPlace} unless it has an answer. */
+  public final void offer(
+      long id, @Nullable Object[] parcel, Consumer<@Nullable Object[]> answered, Runnable inPlace) {
+    run(
+        () -> {
+          Handle lock = node.handle(id);
+          if (lock.isIdleHere() || !strand.mayOffer(lock)) {
+            inPlace.run();
+            return;
+          }
+          await(
+              () -> core.offer(strand, lock, parcel),
+              outcome -> {
+                if (outcome.cause() != null) {
+                  cluster.trace.note(node, "section " + outcome.cause());
+                }
+                if (outcome.values() != null) {
+                  answered.accept(outcome.values());
+                } else {
+                  inPlace.run();
+                }
+              });
         });
   }
 

@@ -1,0 +1,81 @@
+package io.oneheap.node.delegation;
+
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Drafts;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Ids;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.IntConsumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the holder tells a shipped call's node, as the first value of the answer. A call that is
+ * sent back has its cause there instead.
+ *
+ * <p>Its parts are the types of the objects that the body had to wait for, each an {@code Integer}.
+ * Then comes each object that the call wrote, as a {@code Long} and its slots.
+ */
+final class Receipt {
+  /** Hears of one slot that a call wrote, or of {@link Edit#ANY_SLOT}. */
+  interface Writes {
+    void wrote(long id, int slot);
+  }
+
+  private static final int READ_ONLY = 0;
+  private static final int SAVED = 1;
+  private static final Composite[] BARE = {new Composite(READ_ONLY), new Composite(SAVED)};
+
+  /** Beyond this, an object counts as written whole. */
+  private static final int MAX_SLOTS = 32;
+
+  private final Composite value;
+
+  Receipt(Composite value) {
+    this.value = value;
+  }
+
+  /** {@code written} is null if the caller has no section that could go on to write. */
+  static Composite of(boolean saved, List<Handle> fetched, @Nullable Drafts written) {
+    int kind = saved ? SAVED : READ_ONLY;
+    if (fetched.isEmpty() && written == null) {
+      return BARE[kind];
+    }
+    List<Object> parts = new ArrayList<>();
+    for (Handle handle : fetched) {
+      if (!Ids.isBucket(handle.id()) && !parts.contains(handle.type())) {
+        parts.add(handle.type());
+      }
+    }
+    if (written != null) {
+      written.forEachUndoable(
+          (handle, edit) -> {
+            int[] slots = edit.undoableSlots();
+            parts.add(handle.id());
+            for (int slot : slots.length > MAX_SLOTS ? new int[] {Edit.ANY_SLOT} : slots) {
+              parts.add(slot);
+            }
+          });
+    }
+    return new Composite(kind, parts.toArray());
+  }
+
+  /** Returns whether the body wrote, and so the caller's drafts are saved too. */
+  boolean isSaved() {
+    return value.type() == SAVED;
+  }
+
+  void read(IntConsumer fetchedTypes, Writes writes) {
+    long id = 0;
+    for (Object part : value.parts()) {
+      if (part instanceof Long next) {
+        id = next;
+      } else if (part instanceof Integer type && id == 0) {
+        fetchedTypes.accept(type);
+      } else if (part instanceof Integer slot) {
+        writes.wrote(id, slot);
+      }
+    }
+  }
+}

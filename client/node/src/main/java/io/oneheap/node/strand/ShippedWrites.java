@@ -1,0 +1,39 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.state.Change;
+import io.oneheap.node.state.Edit;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * What a section has written through its shipped calls. Its node hears of those writes as it does
+ * of another node's, but the section has seen them, and may overwrite them.
+ */
+public final class ShippedWrites {
+  /** A slot, or {@link Edit#ANY_SLOT}, and when the call's answer came. */
+  private record Write(long id, int slot, long time) {}
+
+  private final List<Write> writes = new ArrayList<>(0);
+
+  public void add(long id, int slot, long time) {
+    writes.removeIf(write -> write.id == id && write.slot == slot);
+    writes.add(new Write(id, slot, time));
+  }
+
+  /** Returns whether the section's own write is, or has replaced, this change to a slot. */
+  public boolean cover(long id, int slot, Change change) {
+    for (Write write : writes) {
+      boolean same = write.slot == slot || write.slot == Edit.ANY_SLOT || slot == Edit.ANY_SLOT;
+      if (write.id == id && same && change.time() <= write.time) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  void clear() {
+    if (!writes.isEmpty()) {
+      writes.clear();
+    }
+  }
+}

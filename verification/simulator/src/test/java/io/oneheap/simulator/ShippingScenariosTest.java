@@ -1,0 +1,291 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.world.World.MILLISECOND;
+import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.HeapException;
+import io.oneheap.OutcomeUnknownException;
+import io.oneheap.node.delegation.Run;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.workload.Cashier;
+import io.oneheap.simulator.workload.Payer;
+import io.oneheap.simulator.workload.TillWorker;
+import io.oneheap.simulator.workload.Transfers;
+import io.oneheap.simulator.workload.Transfers.Transfer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** Sections that go to their lock's holder, with the locks and drafts of their callers. */
+class ShippingScenariosTest extends Story {
+  private static final long WALLET = Transfers.WALLETS.get(0);
+  private static final long HOT = Transfers.ACCOUNTS.get(0);
+  private static final long ROUND_TRIP_NANOS = 4 * MILLISECOND;
+
+  // A session has a step and refers to its cart.
+  private static final int STEP = 0;
+  private static final int CART = 1;
+
+  private long lastSerial = 1000;
+  private int bodiesRun;
+
+  @Test
+  void aCallerThatGivesUpKeepsItsLocksClosedUntilTheAnswer() {
+    begin(Setup.PLAIN.withTimeLimit(200 * MILLISECOND));
+    Payer payer = payerOfAHotLock();
+    Transfer first = sim.transfers.newTransfer(WALLET, HOT, 0);
+    first.isHeldUp = true;
+    payer.make(first);
+    aWhile();
+    Runnable resumeSaves = holdSaves();
+    sim.await("the caller to give up", payer::isIdle);
+    assertThat(payer.failures).singleElement().isInstanceOf(OutcomeUnknownException.class);
+    resumeSaves.run();
+    sim.await("the leases", () -> a.hasLease() && b.hasLease());
+
+    Payer next = sim.transfers.payer(a);
+    next.make(sim.transfers.newTransfer(WALLET, Transfers.ACCOUNTS.get(1), 0));
+    aWhile();
+    first.isHeldUp = false;
+    aWhile();
+    pay(next, sim.transfers.newTransfer(WALLET, HOT, 0));
+    assertThat(first.tookEffect()).isTrue();
+  }
+
+  @Test
+  void aRunThatComesAfterItsCallWasDeclinedHasNoEffect() {
+    Payer payer = payerOfAHotLock();
+    Transfer transfer = sim.transfers.newTransfer(WALLET, HOT, 0);
+    transfer.isHeldUp = true;
+    payer.make(transfer);
+    sim.world.runFor(3500 * MILLISECOND);
+    transfer.isHeldUp = false;
+    sim.await("the transfer", payer::isIdle);
+    assertThat(sim.trace.count("refused")).isPositive();
+    assertThat(transfer.tookEffect()).isTrue();
+  }
+
+  /** Leaves the lock hot and on {@code b}, and returns a thread of {@code a}. */
+  private Payer payerOfAHotLock() {
+    new Cashier(sim, b, sim.tills, sim.transfers, sim.garden).start();
+    for (int i = 0; i < 2; i++) { // The first write to a bucket leaves only a read grant.
+      pay(sim.transfers.payer(b), sim.transfers.newTransfer(0, HOT, 0));
+    }
+    return sim.transfers.payer(a);
+  }
+
+  private void pay(Payer payer, Transfer transfer) {
+    payer.make(transfer);
+    sim.await("a transfer", payer::isIdle);
+    assertThat(payer.failures).isEmpty();
+  }
+
+  @Test
+  void aSeatStepTakesThreeRoundTripsAndOneBatch() {
+    Booker booker = bookerOfAHotLock();
+    Handle first = booker.newSession();
+    booker.timed(() -> booker.takeSeat(first)); // This teaches it of the cart.
+    Handle session = booker.newSession();
+    aWhile();
+    long batches = sim.trace.count("batch");
+    long grants = sim.trace.count("grant");
+
+    assertThat(booker.timed(() -> booker.takeSeat(session))).isEqualTo(3);
+    assertThat(sim.trace.count("batch")).isEqualTo(batches + 1);
+    assertThat(sim.trace.count("grant")).isEqualTo(grants);
+    assertThat(booker.seen).containsExactly(1, 1);
+  }
+
+  @Test
+  void aSectionThatOnlyReadsTakesTwoRoundTripsAndSavesNothing() {
+    Booker booker = bookerOfAHotLock();
+    Handle session = booker.newSession();
+    booker.timed(() -> booker.lockAndStep(session));
+    long batches = sim.trace.count("batch");
+
+    assertThat(booker.timed(() -> booker.offer("read", session))).isEqualTo(2);
+    assertThat(sim.trace.count("batch")).isEqualTo(batches);
+    assertThat(booker.strand.hasDrafts()).isTrue();
+    booker.timed(() -> booker.release(session));
+  }
+
+  @Test
+  void anOfferOnAColdLockCostsWhatARequestDoes() {
+    Booker booker = bookerOfAHotLock();
+    sim.world.runFor(3 * SECOND);
+    Booker holder = new Booker(b);
+    holder.timed(() -> holder.body(holder.strand, "read", null));
+    long calls = sim.trace.count("serveShipped");
+    long requests = sim.trace.count("acquire");
+
+    assertThat(booker.timed(() -> booker.offer("read", null))).isEqualTo(2);
+    assertThat(sim.trace.count("serveShipped")).isEqualTo(calls);
+    assertThat(sim.trace.count("acquire")).isEqualTo(requests);
+    assertThat(booker.timed(() -> booker.offer("read", null))).isZero();
+  }
+
+  @Test
+  void aCallerMayOverwriteWhatItsSectionWrote() {
+    Booker booker = bookerOfAHotLock();
+    Handle session = booker.newSession();
+    booker.timed(
+        () -> {
+          booker.lockAndStep(session);
+          booker.readCart(
+              booker.strand, session, cart -> booker.read(booker.strand, cart.id(), any -> {}));
+          booker.offer("take", session);
+          booker.steps.add(() -> booker.core.set(booker.strand, session, STEP, 2));
+          booker.addToCart(booker.strand, session);
+          booker.release(session);
+          booker.look(session);
+        });
+    assertThat(booker.seen).containsExactly(2, 2);
+  }
+
+  @Test
+  void oneCallIsUndoneAndNotItsRun() {
+    List<Booker> bookers = new ArrayList<>(List.of(bookerOfAHotLock()));
+    while (bookers.size() < 5) {
+      bookers.add(new Booker(a));
+    }
+    List<Handle> sessions = bookers.stream().map(Booker::newSession).toList();
+    bodiesRun = 0;
+    for (int i = 0; i < bookers.size(); i++) {
+      Booker booker = bookers.get(i);
+      booker.lockAndStep(sessions.get(i));
+      booker.offer(i == 2 ? "take and trap" : "take", sessions.get(i));
+      booker.release(sessions.get(i));
+      booker.look(sessions.get(i));
+    }
+    bookers.forEach(booker -> sim.await("a seat", booker.steps::isEmpty));
+
+    assertThat(bodiesRun).isEqualTo(bookers.size() + 1);
+    assertThat(bookers).allSatisfy(booker -> assertThat(booker.seen).containsExactly(1, 1));
+    Booker reader = bookers.get(0);
+    reader.timed(
+        () -> reader.read(reader.strand, HOT, seats -> assertThat(seats.get(0)).isEqualTo(5)));
+  }
+
+  private Booker bookerOfAHotLock() {
+    sim.network.setDelay(ROUND_TRIP_NANOS / 2, ROUND_TRIP_NANOS / 2);
+    sim.servers.forEach(server -> server.disk.setLatency(1, 1));
+    Booker holder = new Booker(b);
+    holder.timed(() -> holder.offer("read", null));
+    holder.serve(null);
+    return new Booker(a);
+  }
+
+  /** A thread that books seats, or serves those who do. */
+  private final class Booker extends TillWorker {
+    /** What it last saw: the session's step, and the size of its cart. */
+    final List<Object> seen = new ArrayList<>();
+
+    private final SimulatedNode home;
+
+    Booker(SimulatedNode node) {
+      super(sim, node, sim.tills);
+      home = node;
+    }
+
+    /** Runs a program, and returns how many round trips it took. */
+    long timed(Runnable program) {
+      long[] nanos = {0};
+      run(() -> nanos[0] = -world.nowNanos());
+      program.run();
+      run(() -> nanos[0] += world.nowNanos());
+      sim.await("a program", steps::isEmpty);
+      return Math.round((double) nanos[0] / ROUND_TRIP_NANOS);
+    }
+
+    Handle newSession() {
+      Handle cart = core.create(Ids.of(++lastSerial, 0), 2, Slots.of());
+      Handle session = core.create(Ids.of(++lastSerial, 0), 3, Slots.of(0, cart));
+      steps.add(() -> core.acquire(strand, session, Mode.WRITE));
+      steps.add(() -> core.set(strand, session, STEP, 0));
+      release(session);
+      sim.await("a session", steps::isEmpty);
+      return session;
+    }
+
+    void takeSeat(Handle session) {
+      lockAndStep(session);
+      offer("take", session);
+      release(session);
+      look(session);
+    }
+
+    void lockAndStep(Handle session) {
+      steps.add(() -> core.acquire(strand, session, Mode.WRITE));
+      steps.add(() -> core.set(strand, session, STEP, 1));
+    }
+
+    void release(Handle lock) {
+      steps.add(() -> core.release(strand, lock));
+    }
+
+    void look(Handle session) {
+      run(seen::clear);
+      read(strand, session.id(), version -> seen.add(version.get(STEP)));
+      readCart(strand, session, cart -> read(strand, cart.id(), all -> seen.add(all.length())));
+    }
+
+    void readCart(Strand reader, Handle session, Consumer<Handle> then) {
+      read(reader, session.id(), version -> then.accept((Handle) version.get(CART)));
+    }
+
+    void addToCart(Strand writer, Handle session) {
+      readCart(writer, session, cart -> steps.add(() -> core.splice(writer, cart, 0, 0, 1)));
+    }
+
+    void offer(String section, @Nullable Handle session) {
+      offer(
+          HOT, new Object[] {section, session}, answer -> {}, () -> body(strand, section, session));
+    }
+
+    private void body(Strand runner, String section, @Nullable Handle session) {
+      Handle hot = home.handle(HOT);
+      bodiesRun++;
+      steps.add(() -> core.acquire(runner, hot, Mode.WRITE));
+      read(
+          runner,
+          HOT,
+          seats -> {
+            if (section.startsWith("take")) {
+              int taken = seats.get(0) instanceof Integer before ? before + 1 : 1;
+              steps.add(() -> core.set(runner, hot, 0, taken));
+              addToCart(runner, session);
+            }
+          });
+      steps.add(() -> core.release(runner, hot));
+    }
+
+    void serve(@Nullable Run ended) {
+      await(() -> core.nextRun(strand, ended), this::serveAll);
+    }
+
+    private void serveAll(Run run) {
+      Object[] parcel = run.next();
+      if (parcel == null) {
+        serve(run);
+        return;
+      }
+      body(run.strand(), (String) parcel[0], (Handle) parcel[1]);
+      run(parcel[0].equals("take and trap") ? () -> run.sendBack("traps") : () -> run.answer(0));
+      run(() -> serveAll(run));
+    }
+
+    @Override
+    public void failed(HeapException failure, long sinceNanos) {
+      throw failure;
+    }
+  }
+}
