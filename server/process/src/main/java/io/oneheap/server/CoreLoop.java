@@ -58,7 +58,7 @@ final class CoreLoop implements Executor, AutoCloseable {
 
   void run(ServerCore driven, BooleanSupplier stopping) {
     core = driven;
-    WarmUp warmUp = new WarmUp(driven::status);
+    WarmUp warmUp = WarmUp.ifThereIsRoom(driven::status);
     driven.alsoWarnOf(
         () -> Stream.concat(security.warnings().stream(), failures.recent().stream()).toList());
     try {

@@ -1,6 +1,7 @@
 package io.oneheap.server;
 
 import io.oneheap.protocol.operator.ServerStatus;
+import io.oneheap.settings.ServerJvm;
 import io.oneheap.stripe.warmup.ScratchStripe;
 import java.io.IOException;
 import java.io.PrintStream;
@@ -27,21 +28,38 @@ final class WarmUp {
   private static final int LEAST_PROCESSORS = 4;
 
   private static final long LEAST_HEAP_BYTES = 900 << 20;
+  private static final long LEAST_CAPACITY_BYTES = 256 << 20;
 
-  private static final int ROUNDS = 7;
-  private static final int TICKS_PER_ROUND = 250;
+  private static final int TICKS = 1750;
+  private static final int TICKS_PER_VIEW = 250;
 
   private final Supplier<ServerStatus> status;
+  private final int ticks;
   private final Thread thread = new Thread(this::run, "oneheap-warm-up");
   private long checkedNanos = System.nanoTime();
   private long batches;
   private boolean due;
   private volatile boolean cancelled;
 
-  WarmUp(Supplier<ServerStatus> status) {
+  /** The scratch stripe will run for {@code ticks}. */
+  WarmUp(Supplier<ServerStatus> status, int ticks) {
     this.status = status;
+    this.ticks = ticks;
+    this.due = ticks > 0;
+  }
+
+  /** Returns one that does nothing if this JVM has no room for a scratch stripe. */
+  static WarmUp ifThereIsRoom(Supplier<ServerStatus> status) {
     Runtime jvm = Runtime.getRuntime();
-    this.due = jvm.availableProcessors() >= LEAST_PROCESSORS && jvm.maxMemory() >= LEAST_HEAP_BYTES;
+    boolean hasRoom =
+        jvm.availableProcessors() >= LEAST_PROCESSORS
+            && jvm.maxMemory() >= LEAST_HEAP_BYTES
+            && ServerJvm.largestCapacityBytes() >= LEAST_CAPACITY_BYTES;
+    return new WarmUp(status, hasRoom ? TICKS : 0);
+  }
+
+  Thread thread() {
+    return thread;
   }
 
   /** Called by the core's thread, often. */
@@ -83,10 +101,10 @@ final class WarmUp {
 
   private void exercise() throws IOException {
     ScratchStripe stripe = new ScratchStripe();
-    for (int tick = 1; tick < ROUNDS * TICKS_PER_ROUND && !cancelled; tick++) {
+    for (int tick = 1; tick < ticks && !cancelled; tick++) {
       long startNanos = System.nanoTime();
       stripe.tick();
-      if (tick % TICKS_PER_ROUND == 0) {
+      if (tick % TICKS_PER_VIEW == 0) {
         stripe.failOver();
       }
       LockSupport.parkNanos(System.nanoTime() - startNanos); // Half of one processor at most.
@@ -94,7 +112,7 @@ final class WarmUp {
   }
 
   /** Keeps what the scratch servers log out of the real server's log. */
-  private static final class OthersOnly extends PrintStream {
+  static final class OthersOnly extends PrintStream {
     private final Thread muted;
 
     OthersOnly(PrintStream out, Thread muted) {

@@ -3,11 +3,16 @@ package io.oneheap.systemtests.basics;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
+import io.oneheap.cluster.Await;
 import io.oneheap.cluster.Ports;
 import io.oneheap.systemtests.harness.Program;
+import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -54,6 +59,19 @@ class ManyMachinesIT {
     Program.Outcome again = start(bench).finish();
     assertThat(again.exitCode()).isEqualTo(1);
     assertThat(again.err()).contains("These servers hold objects");
+  }
+
+  @Test
+  void aCapacityInTheClustersFileSizesTheServersJvm() throws IOException {
+    String server = "127.0.0.1:" + Ports.free(1);
+    Files.writeString(scratch.resolve("file"), "capacity = 4000g\nservers = " + server);
+    start("init --dir disk").finish().succeeded();
+    start("server --dir disk --index 0 --config file");
+
+    // No JVM has that much direct memory by default, and a server refuses to start with too little.
+    Supplier<Program.Outcome> status = () -> start("status --json --servers " + server).finish();
+    assertThat(Await.within(Duration.ofSeconds(60), () -> status.get().exitCode() == 0)).isTrue();
+    assertThat(status.get().json().toString()).contains("\"capacityBytes\":" + (4000L << 30));
   }
 
   private Program start(String command) {
