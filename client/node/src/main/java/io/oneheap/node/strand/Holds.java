@@ -43,14 +43,20 @@ public final class Holds {
   public @Nullable Hold on(Handle handle) {
     // Only this strand's own calls can change the answer, so a stale read of the lock is harmless.
     Lock lock = handle.lock;
-    if (lock != null && lock.isHeld()) {
-      for (int i = holds.size() - 1; i >= 0; i--) {
-        if (holds.get(i).lock == lock) {
-          return holds.get(i);
-        }
-      }
+    int index = lock != null && lock.isHeld() ? indexOf(lock) : -1;
+    return index < 0 ? null : holds.get(index);
+  }
+
+  /** Blocks leave their newest lock first, and a bulk write leaves the oldest of its many. */
+  private int indexOf(Lock lock) {
+    if (!holds.isEmpty() && holds.get(0).lock == lock) {
+      return 0;
     }
-    return null;
+    int index = holds.size() - 1;
+    while (index >= 0 && holds.get(index).lock != lock) {
+      index--;
+    }
+    return index;
   }
 
   public Hold require(Handle handle) {
@@ -90,7 +96,7 @@ public final class Holds {
   }
 
   public void remove(Hold hold) {
-    holds.remove(holds.lastIndexOf(hold));
+    holds.remove(indexOf(hold.lock));
     forgetChain();
     writeHolds -= hold.mode == Mode.WRITE ? 1 : 0;
   }

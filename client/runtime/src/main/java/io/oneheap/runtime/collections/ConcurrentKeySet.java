@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections;
 
+import java.util.function.Predicate;
 import java.io.Serializable;
 import java.util.AbstractSet;
 import java.util.Collection;
@@ -48,6 +49,16 @@ public class ConcurrentKeySet<E> extends AbstractSet<E> implements Serializable 
   @Override
   public boolean remove(Object element) {
     return keys.remove(element);
+  }
+
+  @Override
+  public boolean removeIf(Predicate<? super E> filter) {
+    return keys.removeIf(filter);
+  }
+
+  @Override
+  public boolean retainAll(Collection<?> wanted) {
+    return keys.retainAll(wanted);
   }
 
   @Override

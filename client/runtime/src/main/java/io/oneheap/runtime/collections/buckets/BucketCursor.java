@@ -103,9 +103,4 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   public void remove() {
     map.remove(key());
   }
-
-  @Override
-  public boolean removeIfUnchanged() {
-    return map.remove(key(), value());
-  }
 }

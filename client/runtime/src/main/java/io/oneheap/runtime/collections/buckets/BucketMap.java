@@ -1,5 +1,7 @@
 package io.oneheap.runtime.collections.buckets;
 
+import io.oneheap.runtime.collections.buckets.Removals.Removal;
+import java.util.concurrent.ConcurrentHashMap;
 import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
@@ -45,6 +47,9 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   final BucketTable table;
   private final Node node;
 
+  /** The calls of {@link #removeWhere} that are under way. */
+  private final Map<Thread, Removals> removing = new ConcurrentHashMap<>();
+
   public BucketMap(Contents contents) {
     super(contents);
     node = contents.node();
@@ -69,9 +74,16 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     }
   }
 
-  /** Returns the thread's strand, once the entries from before the sharing are in their buckets. */
+  /**
+   * Returns the thread's strand, once the entries from before the sharing are in their buckets. A
+   * filter that uses the map must also find that the entries it has chosen are gone.
+   */
   private Strand reader() {
     Shared.finishSharing(contents.handle());
+    Removals chosen = removing.isEmpty() ? null : removing.get(Thread.currentThread());
+    if (chosen != null) {
+      chosen.save();
+    }
     return node.strand();
   }
 
@@ -284,6 +296,44 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     }
   }
 
+  @Override
+  public boolean removeWhere(Predicate<Cursor<K, V>> unwanted, boolean byValue) {
+    Cursor<K, V> cursor = cursor();
+    Removals removals = new Removals(this);
+    Removals outer = removing.put(Thread.currentThread(), removals);
+    try {
+      while (cursor.hasNext()) {
+        cursor.advance();
+        if (unwanted.test(cursor)) {
+          removals.add(cursor.key(), byValue ? cursor.value() : null);
+        }
+      }
+      return removals.save();
+    } finally {
+      removing.compute(Thread.currentThread(), (thread, ours) -> outer);
+      removals.save(); // A filter that throws leaves removed what it chose before.
+    }
+  }
+
+  /** Returns whether it found any of them. */
+  boolean removeAll(List<Removal> removals) {
+    Strand strand = writer();
+    boolean[] found = {false};
+    table.writeAll(
+        strand,
+        removals.stream().mapToLong(removal -> bucketToWrite(removal.key())).toArray(),
+        (i, bucket, version) -> {
+          Object value = removals.get(i).value();
+          int entry = find(version, removals.get(i).key());
+          if (entry != ABSENT
+              && (value == null || value.equals(contents.get(version, entry + VALUE)))) {
+            table.remove(strand, bucket, entry);
+            found[0] = true;
+          }
+        });
+    return found[0];
+  }
+
   public long mappingCount() {
     return table.count(reader());
   }
@@ -327,7 +377,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
 
   @Override
   public Cursor<K, V> cursor() {
-    Shared.finishSharing(contents.handle());
+    reader();
     return new BucketCursor<>(this);
   }
 

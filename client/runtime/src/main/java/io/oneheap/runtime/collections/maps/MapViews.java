@@ -46,12 +46,7 @@ public final class MapViews {
     @Override
     public boolean removeIf(Predicate<? super E> filter) {
       Objects.requireNonNull(filter);
-      boolean changed = false;
-      for (Cursor<K, V> cursor = map.cursor(); cursor.hasNext(); ) {
-        cursor.advance();
-        changed |= filter.test(element(cursor)) && removeJudged(cursor);
-      }
-      return map.removal(changed);
+      return map.removal(map.removeWhere(cursor -> filter.test(element(cursor)), showsValues()));
     }
 
     @Override
@@ -61,17 +56,19 @@ public final class MapViews {
 
     @Override
     public boolean removeAll(Collection<?> unwanted) {
-      return map.removal(super.removeAll(unwanted));
+      Objects.requireNonNull(unwanted);
+      return map.removal(map.removeWhere(cursor -> unwanted.contains(element(cursor)), false));
     }
 
     @Override
     public boolean retainAll(Collection<?> wanted) {
-      return map.removal(super.retainAll(wanted));
+      Objects.requireNonNull(wanted);
+      return map.removal(map.removeWhere(cursor -> !wanted.contains(element(cursor)), false));
     }
 
     /** A verdict on an old value must not remove a new one. */
-    boolean removeJudged(Cursor<K, V> cursor) {
-      return cursor.removeIfUnchanged();
+    boolean showsValues() {
+      return true;
     }
 
     @Override
@@ -190,9 +187,8 @@ public final class MapViews {
     }
 
     @Override
-    boolean removeJudged(Cursor<K, V> cursor) {
-      cursor.remove();
-      return true;
+    boolean showsValues() {
+      return false;
     }
 
     @Override

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.maps;
 
+import java.util.function.Predicate;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
@@ -38,15 +39,26 @@ public abstract class SharedMap<K extends @Nullable Object, V extends @Nullable 
 
     /** Removes the entry that the cursor last moved to; called at most once for each. */
     void remove();
-
-    /** Removes it unless another thread has given it a new value, and says whether it did. */
-    default boolean removeIfUnchanged() {
-      remove();
-      return true;
-    }
   }
 
   public abstract Cursor<K, V> cursor();
+
+  /**
+   * Removes the entries that are {@code unwanted}, and returns whether there were any.
+   *
+   * @param byValue whether to spare an entry that another thread has since given a new value
+   */
+  public boolean removeWhere(Predicate<Cursor<K, V>> unwanted, boolean byValue) {
+    boolean changed = false;
+    for (Cursor<K, V> cursor = cursor(); cursor.hasNext(); ) {
+      cursor.advance();
+      if (unwanted.test(cursor)) {
+        cursor.remove();
+        changed = true;
+      }
+    }
+    return changed;
+  }
 
   /**
    * Puts alternating keys and values, or none if one cannot be shared.
