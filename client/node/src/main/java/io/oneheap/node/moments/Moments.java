@@ -115,7 +115,10 @@ public final class Moments {
       if (moment.lost || moment.younger.contains(handle)) {
         throw giveUp(moment);
       }
-      fetch(moment, List.of(handle));
+      if (!moment.asked.contains(handle)) {
+        fetch(moment, List.of(handle));
+        fetchAhead(strand, moment); // More of their copies have come, and may be too new as well.
+      }
     }
     return version;
   }
@@ -125,8 +128,14 @@ public final class Moments {
     copies.fetch(handles);
     Viewpoint view = strand.viewpoint();
     if (view.isInMoment() && view.isPinned) {
-      fetch(pin(strand), handles.stream().filter(handle -> isTooNew(view, handle)).toList());
+      Moment moment = pin(strand);
+      moment.ahead = handles;
+      fetchAhead(strand, moment);
     }
+  }
+
+  private void fetchAhead(Strand strand, Moment moment) {
+    fetch(moment, moment.ahead.stream().filter(each -> isTooNew(strand.viewpoint(), each)).toList());
   }
 
   /** Opens the strand's moment, unless it is open. */
@@ -141,7 +150,7 @@ public final class Moments {
    * read something else under that lock, since the write may rest on it.
    */
   public void beforeWrite(Strand strand) {
-    for (Hold hold : strand.holds.all()) {
+    for (Hold hold : strand.holds.mayHaveKeptMoment()) {
       if (hold.showedOld) {
         strand.restartMoment();
         throw checks.fail(strand, MomentFailures::wroteInRendering);

@@ -65,7 +65,7 @@ public final class Sections {
     }
     boolean entered = locks.enter(strand, handle, mode);
     if (entered && keepsMoment) {
-      strand.holds.require(handle).keptMoment = true;
+      strand.holds.keepMoment(handle);
     }
     return entered;
   }

@@ -22,6 +22,7 @@ public final class Holds {
 
   private final List<Hold> holds = new ArrayList<>(2);
   private int writeHolds;
+  private boolean anyKeptMoment;
 
   /** The write locks among the first {@link #chained} holds. */
   private @Nullable HeldLock chain;
@@ -69,6 +70,7 @@ public final class Holds {
 
   public void add(Hold hold) {
 
+    anyKeptMoment &= !holds.isEmpty();
     holds.add(hold);
     writeHolds += hold.mode == Mode.WRITE ? 1 : 0;
   }
@@ -99,6 +101,17 @@ public final class Holds {
     holds.remove(indexOf(hold.lock));
     forgetChain();
     writeHolds -= hold.mode == Mode.WRITE ? 1 : 0;
+  }
+
+  /** Notes that a rendering has taken this lock and stayed in its moment. */
+  public void keepMoment(Handle lock) {
+    require(lock).keptMoment = true;
+    anyKeptMoment = true;
+  }
+
+  /** Returns the holds, or none if it is sure that none has kept a moment. */
+  public List<Hold> mayHaveKeptMoment() {
+    return anyKeptMoment ? holds : List.of();
   }
 
   /** Notes a read of something other than the latest version. */

@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import java.util.List;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import java.util.HashMap;
@@ -35,6 +36,9 @@ public final class Moment {
 
   /** A read has failed, so what the snapshot computed is void. */
   public boolean spoiled;
+
+  /** The objects that the strand last said it was about to read. */
+  public List<Handle> ahead = List.of();
 
   public final Set<Handle> asked = new LinkedHashSet<>();
   private long bytes;

@@ -158,6 +158,37 @@ class OneNodeIT {
   }
 
   @Test
+  void removeIfSavesManyEntriesToABatch() {
+    node.run(
+        heap -> {
+          Map<Integer, Integer> map = share(heap, new ConcurrentHashMap<>(numbers(2_000)));
+          long batches = heap.statistics().batches();
+          assertThat(map.values().removeIf(number -> number >= 10)).isTrue();
+          assertThat(heap.statistics().batches() - batches).isLessThan(1_000);
+          assertThat(map).isEqualTo(numbers(10));
+        });
+  }
+
+  @Test
+  void aFilterSeesItsEarlierRemovalsAndKeepsThemIfItThrows() {
+    node.run(
+        heap -> {
+          Map<Integer, Integer> map = share(heap, new ConcurrentHashMap<>(numbers(50)));
+          map.keySet().removeIf(key -> map.size() > 30);
+          assertThat(map).hasSize(30);
+
+          int[] left = {10};
+          assertThatThrownBy(() -> map.keySet().removeIf(key -> 100 / left[0]-- > 0))
+              .isInstanceOf(ArithmeticException.class);
+          assertThat(map).hasSize(20);
+        });
+  }
+
+  private static Map<Integer, Integer> numbers(int count) {
+    return IntStream.range(0, count).boxed().collect(Collectors.toMap(i -> i, i -> i));
+  }
+
+  @Test
   void putThatRacesWithSharingIsKeptOrThrows() {
     node.run(
         heap -> {

@@ -50,6 +50,9 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
 
   private void turnPage() {
     Page scanned = map.table.scan(node.strand(), afterBucket, pageBuckets);
+    if (node.strand().viewpoint().isPinned) {
+      node.prefetch(scanned.buckets()); // The page has brought only their latest versions.
+    }
     List<Place> places = new ArrayList<>();
     for (Handle bucket : scanned.buckets()) {
       Slots version = Shared.read(bucket);

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.buckets;
 
+import java.util.stream.LongStream;
 import io.oneheap.runtime.collections.buckets.Removals.Removal;
 import java.util.concurrent.ConcurrentHashMap;
 import static io.oneheap.protocol.BucketLayout.KEY;
@@ -43,6 +44,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMap<K, V> {
   private static final int CHUNK_ENTRIES = 8192;
+  private static final int PAGES_TO_CLEAR = 8;
 
   final BucketTable table;
   private final Node node;
@@ -281,18 +283,23 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     Strand strand = writer();
     long afterBucket = 0;
     for (boolean more = true; more; ) {
-      Page page = table.scan(strand, afterBucket, ReadAhead.maxWindow(node));
+      // With several pages, the grants for the next come while one is being saved.
+      LongStream.Builder buckets = LongStream.builder();
+      for (int pages = 0; more && pages < PAGES_TO_CLEAR; pages++) {
+        Page page = table.scan(strand, afterBucket, ReadAhead.maxWindow(node));
+        page.buckets().forEach(bucket -> buckets.add(bucket.id()));
+        more = page.more();
+        afterBucket = more ? page.buckets().get(page.buckets().size() - 1).id() : 0;
+      }
       table.writeAll(
           strand,
-          page.buckets().stream().mapToLong(Handle::id).toArray(),
+          buckets.build().toArray(),
           (i, bucket, version) -> {
             int[] entries = table.entries(version);
             for (int last = entries.length - 1; last >= 0; last--) {
               table.remove(strand, bucket, entries[last]);
             }
           });
-      more = page.more();
-      afterBucket = more ? page.buckets().get(page.buckets().size() - 1).id() : 0;
     }
   }
 

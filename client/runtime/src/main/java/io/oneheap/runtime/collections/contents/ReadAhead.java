@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.contents;
 
+import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.threads.Node;
@@ -21,6 +22,7 @@ public final class ReadAhead {
   private final int stride;
   private int window = FIRST_WINDOW;
   private int askedTo;
+  private @Nullable Viewpoint viewpoint;
 
   public ReadAhead(Contents contents, int stride) {
     this.contents = contents;
@@ -63,6 +65,13 @@ public final class ReadAhead {
     }
     Node node = contents.node();
     Handle handle = node.resolve(version, slot);
-    return handle.clean() == null ? handle : null;
+    return handle.clean() == null || isTooNew(handle) ? handle : null;
+  }
+
+  private boolean isTooNew(Handle handle) {
+    if (viewpoint == null) {
+      viewpoint = contents.node().strand().viewpoint();
+    }
+    return viewpoint.isPinned && handle.since > viewpoint.stamp;
   }
 }
