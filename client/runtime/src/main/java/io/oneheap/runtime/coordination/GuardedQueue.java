@@ -177,8 +177,14 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   @Override
   public @Nullable Object[] oneheapParts() {
     // The gauge is first, so any change to the elements after they are read moves its number.
-    Object stored = elements instanceof BinaryHeap<E> heap ? heap.list() : elements;
-    return new @Nullable Object[] {gauge, stored, capacity, fair, comparator()};
+    return new @Nullable Object[] {gauge, stored(), capacity, fair, comparator()};
+  }
+
+  private Object stored() {
+    if (elements instanceof ChunkedDeque<E> chunks) {
+      return chunks.ends;
+    }
+    return elements instanceof BinaryHeap<E> heap ? heap.list() : elements;
   }
 
   @Override

@@ -60,7 +60,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
     return new IllegalStateException("Queue full");
   }
 
-  private static <E> E present(@Nullable E element) {
+  static <E> E present(@Nullable E element) {
     if (element == null) {
       throw new NoSuchElementException();
     }

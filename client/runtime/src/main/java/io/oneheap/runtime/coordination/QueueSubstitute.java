@@ -15,7 +15,6 @@ import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -112,7 +111,7 @@ final class QueueSubstitute {
       Queue<Object> elements =
           prioritized
               ? new BinaryHeap<>((List<Object>) parts[1], (Comparator<Object>) parts[4])
-              : (Queue<Object>) parts[1];
+              : storedElements(parts[1]);
       return new GuardedQueue<>(
           substitute, (Gauge) parts[0], elements, (int) parts[2], (boolean) parts[3]);
     }
@@ -134,15 +133,22 @@ final class QueueSubstitute {
     }
     Queue<Object> elements =
         prioritized
-            ? new BinaryHeap<>(
-                (List<Object>) shareable(ArrayList.class), (Comparator<Object>) order)
-            : (Queue<Object>) shareable(ArrayDeque.class);
+            ? new BinaryHeap<>(newList(), (Comparator<Object>) order)
+            : new ChunkedDeque<>(QueueSubstitute::newList);
     elements.addAll(List.copyOf(initial));
     if (size < Math.max(1, elements.size())) {
       throw new IllegalArgumentException("Too small a capacity: " + size);
     }
     int capacity = prioritized ? Integer.MAX_VALUE : size;
     return new GuardedQueue<>(substitute, new Gauge(0), elements, capacity, fair);
+  }
+
+  /** Earlier releases kept all of a queue's elements in one deque. */
+  @SuppressWarnings("unchecked")
+  private static Queue<Object> storedElements(Object part) {
+    return part instanceof Queue<?> whole
+        ? (Queue<Object>) whole
+        : new ChunkedDeque<>(QueueSubstitute::newList, (List<@Nullable Object>) part);
   }
 
   private static @Nullable Comparator<?> orderOf(Collection<?> source) {
@@ -152,11 +158,12 @@ final class QueueSubstitute {
     return source instanceof PriorityBlockingQueue<?> queue ? queue.comparator() : null;
   }
 
-  private static Object shareable(Class<?> plain) {
+  @SuppressWarnings("unchecked")
+  private static <T extends @Nullable Object> List<T> newList() {
     try {
-      return SHELLS.get(plain).newInstance();
+      return (List<T>) SHELLS.get(ArrayList.class).newInstance();
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("cannot create a shareable " + plain.getName(), e);
+      throw new LinkageError("cannot create a shareable list", e);
     }
   }
 

@@ -14,8 +14,10 @@ import io.oneheap.systemtests.coordination.Scene.Started;
 import io.oneheap.systemtests.harness.Stranger;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
@@ -31,8 +33,10 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -141,6 +145,81 @@ abstract class QueueCases {
           assertThatThrownBy(() -> queue.add(new Room())).isInstanceOf(IllegalStateException.class);
         });
     taker.get();
+  }
+
+  @Test
+  void aLongDequeMatchesTheJdksFromBothNodes() {
+    Scene<Deque<String>> scene = Scene.on(alice, () -> new LinkedBlockingDeque<>(messages(0, 300)));
+    for (int round = 0; round < 4; round++) {
+      long seed = round;
+      scene.run(
+          round % 2 == 0 ? bob : alice,
+          deque -> {
+            Deque<String> model = new ArrayDeque<>(deque);
+            Random calls = new Random(seed);
+            for (int i = 0; i < 150; i++) {
+              Function<Deque<String>, Object> call = drawCall(calls);
+              assertThat(call.apply(deque)).isEqualTo(call.apply(model));
+            }
+            assertThat(deque).containsExactlyElementsOf(model).hasSameSizeAs(model);
+          });
+    }
+  }
+
+  private static Function<Deque<String>, Object> drawCall(Random random) {
+    int number = random.nextInt(300);
+    List<String> some = messages(number, number + 1 + random.nextInt(30));
+    return switch (random.nextInt(12)) {
+      case 0, 1 -> deque -> deque.offerFirst(some.get(0));
+      case 2, 3 -> deque -> deque.offerLast(some.get(0));
+      case 4, 5 -> deque -> String.valueOf(deque.pollFirst());
+      case 6, 7 -> deque -> String.valueOf(deque.pollLast());
+      case 8 -> deque -> deque.addAll(some);
+      case 9 -> deque -> deque.removeAll(some);
+      case 10 -> deque -> deque.removeLastOccurrence(some.get(0));
+      default -> deque -> deque.peekFirst() + deque.peekLast();
+    };
+  }
+
+  /** About six of these fill a chunk. */
+  private static List<String> messages(int from, int to) {
+    return IntStream.range(from, to).mapToObj(i -> i + "m".repeat(2_000)).toList();
+  }
+
+  @Test
+  void aQueueMayOutgrowOneObjectAndAnotherNodeFetchesOnlyItsEnds() {
+    Scene<BlockingQueue<String>> scene = Scene.on(alice, () -> new LinkedBlockingQueue<>());
+    scene.run(
+        alice, queue -> IntStream.range(0, 17).forEach(i -> queue.addAll(messages(0, 1_000))));
+    scene.run(
+        bob,
+        queue -> {
+          long before = Heap.connect().statistics().bytesReceived();
+          queue.put(queue.take());
+          assertThat(queue.size()).isEqualTo(17_000);
+          assertThat(Heap.connect().statistics().bytesReceived() - before).isLessThan(200_000);
+          queue.clear();
+        });
+  }
+
+  @Test
+  void aQueueThatAnEarlierReleaseStoredAsOneDequeStillWorks() {
+    Scene<Queue<String>> scene = Scene.on(alice, QueueCases::inOneDeque);
+    scene.run(bob, queue -> queue.add(queue.remove()));
+    scene.run(alice, queue -> assertThat(queue).containsExactly("b", "a"));
+  }
+
+  /** Builds a queue from the parts that those releases stored. */
+  @SuppressWarnings("unchecked")
+  private static Queue<String> inOneDeque() {
+    Queue<String> like = new LinkedBlockingQueue<>();
+    try {
+      Object[] parts = (Object[]) like.getClass().getMethod("oneheapParts").invoke(like);
+      parts[1] = new ArrayDeque<>(List.of("a", "b"));
+      return like.getClass().getConstructor(Object[].class).newInstance((Object) parts);
+    } catch (ReflectiveOperationException e) {
+      throw new LinkageError("cannot build the queue", e);
+    }
   }
 
   @Test

@@ -1,0 +1,355 @@
+package io.oneheap.runtime.coordination;
+
+import static java.util.Objects.requireNonNull;
+
+import java.util.AbstractQueue;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.List;
+import java.util.NoSuchElementException;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A queue's elements, in a chain of small shareable lists. The heap stores and sends each list
+ * apart, so a change at either end costs the same at any length. The caller holds the queue's lock.
+ */
+@SuppressWarnings("unchecked") // Each list has slots of several types.
+final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
+  // The slots of the list of ends. A chunk has its neighbours in the first two, or null.
+  private static final int FRONT = 0;
+  private static final int BACK = 1;
+  private static final int SIZE = 2;
+
+  // A chunk's other slots. Only a queue's sole chunk may have no elements.
+  private static final int WEIGHT = 2;
+  private static final int ELEMENTS = 3;
+
+  /** A chunk takes no more elements past this weight, which stands for its bytes. */
+  private static final int FULL_WEIGHT = 12 << 10;
+
+  private static final int LEAST_WEIGHT = FULL_WEIGHT / 128;
+
+  private final Supplier<List<@Nullable Object>> lists;
+  final List<@Nullable Object> ends;
+
+  /** Takes the {@link #ends} of an existing queue. */
+  ChunkedDeque(Supplier<List<@Nullable Object>> lists, List<@Nullable Object> ends) {
+    this.lists = lists;
+    this.ends = ends;
+  }
+
+  ChunkedDeque(Supplier<List<@Nullable Object>> lists) {
+    this(lists, lists.get());
+    List<@Nullable Object> chunk = newChunk();
+    ends.addAll(List.of(chunk, chunk, 0));
+  }
+
+  private List<@Nullable Object> newChunk() {
+    List<@Nullable Object> chunk = lists.get();
+    chunk.addAll(Arrays.asList(null, null, 0));
+    return chunk;
+  }
+
+  private List<@Nullable Object> end(int side) {
+    return (List<@Nullable Object>) requireNonNull(ends.get(side));
+  }
+
+  private static @Nullable List<@Nullable Object> neighbour(
+      List<@Nullable Object> chunk, int side) {
+    return (List<@Nullable Object>) chunk.get(side);
+  }
+
+  private static int opposite(int side) {
+    return FRONT + BACK - side;
+  }
+
+  private static int number(List<@Nullable Object> list, int slot) {
+    return (Integer) requireNonNull(list.get(slot));
+  }
+
+  private static void increase(List<@Nullable Object> list, int slot, int amount) {
+    list.set(slot, number(list, slot) + amount);
+  }
+
+  private static int weight(Object element) {
+    int length = element instanceof String text ? text.length() : 0;
+    return Math.max(LEAST_WEIGHT, Math.min(length, FULL_WEIGHT));
+  }
+
+  private static boolean isFull(List<@Nullable Object> chunk) {
+    return number(chunk, WEIGHT) >= FULL_WEIGHT;
+  }
+
+  private static void addTo(List<@Nullable Object> chunk, int side, Object element) {
+    chunk.add(side == FRONT ? ELEMENTS : chunk.size(), element);
+    increase(chunk, WEIGHT, weight(element));
+  }
+
+  /** Makes a new chunk next to one that does not yet refer to it. */
+  private List<@Nullable Object> newChunkBeside(List<@Nullable Object> chunk, int side) {
+    List<@Nullable Object> next = newChunk();
+    next.set(opposite(side), chunk);
+    return next;
+  }
+
+  /** The first write shares the element, so nothing changes if that is refused. */
+  private boolean insert(int side, E element) {
+    requireNonNull(element);
+    List<@Nullable Object> chunk = end(side);
+    if (isFull(chunk)) {
+      List<@Nullable Object> next = newChunkBeside(chunk, side);
+      addTo(next, side, element);
+      chunk.set(side, next);
+      ends.set(side, next);
+    } else {
+      addTo(chunk, side, element);
+    }
+    increase(ends, SIZE, 1);
+    return true;
+  }
+
+  /** Adds none if one cannot be shared, since one write shares them all. */
+  @Override
+  public boolean addAll(Collection<? extends E> added) {
+    List<E> all = List.copyOf(added);
+    if (all.isEmpty()) {
+      return false;
+    }
+    List<@Nullable Object> last = end(BACK);
+    long weight = all.stream().mapToLong(ChunkedDeque::weight).sum();
+    if (number(last, WEIGHT) + weight <= FULL_WEIGHT) {
+      last.addAll(all);
+      increase(last, WEIGHT, (int) weight);
+    } else {
+      appendChunks(last, all);
+    }
+    increase(ends, SIZE, all.size());
+    return true;
+  }
+
+  private void appendChunks(List<@Nullable Object> last, List<E> all) {
+    List<@Nullable Object> first = newChunkBeside(last, BACK);
+    List<@Nullable Object> chunk = first;
+    for (E element : all) {
+      if (isFull(chunk)) {
+        List<@Nullable Object> next = newChunkBeside(chunk, BACK);
+        chunk.set(BACK, next);
+        chunk = next;
+      }
+      addTo(chunk, BACK, element);
+    }
+    last.set(BACK, first);
+    ends.set(BACK, chunk);
+    unlinkIfEmpty(last);
+  }
+
+  private E removeAt(List<@Nullable Object> chunk, int slot) {
+    Object element = requireNonNull(chunk.remove(slot));
+    increase(chunk, WEIGHT, -weight(element));
+    increase(ends, SIZE, -1);
+    unlinkIfEmpty(chunk);
+    return (E) element;
+  }
+
+  private void unlinkIfEmpty(List<@Nullable Object> chunk) {
+    if (chunk.size() == ELEMENTS && (chunk.get(FRONT) != null || chunk.get(BACK) != null)) {
+      for (int side = FRONT; side <= BACK; side++) {
+        List<@Nullable Object> beside = neighbour(chunk, side);
+        Object beyond = chunk.get(opposite(side));
+        if (beside == null) {
+          ends.set(side, beyond);
+        } else {
+          beside.set(opposite(side), beyond);
+        }
+      }
+    }
+  }
+
+  private static int outerSlot(List<@Nullable Object> chunk, int side) {
+    return side == FRONT ? ELEMENTS : chunk.size() - 1;
+  }
+
+  private @Nullable E peek(int side) {
+    return isEmpty() ? null : (E) end(side).get(outerSlot(end(side), side));
+  }
+
+  private @Nullable E poll(int side) {
+    return isEmpty() ? null : removeAt(end(side), outerSlot(end(side), side));
+  }
+
+  private boolean removeOccurrence(int side, @Nullable Object element) {
+    for (Iterator<E> walk = new Walk(side); element != null && walk.hasNext(); ) {
+      if (element.equals(walk.next())) {
+        walk.remove();
+        return true;
+      }
+    }
+    return false;
+  }
+
+  @Override
+  public int size() {
+    return number(ends, SIZE);
+  }
+
+  @Override
+  public void clear() {
+    List<@Nullable Object> chunk = newChunk();
+    ends.set(FRONT, chunk);
+    ends.set(BACK, chunk);
+    ends.set(SIZE, 0);
+  }
+
+  @Override
+  public Iterator<E> iterator() {
+    return new Walk(FRONT);
+  }
+
+  @Override
+  public Iterator<E> descendingIterator() {
+    return new Walk(BACK);
+  }
+
+  @Override
+  public boolean offer(E element) {
+    return insert(BACK, element);
+  }
+
+  @Override
+  public boolean offerFirst(E element) {
+    return insert(FRONT, element);
+  }
+
+  @Override
+  public boolean offerLast(E element) {
+    return insert(BACK, element);
+  }
+
+  @Override
+  public void addFirst(E element) {
+    insert(FRONT, element);
+  }
+
+  @Override
+  public void addLast(E element) {
+    insert(BACK, element);
+  }
+
+  @Override
+  public void push(E element) {
+    insert(FRONT, element);
+  }
+
+  @Override
+  public @Nullable E poll() {
+    return poll(FRONT);
+  }
+
+  @Override
+  public @Nullable E pollFirst() {
+    return poll(FRONT);
+  }
+
+  @Override
+  public @Nullable E pollLast() {
+    return poll(BACK);
+  }
+
+  @Override
+  public E pop() {
+    return remove();
+  }
+
+  @Override
+  public E removeFirst() {
+    return remove();
+  }
+
+  @Override
+  public E removeLast() {
+    return QueueEnds.present(poll(BACK));
+  }
+
+  @Override
+  public @Nullable E peek() {
+    return peek(FRONT);
+  }
+
+  @Override
+  public @Nullable E peekFirst() {
+    return peek(FRONT);
+  }
+
+  @Override
+  public @Nullable E peekLast() {
+    return peek(BACK);
+  }
+
+  @Override
+  public E getFirst() {
+    return element();
+  }
+
+  @Override
+  public E getLast() {
+    return QueueEnds.present(peek(BACK));
+  }
+
+  @Override
+  public boolean removeFirstOccurrence(@Nullable Object element) {
+    return removeOccurrence(FRONT, element);
+  }
+
+  @Override
+  public boolean removeLastOccurrence(@Nullable Object element) {
+    return removeOccurrence(BACK, element);
+  }
+
+  /** Goes from one side to the other. It reads a whole chunk at once, which fetches ahead. */
+  private final class Walk implements Iterator<E> {
+    private final int from;
+    private List<@Nullable Object> chunk;
+    private @Nullable Object[] slots;
+
+    // How many of this chunk's elements it has returned, and how many of those it has removed.
+    private int passed;
+    private int removed;
+
+    Walk(int from) {
+      this.from = from;
+      chunk = end(from);
+      slots = chunk.toArray();
+    }
+
+    @Override
+    public boolean hasNext() {
+      return ELEMENTS + passed < slots.length || slots[opposite(from)] != null;
+    }
+
+    @Override
+    public E next() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      } else if (ELEMENTS + passed == slots.length) {
+        chunk = (List<@Nullable Object>) requireNonNull(slots[opposite(from)]);
+        slots = chunk.toArray();
+        passed = 0;
+        removed = 0;
+      }
+      passed++;
+      return (E) requireNonNull(slots[lastSlot()]);
+    }
+
+    private int lastSlot() {
+      return from == FRONT ? ELEMENTS + passed - 1 : slots.length - passed;
+    }
+
+    @Override
+    public void remove() {
+      removeAt(chunk, from == FRONT ? lastSlot() - removed++ : lastSlot());
+    }
+  }
+}
