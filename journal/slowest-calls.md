@@ -40,3 +40,36 @@ The guess was that splices would dominate the changes to large collections. They
 with the save. The slowest change is to a `LinkedHashMap` of 100,000, at about 16 ms against a `HashMap`'s 2. From
 the code, not from a profile: the store forgets where slots start after two adjacent ones are replaced, and reads
 all 500,000 again.
+
+## Bulk calls and long queues
+
+These were timed on 300,000 entries, with one run before and one after, on a machine with twice as much
+work as it had cores. Only the large ratios mean much.
+
+| Call | Before | After | Cause |
+|---|---|---|---|
+| `heap.snapshot` over a map, while 16 threads change it | 36 s | 4.1 s | A round trip for each object that had changed since the moment |
+| The same over a list | 30 s | 1.8 s | The same |
+| `removeIf` of 6,000 entries | 9.9 s | 1.2 s | A save for each entry. All 300,000 now take 3.6 s |
+| `clear` | 7.6 s | 5.4 s | Each write and release walked the 1,024 locks that its batch held |
+
+**Snapshots.** With no writers the same walks took 3.0 and 0.9 s, so fetching ahead worked. But a node learns that a
+copy is too new only when it comes, and it then asked for that one old version alone. It now asks for all the old
+versions that its last window lacks. Asking the stripe for old versions of the whole window at once would save one more
+round trip in 1,024 objects, but none of those copies could be cached. A loop of `get` calls still waits for each key.
+
+**`removeIf`.** Deferring removals is visible to a filter such as `key -> map.size() > 100`. So any use of the map by
+that thread first saves what it has chosen. Running the filter under the entries' write locks was not built: it could
+deadlock where the JDK cannot.
+
+**Queues.** A queue was one `ArrayDeque`, which the store rewrote for each change. A backlog of 30 MB cut the queue and
+every other writer to a twentieth of their pace.
+
+| Option | Why not, or why |
+|---|---|
+| An entry of a concurrent map for each element | A grant for each put and take, and `remove` from the middle leaves gaps |
+| A list of chunks | That list still grows with the queue |
+| A chain of chunks, of about 12 KB or 128 elements | Chosen. A change touches one chunk and the list of ends |
+
+Chunks are ordinary lists, so the stored format has nothing new. A queue's parts never change, which is why an older
+queue keeps its one deque.

@@ -10,10 +10,12 @@ import io.oneheap.node.delegation.Run;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.workload.Cashier;
 import io.oneheap.simulator.workload.Payer;
 import io.oneheap.simulator.workload.TillWorker;
@@ -103,6 +105,23 @@ class ShippingScenariosTest extends Story {
     assertThat(sim.trace.count("batch")).isEqualTo(batches + 1);
     assertThat(sim.trace.count("grant")).isEqualTo(grants);
     assertThat(booker.seen).containsExactly(1, 1);
+  }
+
+  @Test
+  void aSeatStepOnASessionFromAnotherNodeTakesFiveRoundTrips() {
+    Booker visitor = bookerOfAHotLock();
+    Booker resident = new Booker(join("c"));
+    List<Long> roundTrips = new ArrayList<>();
+    for (int visit = 0; visit < 6; visit++) {
+      Handle session = resident.newSession();
+      long entry = resident.put(session);
+      aWhile();
+      roundTrips.add(visitor.timed(() -> visitor.lookUp(entry, visitor::takeSeat)));
+      assertThat(visitor.seen).containsExactly(1, 1);
+    }
+
+    // The first visits teach it that the map's values get locked.
+    assertThat(roundTrips).endsWith(6L, 6L, 6L, 5L, 5L);
   }
 
   @Test
@@ -214,6 +233,25 @@ class ShippingScenariosTest extends Story {
       release(session);
       sim.await("a session", steps::isEmpty);
       return session;
+    }
+
+    /** Returns the bucket of a new entry in the map of sessions. */
+    long put(Handle session) {
+      Handle bucket = home.handle(Ids.bucket(++lastSerial << 40));
+      steps.add(() -> core.acquire(strand, bucket, Mode.WRITE));
+      steps.add(() -> core.set(strand, bucket, BucketLayout.OWNER, home.handle(HeapLayout.ROOT)));
+      steps.add(() -> core.set(strand, bucket, BucketLayout.VALUE, session));
+      release(bucket);
+      sim.await("an entry", steps::isEmpty);
+      return bucket.id();
+    }
+
+    void lookUp(long entry, Consumer<Handle> then) {
+      Handle bucket = home.handle(entry);
+      run(() -> core.bucketToRead(home.handle(HeapLayout.ROOT), entry));
+      steps.add(() -> core.acquire(strand, bucket, Mode.READ));
+      release(bucket);
+      read(strand, entry, version -> then.accept((Handle) version.get(BucketLayout.VALUE)));
     }
 
     void takeSeat(Handle session) {

@@ -135,7 +135,8 @@ public final class Moments {
   }
 
   private void fetchAhead(Strand strand, Moment moment) {
-    fetch(moment, moment.ahead.stream().filter(each -> isTooNew(strand.viewpoint(), each)).toList());
+    fetch(
+        moment, moment.ahead.stream().filter(each -> isTooNew(strand.viewpoint(), each)).toList());
   }
 
   /** Opens the strand's moment, unless it is open. */

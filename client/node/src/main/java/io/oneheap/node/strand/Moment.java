@@ -1,10 +1,10 @@
 package io.oneheap.node.strand;
 
-import java.util.List;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.collections;
 
-import java.util.function.Predicate;
 import java.io.Serializable;
 import java.util.AbstractSet;
 import java.util.Collection;
@@ -8,6 +7,7 @@ import java.util.Iterator;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
 
 /**
  * Stands in for what {@link ConcurrentHashMap#newKeySet} returns, which cannot be extended. Stored

@@ -144,6 +144,7 @@ class TwoNodesIT {
     first.run(
         heap -> {
           Map<Object, Integer> map = heap.root("twins", ConcurrentHashMap::new);
+          map.put(65, 0); // The put that creates an entry keeps only a read grant.
           map.put(65, 0);
           long grants = heap.statistics().grants();
           twins.forEach(key -> map.put(key, twins.indexOf(key)));

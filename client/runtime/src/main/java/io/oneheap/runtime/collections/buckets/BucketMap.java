@@ -1,8 +1,5 @@
 package io.oneheap.runtime.collections.buckets;
 
-import java.util.stream.LongStream;
-import io.oneheap.runtime.collections.buckets.Removals.Removal;
-import java.util.concurrent.ConcurrentHashMap;
 import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
@@ -14,6 +11,7 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.collections.buckets.Removals.Removal;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.LateSpliterators;
 import io.oneheap.runtime.collections.contents.PlainContents;
@@ -30,11 +28,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Spliterator;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**

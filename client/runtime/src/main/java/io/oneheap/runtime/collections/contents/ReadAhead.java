@@ -1,8 +1,8 @@
 package io.oneheap.runtime.collections.contents;
 
-import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ref;
 import java.util.ArrayList;

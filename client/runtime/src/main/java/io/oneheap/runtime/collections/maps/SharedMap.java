@@ -1,6 +1,5 @@
 package io.oneheap.runtime.collections.maps;
 
-import java.util.function.Predicate;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
@@ -15,6 +14,7 @@ import java.util.Set;
 import java.util.Spliterator;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** What all shared maps have in common: views, iterators and entries, built on a cursor. */
