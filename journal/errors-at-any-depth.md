@@ -66,12 +66,27 @@ We had guessed that guarding the core was enough. The test found four gaps outsi
 Its first version retransformed loaded classes, and met a `NoSuchFieldError` in a running thread.
 It now changes them as they load.
 
-## What is left
+## Skipped handlers
 
 After "failed reallocation of scalar replaced objects", HotSpot pops compiled frames without running
 their handlers. A loop that fills the heap inside a synchronized block gave that in one run of
-three. The node left all three times, because its own threads ran out too, but nothing makes that
-certain. A cleared soft reference would signal it, but also fires in a healthy program with a soft
-cache. An exact fix needs a witness for each hold, such as the stand-in's real monitor.
+three. The node left all three times, because its own threads ran out too, but nothing made that certain.
+
+| Option | Against |
+|---|---|
+| Leave when a soft reference is cleared | It also fires in a healthy program with a soft cache |
+| Ask `ThreadMXBean` who holds the stand-in's real monitor, which HotSpot does free | It omits virtual threads |
+| Have a thread wait for that monitor, for every long block | An outage would start hundreds |
+| **Wait for it only after a soft reference was cleared** | Chosen. A block costs two stores |
+
+`LeftLocksIT` stages the state that HotSpot leaves, since the real failure cannot be had on demand.
+
+A thread that ends with an explicit lock is only reported. Freeing the lock at once could expose
+work that is half saved, and one JVM would not free it either.
+
+## What is left
+
+The locks that `atomically` and a map's `compute` hold have no real monitor as a witness. Giving
+them one would pin a virtual thread while the program's code runs.
 
 No test reaches the halt.

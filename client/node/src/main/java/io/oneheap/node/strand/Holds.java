@@ -20,6 +20,11 @@ public final class Holds {
   /** Whether the node's list of strands that hold or await a lock has this one. */
   public boolean isListed;
 
+  /** Whether this is a thread's own strand, whose locks no other thread would release. */
+  public boolean endWithThread;
+
+  public @Nullable MonitorBlock innermostBlock;
+
   private final List<Hold> holds = new ArrayList<>(2);
   private int writeHolds;
   private boolean anyKeptMoment;

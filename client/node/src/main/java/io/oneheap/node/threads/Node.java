@@ -44,6 +44,7 @@ public final class Node implements AutoCloseable {
   private final NodeCore core;
   private final IdBlocks ids = new IdBlocks(this);
   private final Tasks tasks;
+  private final SkippedReleases skippedReleases;
   private final Rewrites rewrites;
 
   @SuppressWarnings("ThreadLocalUsage") // A process has one node, apart from tests.
@@ -53,6 +54,7 @@ public final class Node implements AutoCloseable {
   private Node(CoreRunner runner) {
     this.runner = runner;
     core = runner.core();
+    skippedReleases = new SkippedReleases(runner);
     rewrites = new Rewrites(this, runner);
     tasks = new Tasks(runner, strands);
   }
@@ -81,6 +83,7 @@ public final class Node implements AutoCloseable {
               + " -Doneheap.servers=host:port.");
     }
     Inspector.start(node.runner);
+    LeftLocks.start(node.runner, node.skippedReleases);
     return node;
   }
 
@@ -98,6 +101,10 @@ public final class Node implements AutoCloseable {
 
   public Rewrites rewrites() {
     return rewrites;
+  }
+
+  public SkippedReleases skippedReleases() {
+    return skippedReleases;
   }
 
   public Tasks tasks() {

@@ -67,6 +67,7 @@ public final class Tasks {
 
   /** Gives a thread's new strand what the thread inherited when it was started. */
   Strand forStartedThread(Strand strand) {
+    strand.holds.endWithThread = true;
     inherit(strand, linksOf(Thread.currentThread()), null);
     return strand;
   }

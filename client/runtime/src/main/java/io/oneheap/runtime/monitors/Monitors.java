@@ -1,6 +1,7 @@
 package io.oneheap.runtime.monitors;
 
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.MonitorBlock;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Carriers;
 import io.oneheap.node.threads.Node;
@@ -20,9 +21,24 @@ import org.jspecify.annotations.Nullable;
 public final class Monitors {
   private static final int NANOS_PER_MILLI = 1_000_000;
 
-  private record StandIn(Node node, Strand strand, Handle handle) {
+  private static final class StandIn extends MonitorBlock {
+    private final Node node;
+    private final Handle handle;
+
+    StandIn(Node node, Strand strand, Handle handle) {
+      super(strand);
+      this.node = node;
+      this.handle = handle;
+    }
+
+    Strand strand() {
+      return strand;
+    }
+
     void release() {
-      if (strand.holds(handle) || strand.isInSnapshot()) {
+      if (!close()) {
+        throw node.skippedReleases().found();
+      } else if (strand.holds(handle) || strand.isInSnapshot()) {
         node.release(strand, handle);
       } else {
         HeapLock.releaseLost(handle);
@@ -44,8 +60,10 @@ public final class Monitors {
     if (node.hotLocks().isSought(handle) && standIn.strand().body() == null) {
       HotLockAdvice.give(node, object);
     }
+    node.skippedReleases().beforeBlock(standIn.strand());
     node.warm(standIn.strand(), handle);
     node.acquireMonitor(standIn.strand(), handle);
+    standIn.open();
     return standIn;
   }
 
