@@ -38,7 +38,7 @@ public final class Cache {
   /** The rounds of the main queue that a handle can have in hand. */
   private static final int MAX_ROUNDS = 3;
 
-  /** A copy is decoded for good after this many uses, each within four seconds of the last. */
+  /** A copy is decoded for good after this many uses, each close to the last. */
   private static final int DECODING_USES = 6;
 
   private static final int CLOSE_TICKS = (int) (4_000_000_000L / Ticks.NANOS);
@@ -103,6 +103,7 @@ public final class Cache {
       probationTarget += handle.uses > 0 ? 1 : 0;
       handle.watched = true;
       handle.isSpared = false;
+      handle.isInMain = false;
       arrivals++;
       reweigh(handle);
     }
@@ -166,7 +167,7 @@ public final class Cache {
   }
 
   private static boolean isShortOfUses(Handle handle) {
-    return handle.uses < AdmissionBudget.MANY_USES;
+    return handle.uses < (handle.isInMain ? MAX_ROUNDS : AdmissionBudget.MANY_USES);
   }
 
   /** Recounts a cached handle whose copy has changed. */
@@ -223,11 +224,9 @@ public final class Cache {
 
   /** Returns whether the handle was evicted. */
   private boolean endProbation(Handle handle, Predicate<Handle> letGo) {
-    // Near the bound there is no room: whatever moved on now would displace another handle.
-    if (bytes < capacityBytes - capacityBytes / 100) {
-      handle.isLasting = true;
-      main.add(handle);
-    } else if (handle.uses >= budget.usesNeeded()) {
+    if (hasRoom()) {
+      addToMain(handle);
+    } else if (handle.uses >= usesNeeded(handle)) {
       budget.spend(handle.cachedBytes);
       startRound(handle);
     } else if (evictIfIdle(handle, letGo)) {
@@ -241,10 +240,25 @@ public final class Cache {
     return false;
   }
 
+  /** A lasting handle is often the missing part of an object graph that is still cached. */
+  private int usesNeeded(Handle handle) {
+    return handle.isLasting ? AdmissionBudget.FEW_USES : budget.usesNeeded();
+  }
+
+  /** Near the bound there is no room: whatever is added would displace another handle. */
+  private boolean hasRoom() {
+    return bytes < capacityBytes - capacityBytes / 100;
+  }
+
   private void startRound(Handle handle) {
     handle.uses = (byte) Math.max(0, Math.min(MAX_ROUNDS, handle.uses) - 1);
-    handle.isLasting = true;
     watch(handle);
+    addToMain(handle);
+  }
+
+  private void addToMain(Handle handle) {
+    handle.isLasting = true;
+    handle.isInMain = true;
     main.add(handle);
   }
 

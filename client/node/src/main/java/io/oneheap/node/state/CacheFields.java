@@ -24,6 +24,9 @@ public abstract class CacheFields extends CopyFields {
 
   public int usedAtTick;
 
+  /** Whether it is cached, and past its probation. */
+  public boolean isInMain;
+
   /** Whether it has been spared at the end of this probation. */
   public boolean isSpared;
 

@@ -22,6 +22,8 @@ public final class MutableCopy implements SlotSource {
   private final Slots base;
 
   private final @Nullable Object[] values;
+
+  /** The numbers, in the order of their slots. */
   private final long[] bits;
 
   /** A bit for each slot that holds a number, and for each whose number may not be the base's. */
@@ -38,18 +40,21 @@ public final class MutableCopy implements SlotSource {
     this.recent = recent;
     @Nullable Object[] decoded = base.decodedValues();
     values = decoded.length == 0 ? decoded : decoded.clone();
-    bits = new long[base.length()];
     long found = 0;
-    for (int slot = 0; slot < bits.length; slot++) {
+    for (int slot = 0; slot < base.length(); slot++) {
       if (base.width() != Body.VALUES || Boxes.isBox(base.get(slot))) {
         found |= 1L << slot;
-        bits[slot] = bitsIn(base, slot);
         if (slot < values.length) {
           values[slot] = this;
         }
       }
     }
     numbers = found;
+    bits = new long[Long.bitCount(numbers)];
+    for (long left = numbers; left != 0; left &= left - 1) {
+      int slot = Long.numberOfTrailingZeros(left);
+      bits[indexOf(slot)] = bitsIn(base, slot);
+    }
   }
 
   /** Returns whether two small versions differ in nothing but their numbers. */
@@ -76,9 +81,9 @@ public final class MutableCopy implements SlotSource {
     for (long left = numbers; left != 0; left &= left - 1) {
       int slot = Long.numberOfTrailingZeros(left);
       long number = bitsIn(next, slot);
-      if (number != bits[slot]) {
+      if (number != bits[indexOf(slot)]) {
         changed |= 1L << slot;
-        BITS.setRelease(bits, slot, number);
+        BITS.setRelease(bits, indexOf(slot), number);
       }
     }
     ticket = recent.add(next);
@@ -106,7 +111,7 @@ public final class MutableCopy implements SlotSource {
   /** Also returns the {@link Boxes#bitsOf bits} of a boxed number. */
   @Override
   public long bits(int slot) {
-    return (long) BITS.getAcquire(bits, slot);
+    return (long) BITS.getAcquire(bits, indexOf(slot));
   }
 
   @Override
@@ -122,6 +127,10 @@ public final class MutableCopy implements SlotSource {
   @Override
   public long weightBytes() {
     return base.weightBytes() + 88 + 8L * bits.length + 4L * values.length;
+  }
+
+  private int indexOf(int slot) {
+    return Long.bitCount(numbers & ((1L << slot) - 1));
   }
 
   private static long bitsIn(Slots version, int slot) {

@@ -124,12 +124,13 @@ public final class FieldAccess {
 
   /** Finishes the read of a number for which {@link #box} found no box. */
   private static long bits(Handle handle, int number, @Nullable Object found) {
-    if (found == null) {
-      return 0;
-    }
-    long bits = ((MutableCopy) found).bits(handle.fieldSlots()[number]);
+    return found == null ? 0 : SlowRead.bitsOf(handle, number, found);
+  }
+
+  static long bitsInPlace(Handle handle, int number, Object copy) {
+    long bits = ((MutableCopy) copy).bits(handle.fieldSlots()[number]);
     boolean inTime = Shared.node().strand().viewpoint().stillShows(handle);
-    return inTime ? bits : Boxes.bitsOf(SlowRead.of(handle, number));
+    return inTime ? bits : Boxes.bitsOf(slotValue(handle, number));
   }
 
   public static boolean getBoolean(Handle handle, int number) {
