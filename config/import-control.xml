@@ -89,8 +89,8 @@
       <disallow pkg="io.oneheap.replication"/>
     </subpackage>
   </subpackage>
-  <!-- spi < jvm < types < sharing < calls, arrays, monitors < fields
-       < collections, atomics < coordination, delegation < boot -->
+  <!-- spi < jvm < types < sharing < calls, arrays, monitors < fields < shipping
+       < collections, atomics < coordination < boot -->
   <subpackage name="runtime">
     <disallow pkg="io.oneheap.runtime"/>
     <subpackage name="spi">
@@ -118,14 +118,14 @@
       <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|arrays|fields)" regex="true"/>
     </subpackage>
     <subpackage name="atomics">
-      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|fields|atomics)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|fields|shipping|atomics)" regex="true"/>
     </subpackage>
-    <subpackage name="delegation">
-      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|fields|delegation)" regex="true"/>
+    <subpackage name="shipping">
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|arrays|monitors|fields|shipping)" regex="true"/>
     </subpackage>
     <!-- contents < lists, maps < values, early < buckets < collections -->
     <subpackage name="collections">
-      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|monitors|collections)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|monitors|shipping|collections)" regex="true"/>
       <subpackage name="contents">
         <allow pkg="io\.oneheap\.runtime\.collections\.(contents)" regex="true"/>
         <disallow pkg="io.oneheap.runtime.collections"/>
@@ -281,6 +281,17 @@
     <subpackage name="workload">
       <allow pkg="io\.oneheap\.simulator\.(world|trace|model|cluster|workload)" regex="true"/>
       <disallow pkg="io.oneheap.simulator"/>
+    </subpackage>
+  </subpackage>
+  <!-- classfile < shipping < agent -->
+  <subpackage name="agent">
+    <subpackage name="classfile">
+      <allow pkg="io.oneheap.agent.classfile"/>
+      <disallow pkg="io.oneheap.agent"/>
+    </subpackage>
+    <subpackage name="shipping">
+      <allow pkg="io\.oneheap\.agent\.(classfile|shipping)" regex="true"/>
+      <disallow pkg="io.oneheap.agent"/>
     </subpackage>
   </subpackage>
 </import-control>

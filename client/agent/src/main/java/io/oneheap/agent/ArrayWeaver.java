@@ -20,6 +20,7 @@ import io.oneheap.agent.classfile.ArrayCallees;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.shipping.ShippingWeaver;
 import io.oneheap.runtime.arrays.ArrayAccess;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.sharing.ArrayMirror;
@@ -110,7 +111,9 @@ final class ArrayWeaver {
   }
 
   private void weaveCall(MethodInsnNode call) {
-    if (isKotlinsListOf(call)) {
+    if (ShippingWeaver.isHook(call)) {
+      return;
+    } else if (isKotlinsListOf(call)) {
       call.owner = Type.getInternalName(ArrayCalls.class);
       return;
     } else if (ArrayCallees.returnsKeptArray(call.owner, call.name)) {

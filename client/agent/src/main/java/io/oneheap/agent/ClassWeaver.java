@@ -6,8 +6,13 @@ import io.oneheap.UnshareableException;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.agent.classfile.Reach;
+import io.oneheap.agent.shipping.ShippingWeaver;
 import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.MethodTooLargeException;
@@ -30,6 +35,12 @@ final class ClassWeaver {
   /** Why a method cannot be woven, by its name and descriptor. */
   private final Map<String, String> refusals = new HashMap<>();
 
+  /** The methods that fit only without offers and single guards. */
+  private final Set<String> tooLargeToShip = new HashSet<>();
+
+  /** Null outside the named packages. */
+  private @Nullable ShippingWeaver shipping;
+
   ClassWeaver(Hierarchy hierarchy, Outline outline) {
     this.hierarchy = hierarchy;
     this.outline = outline;
@@ -42,7 +53,10 @@ final class ClassWeaver {
       try {
         return writer.toByteArray();
       } catch (MethodTooLargeException e) {
-        refusals.put(e.getMethodName() + e.getDescriptor(), TOO_LARGE);
+        String method = e.getMethodName() + e.getDescriptor();
+        if (!tooLargeToShip.add(method)) {
+          refusals.put(method, TOO_LARGE);
+        }
       }
     }
   }
@@ -56,9 +70,13 @@ final class ClassWeaver {
     if (outline.reach() == Reach.INSTANCES) {
       OrderWeaver.weave(node);
       HashWeaver.weave(node, outline, hierarchy);
+      shipping = new ShippingWeaver(node, hierarchy, tooLargeToShip);
     }
-    MethodReferences.expose(node, hierarchy);
-    node.methods.forEach(method -> weaveOrRefuse(node, method));
+    MethodReferences.expose(node, hierarchy, shipping == null ? any -> false : shipping::guards);
+    if (shipping != null) {
+      shipping.outlineBlocks();
+    }
+    List.copyOf(node.methods).forEach(method -> weaveOrRefuse(node, method));
     if (outline.shareable()) {
       new Accessors(hierarchy, outline).addTo(node);
       serialization.addWriteReplace(node);
@@ -68,7 +86,7 @@ final class ClassWeaver {
 
   private void weaveOrRefuse(ClassNode node, MethodNode method) {
     if (method.instructions.size() == 0) {
-      DelegationWeaver.warnIfBodiless(node, method);
+      DelegatedMarks.warnIfBodiless(node, method);
       return;
     }
     String refusal = refusals.get(method.name + method.desc);
@@ -77,7 +95,8 @@ final class ClassWeaver {
       return;
     }
     try {
-      boolean delegated = !hierarchy.keepsMembers() && DelegationWeaver.check(method);
+      int access = method.access;
+      boolean delegated = !hierarchy.keepsMembers() && DelegatedMarks.check(method);
       boolean readsOneMoment = CallWeaver.isNeeded(outline, method);
       PauseWeaver.weaveApplication(method, hierarchy);
       weaveCode(node, method);
@@ -85,8 +104,8 @@ final class ClassWeaver {
       if (readsOneMoment) {
         CallWeaver.weave(outline, method);
       }
-      if (delegated) {
-        DelegationWeaver.weave(node, method);
+      if (shipping != null) {
+        shipping.finish(method, access, delegated);
       }
     } catch (UnweavableException e) {
       refuse(node, method, String.valueOf(e.getMessage()));
@@ -98,6 +117,9 @@ final class ClassWeaver {
       throw new UnweavableException("its class file is older than Java 7's. Recompile it");
     }
     StackTypes stacks = new StackTypes(node.name, method);
+    if (shipping != null) {
+      shipping.guard(method);
+    }
     ArrayWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weaveClones(method, hierarchy);

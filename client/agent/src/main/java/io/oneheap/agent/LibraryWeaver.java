@@ -59,7 +59,7 @@ final class LibraryWeaver {
     while (true) {
       ClassWriter writer = new ClassWriter(reader, 0);
       ClassNode node = copyUnchosen(writer);
-      MethodReferences.expose(node, hierarchy);
+      MethodReferences.expose(node, hierarchy, any -> false);
       if (weaveAll(node)) {
         for (MethodNode method : node.methods) {
           method.maxStack += STACK_FOR_HOOKS;

@@ -18,6 +18,7 @@ import io.oneheap.agent.classfile.Hierarchy;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
@@ -41,23 +42,30 @@ final class MethodReferences {
 
   private MethodReferences() {}
 
-  static void expose(ClassNode node, Hierarchy hierarchy) {
+  /** Takes a test for the calls that a shipped section must not make unnoticed. */
+  static void expose(ClassNode node, Hierarchy hierarchy, Predicate<MethodInsnNode> needsGuard) {
     if (hierarchy.keepsMembers()) {
       return;
     }
     for (MethodNode method : List.copyOf(node.methods)) {
+      // Such a section can only come by a lambda that it has not made if that can be shared.
+      Predicate<MethodInsnNode> guarded = needsGuard.and(any -> OrderWeaver.isMaker(method));
       for (AbstractInsnNode instruction : method.instructions) {
         // Serializable lambdas use altMetafactory, and are found again by their target's name.
         if (instruction instanceof InvokeDynamicInsnNode site
             && site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory")
             && site.bsm.getName().equals("metafactory")) {
-          expose(node, hierarchy, site);
+          expose(node, hierarchy, site, guarded);
         }
       }
     }
   }
 
-  private static void expose(ClassNode node, Hierarchy hierarchy, InvokeDynamicInsnNode site) {
+  private static void expose(
+      ClassNode node,
+      Hierarchy hierarchy,
+      InvokeDynamicInsnNode site,
+      Predicate<MethodInsnNode> guarded) {
     Handle target = (Handle) site.bsmArgs[1];
     Integer opcode = OPCODES_BY_TAG.get(target.getTag());
     if (opcode == null) {
@@ -70,7 +78,10 @@ final class MethodReferences {
         (ArrayCallees.takesArray(call.desc)
                 || ArrayCallees.takesArrayAsObject(call.owner, call.name, call.desc))
             && hierarchy.unwovenDeclarer(call).isPresent();
-    if (passesArrays || MonitorWeaver.hooks(call) || ReflectionWeaver.hooks(call)) {
+    if (passesArrays
+        || MonitorWeaver.hooks(call)
+        || ReflectionWeaver.hooks(call)
+        || guarded.test(call)) {
       MethodNode lambda = lambda("oneheap$lambda$" + node.methods.size(), site, call);
       node.methods.add(lambda);
       boolean inInterface = (node.access & ACC_INTERFACE) != 0;

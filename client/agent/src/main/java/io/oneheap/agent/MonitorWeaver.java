@@ -9,11 +9,13 @@ import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 import static org.objectweb.asm.Opcodes.MONITOREXIT;
+import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.runtime.coordination.QueuedThreads;
+import io.oneheap.runtime.monitors.EmptyBlock;
 import io.oneheap.runtime.monitors.Monitors;
 import io.oneheap.runtime.monitors.Unwinding;
 import java.util.ArrayList;
@@ -22,7 +24,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
@@ -95,7 +96,8 @@ final class MonitorWeaver {
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       if (instruction.getOpcode() == MONITORENTER) {
         weaver.weaveEnter(instruction);
-      } else if (instruction.getOpcode() == MONITOREXIT) {
+      } else if (instruction.getOpcode() == MONITOREXIT && instruction.getPrevious() != null) {
+        // One that an empty block has lost is in no list.
         weaver.weaveExit(instruction);
       } else if (instruction instanceof MethodInsnNode call && hooks(call)) {
         weaver.weaveCall(call);
@@ -129,6 +131,11 @@ final class MonitorWeaver {
   }
 
   private void weaveEnter(AbstractInsnNode enter) {
+    if (enter.getNext().getOpcode() == MONITOREXIT) { // How ecj compiles an empty block.
+      code.set(enter.getNext(), Code.hook(EmptyBlock.class, "enterAndExit", VOID_TYPE, OBJECT));
+      code.set(enter, new InsnNode(POP));
+      return;
+    }
     int variable = variableBefore(enter);
     AbstractInsnNode body = Code.firstReal(enter.getNext());
     LabelNode handler =
@@ -232,13 +239,8 @@ final class MonitorWeaver {
   /** Matches the store of the exception, and the marker that Kotlin puts in inline functions. */
   private static boolean isPreamble(AbstractInsnNode instruction) {
     return instruction.getOpcode() == ASTORE
-        || isInlineMarker(instruction)
-        || isInlineMarker(instruction.getNext());
-  }
-
-  private static boolean isInlineMarker(@Nullable AbstractInsnNode instruction) {
-    return instruction instanceof MethodInsnNode call
-        && call.owner.equals("kotlin/jvm/internal/InlineMarker");
+        || Code.isInlineMarker(instruction)
+        || Code.isInlineMarker(instruction.getNext());
   }
 
   private static UnweavableException unknownShape() {

@@ -26,19 +26,28 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Moves the creation of each lambda that could be part of a comparator into a method of its own,
- * which another node can call. The method is marked with a fingerprint of what the lambda does: the
- * compiler's names are numbered, so in the next version of the class they may mean other lambdas.
+ * Moves the creation of each lambda that could be part of a comparator, or update an atomic or a
+ * map, into a method of its own, which another node can call. The method is marked with a
+ * fingerprint of what the lambda does: the compiler's names are numbered, so in the next version of
+ * the class they may mean other lambdas.
  */
 final class OrderWeaver {
   private static final Set<String> INTERFACES =
       Set.of(
           "java/util/Comparator",
           "java/util/function/Function",
+          "java/util/function/BiFunction",
+          "java/util/function/UnaryOperator",
+          "java/util/function/BinaryOperator",
+          "java/util/function/IntUnaryOperator",
+          "java/util/function/IntBinaryOperator",
+          "java/util/function/LongUnaryOperator",
+          "java/util/function/LongBinaryOperator",
           "java/util/function/ToIntFunction",
           "java/util/function/ToLongFunction",
           "java/util/function/ToDoubleFunction");
 
+  private static final String MAKER = "oneheap$make$";
   private static final long FNV_OFFSET = 0xCBF29CE484222325L;
   private static final long FNV_PRIME = 0x100000001B3L;
 
@@ -59,7 +68,7 @@ final class OrderWeaver {
     }
     boolean inInterface = (node.access & ACC_INTERFACE) != 0;
     for (Site site : sites) {
-      MethodNode maker = maker("oneheap$make$" + node.methods.size(), site.lambda);
+      MethodNode maker = maker(MAKER + node.methods.size(), site.lambda);
       maker
           .visitAnnotation(Type.getDescriptor(LambdaKind.Maker.class), true)
           .visit("value", site.fingerprint);
@@ -68,6 +77,10 @@ final class OrderWeaver {
           site.lambda,
           new MethodInsnNode(INVOKESTATIC, node.name, maker.name, maker.desc, inInterface));
     }
+  }
+
+  static boolean isMaker(MethodNode method) {
+    return method.name.startsWith(MAKER);
   }
 
   private static boolean isLambda(InvokeDynamicInsnNode site) {

@@ -60,6 +60,9 @@ final class Transformer implements ClassFileTransformer {
     Definitions definitions = Definitions.current();
     definitions.beginTransform();
     try {
+      if (redefined != null && given != null && installation.packages().contain(given)) {
+        installation.noteRedefined(given, classFile);
+      }
       byte[] woven = weave(module, loader, given, classFile);
       definitions.endTransform(null);
       return woven;

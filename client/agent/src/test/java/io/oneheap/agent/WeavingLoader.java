@@ -7,7 +7,7 @@ import java.util.Objects;
 import java.util.function.UnaryOperator;
 
 /** Loads one package's classes afresh, woven. The JVM verifies what such a loader defines. */
-final class WeavingLoader extends ClassLoader {
+class WeavingLoader extends ClassLoader {
   private final String prefix;
   private final Weaver weaver;
   private final UnaryOperator<byte[]> beforeWeaving;
@@ -22,7 +22,12 @@ final class WeavingLoader extends ClassLoader {
 
   /** Weaves one package as a library, unless it is also the named one. */
   WeavingLoader(String packageName, String named, UnaryOperator<byte[]> beforeWeaving) {
-    super(WeavingLoader.class.getClassLoader());
+    this(WeavingLoader.class.getClassLoader(), packageName, named, beforeWeaving);
+  }
+
+  WeavingLoader(
+      ClassLoader parent, String packageName, String named, UnaryOperator<byte[]> beforeWeaving) {
+    super(parent);
     this.prefix = packageName + ".";
     this.weaver = new Weaver(Packages.fromAgentOptions("packages=" + named), new WovenLibraries());
     this.beforeWeaving = beforeWeaving;

@@ -77,6 +77,12 @@ public final class Code {
     return from;
   }
 
+  /** Matches the calls that Kotlin puts around a finally clause in an inline function. */
+  public static boolean isInlineMarker(@Nullable AbstractInsnNode instruction) {
+    return instruction instanceof MethodInsnNode call
+        && call.owner.equals("kotlin/jvm/internal/InlineMarker");
+  }
+
   /** A local variable that a pass has added. */
   public record Temporary(Type type, int index) {
     /** Returns a variable that no frame knows, so it must not live across a jump target. */

@@ -1,5 +1,7 @@
 package io.oneheap.agent.classfile;
 
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
+
 import io.oneheap.runtime.jvm.Packages;
 import java.io.IOException;
 import java.io.InputStream;
@@ -13,6 +15,7 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Answers questions about the classes that one loader sees, without loading any. */
@@ -156,6 +159,19 @@ public final class Hierarchy {
             || call.desc.contains("Ljava/lang/Object;")
             || isNamed(call.owner)
             || packages.areMentionedIn(call.desc);
+  }
+
+  /** Tells whether code of the class {@code from} may cast to a type. */
+  public boolean isAccessible(Type type, String from) {
+    Type element = type.getSort() == Type.ARRAY ? type.getElementType() : type;
+    String name = element.getInternalName();
+    return element.getSort() != Type.OBJECT
+        || packageOf(name).equals(packageOf(from))
+        || outline(name).filter(each -> (each.access() & ACC_PUBLIC) != 0).isPresent();
+  }
+
+  private static String packageOf(String name) {
+    return name.substring(0, name.lastIndexOf('/') + 1);
   }
 
   /** Tells whether the class at hand must keep its fields, methods and their modifiers. */

@@ -65,6 +65,10 @@ public record Outline(
     return (access & ACC_INTERFACE) != 0;
   }
 
+  public boolean isEnum() {
+    return (access & ACC_ENUM) != 0;
+  }
+
   /** Tells whether instances can be shared. An enum constant is a value, and needs no handle. */
   public boolean shareable() {
     return reach == Reach.INSTANCES && (access & (ACC_INTERFACE | ACC_ENUM)) == 0;

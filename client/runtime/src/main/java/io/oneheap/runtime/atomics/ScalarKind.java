@@ -7,6 +7,9 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.fields.Guard;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.shipping.Locals;
+import io.oneheap.runtime.shipping.Offers;
+import io.oneheap.runtime.shipping.Operations;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,7 +25,7 @@ import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** An atomic int, long, boolean or reference. Every memory ordering gets the strongest. */
-final class ScalarKind<T> extends AtomicKind<T> {
+final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer {
   private static final int VALUE = 0;
   private static final Set<String> READS = Set.of("get", "getPlain", "getOpaque", "getAcquire");
 
@@ -50,7 +53,6 @@ final class ScalarKind<T> extends AtomicKind<T> {
         Guard.set(handle, VALUE, first, name());
         yield null;
       }
-      case "getAndSet" -> getAndSet(handle, first);
       case "compareAndSet",
           "weakCompareAndSet",
           "weakCompareAndSetPlain",
@@ -63,30 +65,55 @@ final class ScalarKind<T> extends AtomicKind<T> {
         Witness witness = compareAndSet(handle, first, second);
         yield witness.matched() ? first : Shared.get(witness.version(), VALUE);
       }
-      case "getAndIncrement" -> getAndAdd(handle, 1);
-      case "getAndDecrement" -> getAndAdd(handle, -1);
-      case "getAndAdd" -> getAndAdd(handle, longOf(first));
-      case "incrementAndGet" -> plus(getAndAdd(handle, 1), 1);
-      case "decrementAndGet" -> plus(getAndAdd(handle, -1), -1);
-      case "addAndGet" -> plus(getAndAdd(handle, longOf(first)), longOf(first));
-      case "getAndUpdate" -> update(handle, old -> apply(first, old), false);
-      case "updateAndGet" -> update(handle, old -> apply(first, old), true);
-      case "getAndAccumulate" -> update(handle, old -> apply(second, old, first), false);
-      case "accumulateAndGet" -> update(handle, old -> apply(second, old, first), true);
+      default -> offerOrModify(handle, method, first, second);
+    };
+  }
+
+  private @Nullable Object offerOrModify(
+      Handle handle, String method, @Nullable Object first, @Nullable Object second) {
+    Handle lock = Shared.node().guardOf(handle);
+    Locals shipped =
+        Offers.isWorthOffering(lock)
+            ? Operations.offer(lock, requireNonNull(Shared.load(handle)), method, first, second)
+            : null;
+    return shipped != null ? shipped.nextObject() : modify(handle, lock, method, first, second);
+  }
+
+  @Override
+  public @Nullable Object perform(
+      Object atomic, String method, @Nullable Object first, @Nullable Object second) {
+    return offerOrModify(requireNonNull(Shared.handleOf(atomic)), method, first, second);
+  }
+
+  /** Runs a method that reads the value and writes it in one step. */
+  private @Nullable Object modify(
+      Handle handle, Handle lock, String method, @Nullable Object first, @Nullable Object second) {
+    return switch (method) {
+      case "getAndSet" -> getAndSet(handle, lock, first);
+      case "getAndIncrement" -> getAndAdd(handle, lock, 1);
+      case "getAndDecrement" -> getAndAdd(handle, lock, -1);
+      case "getAndAdd" -> getAndAdd(handle, lock, longOf(first));
+      case "incrementAndGet" -> plus(getAndAdd(handle, lock, 1), 1);
+      case "decrementAndGet" -> plus(getAndAdd(handle, lock, -1), -1);
+      case "addAndGet" -> plus(getAndAdd(handle, lock, longOf(first)), longOf(first));
+      case "getAndUpdate" -> update(handle, lock, old -> apply(first, old), false);
+      case "updateAndGet" -> update(handle, lock, old -> apply(first, old), true);
+      case "getAndAccumulate" -> update(handle, lock, old -> apply(second, old, first), false);
+      case "accumulateAndGet" -> update(handle, lock, old -> apply(second, old, first), true);
       default -> throw unknown(method);
     };
   }
 
-  private @Nullable Object getAndSet(Handle handle, @Nullable Object value) {
-    try (Guard guard = Guard.take(handle, name())) {
+  private @Nullable Object getAndSet(Handle handle, Handle lock, @Nullable Object value) {
+    try (Guard guard = new Guard(handle, lock, name())) {
       Object old = Shared.get(guard.version(), VALUE);
       guard.set(VALUE, value);
       return old;
     }
   }
 
-  private Object getAndAdd(Handle handle, long delta) {
-    try (Guard guard = Guard.take(handle, name())) {
+  private Object getAndAdd(Handle handle, Handle lock, long delta) {
+    try (Guard guard = new Guard(handle, lock, name())) {
       Object old = requireNonNull(guard.version().get(VALUE));
       guard.setEncoded(VALUE, plus(old, delta));
       return old;
@@ -95,15 +122,16 @@ final class ScalarKind<T> extends AtomicKind<T> {
 
   /** The function runs outside the guard, as it may use other locks, but within a turn. */
   private @Nullable Object update(
-      Handle handle, UnaryOperator<@Nullable Object> function, boolean returnsNew) {
-    try (UpdateTurn turn = new UpdateTurn(handle)) {
+      Handle handle, Handle lock, UnaryOperator<@Nullable Object> function, boolean returnsNew) {
+    try (UpdateTurn turn = new UpdateTurn(handle, lock)) {
       while (true) {
         Object old;
-        try (Guard guard = Guard.take(handle, name())) { // A read grant would have to be traded in.
+        try (Guard guard =
+            new Guard(handle, lock, name())) { // A read grant would have to be traded in.
           old = Shared.get(guard.version(), VALUE);
         }
         Object updated = function.apply(old);
-        try (Guard guard = Guard.take(handle, name())) {
+        try (Guard guard = new Guard(handle, lock, name())) {
           if (holds(guard.version(), old)) {
             guard.set(VALUE, updated);
             turn.passOn();

@@ -21,11 +21,12 @@ final class UpdateTurn implements AutoCloseable {
   private final Handle lock;
   private boolean held;
 
-  UpdateTurn(Handle atomic) {
+  UpdateTurn(Handle atomic, Handle guard) {
     // A wait set is guarded by its monitor, which leaves its own lock free for this.
     lock = node.handle(Ids.waits(atomic.id()));
     try {
-      held = node.acquire(strand, lock, Mode.WRITE, PATIENCE_NANOS);
+      // An executor has the guard throughout, so nothing can undo its attempt.
+      held = !strand.holds(guard) && node.acquire(strand, lock, Mode.WRITE, PATIENCE_NANOS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -9,19 +9,24 @@ import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.CollectionCatalog;
 import io.oneheap.runtime.coordination.CoordinationCatalog;
-import io.oneheap.runtime.delegation.Delegation;
 import io.oneheap.runtime.fields.LayoutCatalog;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.sharing.Constants;
 import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.shipping.CodeDigest;
+import io.oneheap.runtime.shipping.Offers;
+import io.oneheap.runtime.shipping.Serving;
 import io.oneheap.runtime.spi.Catalog;
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.Rewriter;
 import io.oneheap.runtime.types.JdkValues;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.KotlinValues;
 import io.oneheap.runtime.types.LambdaKind;
+import io.oneheap.settings.Configuration;
+import io.oneheap.settings.Setting;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -67,14 +72,22 @@ public final class Boot {
   /** Returns this JVM's heap. The first call joins the one that the settings name. */
   static synchronized Heap connect() {
     Installation.get(); // Reports a missing agent before any server is asked.
-    return heap != null ? heap : start(Node.connect(NodeSettings.load()));
+    if (heap != null) {
+      return heap;
+    }
+    Heap joined = start(Node.connect(NodeSettings.load()));
+    if (Configuration.load().find(Setting.SHIPPING).orElse(true)) {
+      Offers.enable();
+      CodeDigest.prepare();
+    }
+    return joined;
   }
 
   /** Hands the runtime its node, and returns the heap as a program sees it. */
   static synchronized Heap start(Node node) {
     node.names(new HeapNames());
     Heap started = new ConnectedHeap(node);
-    node.serveCalls(work -> new Thread(null, work, "", 0, false), Delegation::serve);
+    node.serveCalls(ExecutorThread::new, Serving::serve);
     TaskHooks.connect(node.tasks());
     CallMoments.start(node);
     JoinedHeap.use(node);

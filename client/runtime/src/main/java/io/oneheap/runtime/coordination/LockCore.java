@@ -95,6 +95,14 @@ final class LockCore implements Assembly {
     return lock == null || plainHolds() > 0 ? null : lock;
   }
 
+  /** Returns the first shared lock that a writer takes, unless the thread has a hold already. */
+  @Nullable Handle outermostLock() {
+    HeapLock lock = inUse();
+    return lock == null || (readWrite != null && lock.holds(Mode.READ) > 0)
+        ? null
+        : lock.outermost();
+  }
+
   int holds(Mode mode) {
     HeapLock lock = inUse();
     return lock == null ? plainHolds(mode) : lock.holds(mode);

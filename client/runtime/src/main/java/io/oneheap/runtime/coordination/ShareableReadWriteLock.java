@@ -2,6 +2,7 @@ package io.oneheap.runtime.coordination;
 
 import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.spi.ExclusiveLock;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
@@ -167,7 +168,7 @@ public final class ShareableReadWriteLock extends ReentrantReadWriteLock impleme
   }
 
   /** The write lock. It is shared as a reference to the whole. */
-  static final class Writing extends WriteLock implements Assembly {
+  static final class Writing extends WriteLock implements Assembly, ExclusiveLock {
     private static final long serialVersionUID = 1;
 
     final transient LockCore core;
@@ -178,6 +179,11 @@ public final class ShareableReadWriteLock extends ReentrantReadWriteLock impleme
       super(whole);
       this.whole = whole;
       this.core = whole.core;
+    }
+
+    @Override
+    public @Nullable Handle oneheapLock() {
+      return core.outermostLock();
     }
 
     @Override

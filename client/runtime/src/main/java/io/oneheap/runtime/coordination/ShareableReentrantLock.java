@@ -2,13 +2,14 @@ package io.oneheap.runtime.coordination;
 
 import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.spi.ExclusiveLock;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import org.jspecify.annotations.Nullable;
 
 /** What woven code creates for a {@link ReentrantLock}. Not for programs. */
-public final class ShareableReentrantLock extends ReentrantLock implements Assembly {
+public final class ShareableReentrantLock extends ReentrantLock implements Assembly, ExclusiveLock {
   private static final long serialVersionUID = 1;
 
   final transient LockCore core;
@@ -87,6 +88,11 @@ public final class ShareableReentrantLock extends ReentrantLock implements Assem
   @Override
   public String toString() {
     return LockOperations.nameOf(this) + core;
+  }
+
+  @Override
+  public @Nullable Handle oneheapLock() {
+    return core.outermostLock();
   }
 
   @Override

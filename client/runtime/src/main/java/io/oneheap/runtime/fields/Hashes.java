@@ -31,7 +31,7 @@ import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 
 /** Finds out whether an object's {@code hashCode} is the same in every JVM. */
-final class Hashes {
+public final class Hashes {
   /**
    * What a class's {@code hashCode} rests on.
    *
@@ -78,7 +78,8 @@ final class Hashes {
     return null;
   }
 
-  private static Collection<?> hashedPartsOf(Object value) {
+  /** Returns the objects whose hashes go into that of an array, a container or a woven object. */
+  public static Collection<?> hashedPartsOf(Object value) {
     if (ArrayMirror.readable(value) instanceof Object[] elements) {
       return Arrays.asList(elements);
     } else if (value instanceof Collection<?> elements) {
@@ -91,7 +92,7 @@ final class Hashes {
       return optional.stream().toList();
     }
     return value instanceof Shareable && Kinds.of(value.getClass()) instanceof Layout layout
-        ? layout.valuesOf(value, BASES.get(value.getClass()).fields())
+        ? layout.valuesOf(value, BASES.get(value.getClass()).fields()::contains)
         : List.of();
   }
 

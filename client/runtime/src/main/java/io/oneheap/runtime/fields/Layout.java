@@ -32,6 +32,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -57,6 +58,7 @@ public final class Layout implements KindWithFields {
   private final Field[] fields;
   private final int wovenFields;
   private final boolean isContainer;
+  private final boolean isImmutable;
   private final String[] labels;
   private final long[] referenceOffsets;
 
@@ -70,9 +72,12 @@ public final class Layout implements KindWithFields {
   Layout(Class<?> javaClass) {
     this.javaClass = javaClass;
     List<Field> all = new ArrayList<>();
+    boolean allFinal = true;
     for (Class<?> each = javaClass; each != null; each = each.getSuperclass()) {
       all.addAll(0, WovenFields.declaredIn(each));
+      allFinal &= Arrays.stream(each.getDeclaredFields()).allMatch(Layout::neverChanges);
     }
+    isImmutable = allFinal;
     all.forEach(field -> field.setAccessible(true));
     wovenFields = all.size();
     isContainer = WovenFields.isContainer(javaClass);
@@ -97,7 +102,18 @@ public final class Layout implements KindWithFields {
     return (Layout) Kinds.kindOf(handle.type());
   }
 
-  boolean isContainer() {
+  private static boolean neverChanges(Field field) {
+    return Modifier.isStatic(field.getModifiers())
+        || ReflectiveAccess.isHandleField(field)
+        || (Modifier.isFinal(field.getModifiers()) && WovenFields.numberOf(field) >= 0);
+  }
+
+  /** Tells whether all that an instance has is final fields, and all of them can be shared. */
+  public boolean isImmutable() {
+    return isImmutable;
+  }
+
+  public boolean isContainer() {
     return isContainer;
   }
 
@@ -214,12 +230,21 @@ public final class Layout implements KindWithFields {
     return values;
   }
 
+  /** Sets a field of a new instance, unless this version of the class has none for the slot. */
+  public void setRealValue(Object instance, int slot, @Nullable Object value) {
+    for (int number = 0; number < fields.length; number++) {
+      if (slots[number] == slot) {
+        JdkInternals.set(instance, fields[number], value);
+      }
+    }
+  }
+
   /** Returns what some fields of an instance hold, whether it is shared or not. */
-  List<@Nullable Object> valuesOf(Object instance, Set<String> names) {
+  public List<@Nullable Object> valuesOf(Object instance, Predicate<String> names) {
     Handle handle = Shared.handleOf(instance);
     List<@Nullable Object> values = new ArrayList<>();
     for (int number = 0; number < fields.length; number++) {
-      if (!fields[number].getType().isPrimitive() && names.contains(fields[number].getName())) {
+      if (!fields[number].getType().isPrimitive() && names.test(fields[number].getName())) {
         values.add(
             handle == null ? realValue(instance, number) : value(Shared.read(handle), number));
       }

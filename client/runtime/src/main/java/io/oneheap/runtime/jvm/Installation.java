@@ -8,9 +8,13 @@ import java.lang.invoke.MethodHandles.Lookup;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.WeakHashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
 /** What the agent has set up in this JVM. Thread-safe. */
@@ -23,6 +27,8 @@ public final class Installation {
   private final Supplier<List<Catalog>> catalogs;
   private final Set<ClassLoader> loaders =
       Collections.synchronizedSet(Collections.newSetFromMap(new WeakHashMap<>()));
+  private final Map<String, Long> redefined = new ConcurrentHashMap<>();
+  private final AtomicInteger codeChanges = new AtomicInteger();
 
   private Installation(
       Packages packages, Lookup insider, Rewriter rewriter, Supplier<List<Catalog>> catalogs) {
@@ -59,7 +65,31 @@ public final class Installation {
 
   /** Notes a loader of woven classes, in which to look for those that other nodes name. */
   public void addLoader(ClassLoader loader) {
-    loaders.add(loader);
+    if (loaders.add(loader)) {
+      codeChanges.incrementAndGet();
+    }
+  }
+
+  public List<ClassLoader> wovenLoaders() {
+    return new ArrayList<>(loaders);
+  }
+
+  /** Notes a class of the named packages whose code may no longer be that of its file. */
+  public void noteRedefined(String internalName, byte[] classFile) {
+    CRC32 checksum = new CRC32();
+    checksum.update(classFile);
+    redefined.put(internalName, checksum.getValue());
+    codeChanges.incrementAndGet();
+  }
+
+  /** Returns the CRC-32 of each one's code. */
+  public Map<String, Long> redefinedClasses() {
+    return Map.copyOf(redefined);
+  }
+
+  /** Counts the loaders and the redefinitions that have been noted. */
+  public int codeChanges() {
+    return codeChanges.get();
   }
 
   public Rewriter rewriter() {
@@ -101,8 +131,16 @@ public final class Installation {
     throw missing;
   }
 
+  /** Does {@link #load} for a class that must be in the named packages. */
+  public Class<?> loadNamed(String name) {
+    if (!packages.contain(name.replace('.', '/'))) {
+      throw new UnshareableException(name + " is outside the agent's packages.");
+    }
+    return load(name);
+  }
+
   private List<ClassLoader> loaders() {
-    List<ClassLoader> all = new ArrayList<>(loaders);
+    List<ClassLoader> all = wovenLoaders();
     ClassLoader context = Thread.currentThread().getContextClassLoader();
     if (context != null) {
       all.remove(context);

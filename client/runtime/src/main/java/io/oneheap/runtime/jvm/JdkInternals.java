@@ -29,6 +29,8 @@ public final class JdkInternals {
   private static final String UNSAFE = "jdk.internal.misc.Unsafe";
   private static final MethodHandle ALLOCATE =
       unsafe("allocateInstance", methodType(Object.class, Class.class));
+  private static final MethodHandle UNINITIALISED =
+      unsafe("shouldBeInitialized", methodType(boolean.class, Class.class));
   private static final MethodHandle OFFSET =
       unsafe("objectFieldOffset", methodType(long.class, Field.class));
   private static final MethodHandle PUT =
@@ -49,6 +51,11 @@ public final class JdkInternals {
   /** Makes an instance with no constructor. It initialises the class. */
   public static Object allocate(Class<?> type) {
     return call(() -> (Object) ALLOCATE.invokeExact(type));
+  }
+
+  /** Tells whether a class's static initialiser has ended. */
+  public static boolean isInitialised(Class<?> type) {
+    return call(() -> !(boolean) UNINITIALISED.invokeExact(type));
   }
 
   public static long offsetOf(Field field) {

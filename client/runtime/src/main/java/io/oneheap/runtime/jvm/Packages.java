@@ -4,6 +4,7 @@ import io.oneheap.HeapSetupException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -84,6 +85,11 @@ public final class Packages {
   public boolean contain(String className) {
     return (startsWithAny(className, prefixes) && !isReserved(className))
         || className.startsWith(WEB_SESSIONS);
+  }
+
+  /** Returns the packages as directories. */
+  public List<String> prefixes() {
+    return Stream.concat(prefixes.stream(), Stream.of(WEB_SESSIONS)).toList();
   }
 
   public boolean areMentionedIn(String classFile) {

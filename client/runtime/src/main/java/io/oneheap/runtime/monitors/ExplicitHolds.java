@@ -63,6 +63,14 @@ public final class ExplicitHolds {
     return holds.isEmpty() ? null : holds.get(holds.size() - 1);
   }
 
+  /** Forgets the holds of a shipped section that has been undone. The node has released them. */
+  public static void forgetAll() {
+    if (everTaken) {
+      CURRENT.get().holds.clear();
+      CURRENT.get().abandoned.clear();
+    }
+  }
+
   /** Releases the holds taken since a mark, and fails their section. */
   public static void abandonAfter(@Nullable Object mark, HeapException cause) {
     abandon(mark instanceof Taken taken ? taken.serial + 1 : 0, cause);

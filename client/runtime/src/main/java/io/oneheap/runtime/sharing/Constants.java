@@ -61,7 +61,7 @@ public final class Constants implements ValueKind, Catalog {
     return contain(value) ? Arrays.toString(KIND.parts(value)) : null;
   }
 
-  static boolean contain(Object value) {
+  public static boolean contain(Object value) {
     note(value.getClass());
     return !known.isEmpty() && known.containsKey(value);
   }

@@ -8,6 +8,7 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.types.EnumKind;
@@ -184,7 +185,15 @@ public final class Shared {
     if (instance instanceof Identities.Anchor anchor) {
       instance = anchor.instance();
     }
-    return instance != null ? instance : newShell(handle);
+    return reached(instance != null ? instance : newShell(handle));
+  }
+
+  private static Object reached(Object instance) {
+    ExecutorThread.Guarded section = ExecutorThread.guarded();
+    if (section != null) {
+      section.reaching(instance);
+    }
+    return instance;
   }
 
   private static Object newShell(Handle handle) {
@@ -204,6 +213,6 @@ public final class Shared {
       instance = Kinds.valueKindOf(composite.type()).make(parts);
       composite.instance(instance);
     }
-    return instance;
+    return reached(instance);
   }
 }

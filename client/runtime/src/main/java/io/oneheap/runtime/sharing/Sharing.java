@@ -6,6 +6,7 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
 import io.oneheap.runtime.sharing.Graph.Member;
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.Kinds;
 import java.util.ArrayList;
@@ -34,7 +35,11 @@ public final class Sharing {
     while (true) {
       Graph graph = new Graph(roots, where);
       Node node = Shared.node();
+      ExecutorThread.Guarded section = ExecutorThread.guarded();
       for (Member member : graph.members()) {
+        if (section != null) {
+          section.sharing(member.instance);
+        }
         member.handle(node.create(node.newId(partition), Kinds.typeOf(member.kind)));
       }
       @Nullable Object[] encoded = graph.encodeRoots();

@@ -179,7 +179,7 @@ public final class Kinds {
     if (remedy != null) {
       return remedy;
     } else if (type.isHidden()) {
-      return "A lambda can be shared only if it is a Comparator, a Function, or a ToIntFunction or its kin,"
+      return "A lambda can be shared only if it is a Comparator, a Function, a BiFunction, an operator or their kin,"
           + " in the agent's packages. Use a named class or an enum, or mark the field transient.";
     } else if (isJdk(type)) {
       return "OneHeap does not track this JDK class. If it is immutable, call Heap.registerValue. If not, keep its data in a class of your own, or mark"

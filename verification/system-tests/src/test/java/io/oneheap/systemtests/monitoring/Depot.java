@@ -29,6 +29,9 @@ final class Depot {
 
   static volatile boolean stopped;
 
+  /** A section that uses it is not shipped, so its lock keeps moving. */
+  static long tripsFromHere;
+
   long trips;
 
   /** A field of each sort. */
@@ -78,6 +81,7 @@ final class Depot {
     Thread.currentThread().setName(threadName);
     synchronized (this) {
       trips++;
+      tripsFromHere++;
     }
   }
 

@@ -19,6 +19,9 @@ import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.maps.SharedMap;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.shipping.Locals;
+import io.oneheap.runtime.shipping.Offers;
+import io.oneheap.runtime.shipping.Operations;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -120,7 +123,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public @Nullable V put(K key, V value) {
     requireNonNull(value);
-    return update(key, old -> value).before;
+    return update(bucketFor(key), key, old -> true, old -> value).before;
   }
 
   @Override
@@ -173,14 +176,37 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public @Nullable V compute(K key, BiFunction<? super K, ? super V, ? extends V> function) {
     requireNonNull(function);
-    return update(key, old -> function.apply(key, old)).after;
+    Handle bucket = bucketFor(key);
+    Locals shipped =
+        Offers.isWorthOffering(bucket)
+            ? Operations.offer(bucket, shell(), "compute", key, function)
+            : null;
+    return after(shipped, bucket, key, old -> function.apply(key, old));
   }
 
   @Override
   public @Nullable V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
     requireNonNull(value);
     requireNonNull(function);
-    return update(key, old -> old == null ? value : function.apply(old, value)).after;
+    Handle bucket = bucketFor(key);
+    Locals shipped =
+        Offers.isWorthOffering(bucket)
+            ? Operations.offer(bucket, shell(), "merge", key, value, function)
+            : null;
+    return after(shipped, bucket, key, old -> old == null ? value : function.apply(old, value));
+  }
+
+  private Object shell() {
+    return requireNonNull(Shared.load(contents.handle()));
+  }
+
+  /** Returns a key's value after a change, which is made here unless it has been shipped. */
+  @SuppressWarnings("unchecked")
+  private @Nullable V after(
+      @Nullable Locals shipped, Handle bucket, K key, UnaryOperator<@Nullable V> change) {
+    return shipped != null
+        ? (V) shipped.nextObject()
+        : update(bucket, key, old -> true, change).after;
   }
 
   /** A key's value around one call. Null stands for no entry. */
@@ -189,17 +215,22 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   private Update<V> updateIf(
       @Nullable Object key, Predicate<@Nullable V> condition, UnaryOperator<@Nullable V> change) {
     V seen = get(key);
-    return condition.test(seen) ? update(key, condition, change) : new Update<>(seen, seen, false);
+    return condition.test(seen)
+        ? update(bucketFor(key), requireNonNull(key), condition, change)
+        : new Update<>(seen, seen, false);
   }
 
-  private Update<V> update(K key, UnaryOperator<@Nullable V> change) {
-    return update(key, old -> true, change);
+  private Handle bucketFor(@Nullable Object key) {
+    writer();
+    return node.handle(bucketToWrite(requireNonNull(key)));
   }
 
   private Update<V> update(
-      @Nullable Object key, Predicate<@Nullable V> condition, UnaryOperator<@Nullable V> change) {
-    Strand strand = writer();
-    Handle bucket = node.handle(bucketToWrite(requireNonNull(key)));
+      Handle bucket,
+      Object key,
+      Predicate<@Nullable V> condition,
+      UnaryOperator<@Nullable V> change) {
+    Strand strand = node.strand();
     return table.write(
         strand,
         bucket,

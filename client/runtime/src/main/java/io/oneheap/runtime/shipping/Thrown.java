@@ -1,4 +1,4 @@
-package io.oneheap.runtime.delegation;
+package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
@@ -17,9 +17,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Carries an exception from a delegated method to its caller: its class, message, cause, fields and
- * the frames of the body. The copy is made with no constructor, and only of the JDK's classes and
- * those in the named packages.
+ * Carries an exception from a twin to its caller: its class, message, cause, fields and the frames
+ * of the body. The copy is made with no constructor, and only of the JDK's classes and those in the
+ * named packages.
  */
 final class Thrown {
   private static final int MAX_CAUSES = 8;
@@ -35,11 +35,12 @@ final class Thrown {
   private Thrown() {}
 
   /** Refuses whatever the copy would not show faithfully. */
-  static Composite pack(Throwable thrown, Class<?> declarer) throws CallArguments.CannotSend {
-    Composite packed = pack(thrown, new CallArguments(), 0);
+  static Composite pack(Throwable thrown, Parcel parcel, Site site) throws Parcel.CannotSend {
+    Parcel otherEnd = parcel.otherEnd();
+    Composite packed = pack(thrown, parcel, site, 0);
     Throwable copy;
     try {
-      copy = unpack(packed, declarer, List.of());
+      copy = unpack(packed, otherEnd, site, List.of());
     } catch (UnshareableException e) {
       throw cannotSend(thrown, "is not from the JDK or the agent's packages");
     }
@@ -51,51 +52,74 @@ final class Thrown {
     return packed;
   }
 
-  private static Composite pack(Throwable thrown, CallArguments packer, int depth)
-      throws CallArguments.CannotSend {
+  private static Composite pack(Throwable thrown, Parcel parcel, Site site, int depth)
+      throws Parcel.CannotSend {
     if (depth > MAX_CAUSES || thrown.getSuppressed().length > 0) {
       throw cannotSend(thrown, "has suppressed exceptions, or too many causes");
     }
+    List<@Nullable Object> fields = new ArrayList<>();
+    for (Field field : fieldsOf(thrown.getClass())) {
+      fields.add(parcel.plain(field.toString()));
+      fields.add(parcel.pack(valueOf(field, thrown)));
+    }
+    Throwable cause = thrown.getCause();
+    return row(
+        parcel.plain(thrown.getClass().getName()),
+        parcel.plain(thrown.getMessage()),
+        cause == null ? null : pack(cause, parcel, site, depth + 1),
+        packFrames(thrown, parcel, site),
+        row(fields.toArray()));
+  }
+
+  /** Packs the frames down to the section's own, as they would be in place. */
+  private static Composite packFrames(Throwable thrown, Parcel parcel, Site site)
+      throws Parcel.CannotSend {
     List<@Nullable Object> frames = new ArrayList<>();
     for (StackTraceElement frame : thrown.getStackTrace()) {
-      if (frames.size() == MAX_FRAMES
-          || frame.getClassName().equals(DelegatedMethod.class.getName())) {
+      boolean isTwin = frame.getMethodName().equals(site.twinName);
+      if (frames.size() == MAX_FRAMES || (isTwin && site.form.isWholeMethod())) {
         break;
       }
       frames.add(
           row(
-              packer.pack(frame.getClassName()),
-              packer.pack(frame.getMethodName()),
-              packer.pack(frame.getFileName()),
-              packer.pack(frame.getLineNumber())));
+              parcel.plain(frame.getClassName()),
+              parcel.plain(isTwin ? site.method : frame.getMethodName()),
+              parcel.plain(frame.getFileName()),
+              parcel.plain(frame.getLineNumber())));
+      if (isTwin) {
+        break;
+      }
     }
-    List<@Nullable Object> fields = new ArrayList<>();
-    for (Field field : fieldsOf(thrown.getClass())) {
-      fields.add(packer.pack(field.toString()));
-      fields.add(packer.pack(valueOf(field, thrown)));
-    }
-    Throwable cause = thrown.getCause();
-    return row(
-        packer.pack(thrown.getClass().getName()),
-        packer.pack(thrown.getMessage()),
-        cause == null ? null : pack(cause, packer, depth + 1),
-        row(frames.toArray()),
-        row(fields.toArray()));
+    return row(frames.toArray());
   }
 
-  /** Returns the copy, whose trace goes on into the current thread's. */
-  static Throwable unpack(@Nullable Object packed, Class<?> declarer) {
-    List<StackTraceElement> here = Arrays.asList(new Throwable().getStackTrace());
-    return unpack(packed, declarer, here.subList(1, here.size()));
+  /** Returns the copy, whose trace goes on with the caller of the section's method. */
+  static Throwable unpack(@Nullable Object packed, Parcel parcel, Site site) {
+    List<StackTraceElement> beneath =
+        Arrays.stream(new Throwable().getStackTrace())
+            .dropWhile(frame -> frame.getClassName().startsWith(Thrown.class.getPackageName()))
+            .skip(1)
+            .toList();
+    return unpack(packed, parcel, site, beneath);
   }
 
+  /** Takes the parts in the order in which they were packed, since the parcel numbers them. */
   private static Throwable unpack(
-      @Nullable Object packed, Class<?> declarer, List<StackTraceElement> beneath) {
+      @Nullable Object packed, Parcel parcel, Site site, List<StackTraceElement> beneath) {
     List<@Nullable Object> parts = partsOf(packed);
-    Throwable copy = (Throwable) JdkInternals.allocate(classOf(parts, declarer));
+    Throwable copy = (Throwable) JdkInternals.allocate(classOf(parts, site.owner));
+    List<@Nullable Object> values = partsOf(parts.get(FIELDS));
+    for (int i = 0; i < values.size(); i += 2) {
+      Object value = parcel.unpack(values.get(i + 1));
+      for (Field field : fieldsOf(copy.getClass())) {
+        if (field.toString().equals(values.get(i))) {
+          JdkInternals.set(copy, field, value);
+        }
+      }
+    }
     Object cause = parts.get(CAUSE);
     setInThrowable(copy, "detailMessage", parts.get(MESSAGE));
-    setInThrowable(copy, "cause", cause == null ? copy : unpack(cause, declarer, beneath));
+    setInThrowable(copy, "cause", cause == null ? copy : unpack(cause, parcel, site, beneath));
     setInThrowable(copy, "suppressedExceptions", Collections.emptyList());
     List<StackTraceElement> trace = new ArrayList<>();
     for (Object frame : partsOf(parts.get(FRAMES))) {
@@ -104,16 +128,8 @@ final class Thrown {
       trace.add(
           new StackTraceElement((String) at.get(0), (String) at.get(1), (String) at.get(2), line));
     }
-    trace.addAll(beneath);
+    trace.addAll(trace.isEmpty() ? List.of() : beneath); // Some exceptions keep no trace.
     setInThrowable(copy, "stackTrace", trace.toArray(StackTraceElement[]::new));
-    List<@Nullable Object> values = partsOf(parts.get(FIELDS));
-    for (Field field : fieldsOf(copy.getClass())) {
-      for (int i = 0; i < values.size(); i += 2) {
-        if (field.toString().equals(values.get(i))) {
-          JdkInternals.set(copy, field, CallArguments.unpack(values.get(i + 1)));
-        }
-      }
-    }
     return copy;
   }
 
@@ -146,8 +162,7 @@ final class Thrown {
     return fields;
   }
 
-  private static @Nullable Object valueOf(Field field, Throwable thrown)
-      throws CallArguments.CannotSend {
+  private static @Nullable Object valueOf(Field field, Throwable thrown) throws Parcel.CannotSend {
     try {
       if (field.trySetAccessible()) {
         return field.get(thrown);
@@ -170,8 +185,8 @@ final class Thrown {
     return className.startsWith("java.");
   }
 
-  private static CallArguments.CannotSend cannotSend(Throwable thrown, String why) {
-    return new CallArguments.CannotSend("a " + thrown.getClass().getName() + " " + why);
+  private static Parcel.CannotSend cannotSend(Throwable thrown, String why) {
+    return new Parcel.CannotSend("a " + thrown.getClass().getName() + ", which " + why);
   }
 
   private static Composite row(@Nullable Object... parts) {

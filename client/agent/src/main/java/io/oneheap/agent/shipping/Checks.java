@@ -1,0 +1,272 @@
+package io.oneheap.agent.shipping;
+
+import static org.objectweb.asm.Opcodes.ACC_ENUM;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_NATIVE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.H_INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.H_NEWINVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.IF_ACMPEQ;
+import static org.objectweb.asm.Opcodes.IF_ACMPNE;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.MONITORENTER;
+import static org.objectweb.asm.Opcodes.NEW;
+
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.classfile.Outline;
+import io.oneheap.agent.classfile.Reach;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.ConstantDynamic;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+
+/** Decides which {@link Check} an instruction of one class needs. */
+final class Checks {
+  private static final String OBJECT = Code.OBJECT.getInternalName();
+  private static final String THROWABLE = Type.getInternalName(Throwable.class);
+  private static final String BOOTSTRAPS = "java/lang/invoke/";
+
+  /** The JDK's methods that may call {@code toString} or {@code hashCode} on an argument. */
+  private static final Set<String> PRINTING =
+      Set.of("toString", "deepToString", "valueOf", "append", "insert", "format", "formatted");
+
+  private static final Set<String> HASHING = Set.of("hashCode", "deepHashCode", "hash");
+
+  /** How compilers begin the names of an enum's array of constants, and of a switch's table. */
+  private static final List<String> ENUM_TABLES =
+      List.of("$VALUES", "ENUM$VALUES", "$SwitchMap$", "$EnumSwitchMapping$");
+
+  private final String owner;
+  private final Hierarchy hierarchy;
+
+  Checks(String owner, Hierarchy hierarchy) {
+    this.owner = owner;
+    this.hierarchy = hierarchy;
+  }
+
+  @Nullable Check of(AbstractInsnNode instruction) {
+    int opcode = instruction.getOpcode();
+    if (instruction instanceof MethodInsnNode call) {
+      return ofCall(call);
+    } else if (instruction instanceof FieldInsnNode access) {
+      return ofField(access);
+    } else if (instruction instanceof InvokeDynamicInsnNode call) {
+      return ofDynamicCall(call);
+    } else if (opcode == NEW) {
+      return ofClass(((TypeInsnNode) instruction).desc);
+    } else if (opcode == IF_ACMPEQ || opcode == IF_ACMPNE) {
+      return new Check.Comparison();
+    } else if (opcode == MONITORENTER) {
+      return new Check.Operands("locking", List.of(Code.OBJECT));
+    } else if (instruction instanceof LdcInsnNode load && load.cst instanceof ConstantDynamic) {
+      return new Check.Trap("loads a computed constant");
+    }
+    return null;
+  }
+
+  private @Nullable Check ofField(FieldInsnNode access) {
+    Outline declarer =
+        hierarchy
+            .findSupertype(access.owner, each -> each.field(access.name, access.desc) != null)
+            .orElse(null);
+    FieldNode field = declarer == null ? null : declarer.field(access.name, access.desc);
+    String name = nameOf(access.owner, access.name);
+    if (declarer == null || field == null) {
+      return new Check.Trap("uses the unknown field " + name);
+    }
+    boolean isNamed = declarer.reach() == Reach.INSTANCES;
+    boolean isFinal = (field.access & ACC_FINAL) != 0;
+    if ((field.access & ACC_STATIC) == 0) {
+      if (!isNamed || declarer.isShared(field)) {
+        return null; // An object of any other class is a value, or the section has made it.
+      }
+      return isFinal && declarer.isEnum()
+          ? new Check.Constant(declarer.name(), field.name)
+          : new Check.Trap("uses the per-node field " + name);
+    } else if (!isFinal || !(isNamed || AllowList.allowsClass(declarer.name()))) {
+      return new Check.Trap("uses the static field " + name);
+    } else if (!isNamed || (field.access & ACC_ENUM) != 0 || isEnumTable(field)) {
+      return ofClass(access.owner);
+    }
+    return new Check.Constant(declarer.name(), field.name);
+  }
+
+  private static boolean isEnumTable(FieldNode field) {
+    return (field.access & ACC_SYNTHETIC) != 0
+        && ENUM_TABLES.stream().anyMatch(field.name::startsWith);
+  }
+
+  /**
+   * Enums and switch tables are left to be initialised on an executor, since nothing else uses
+   * some.
+   */
+  private @Nullable Check ofClass(String name) {
+    if (!hierarchy.isNamed(name)) {
+      return null;
+    }
+    Predicate<Outline> hasInitialiser =
+        each ->
+            !name.equals(owner)
+                && each.reach() == Reach.INSTANCES
+                && (each.access() & (ACC_ENUM | ACC_SYNTHETIC)) == 0
+                && each.methods().containsKey("<clinit>()V");
+    return hierarchy.findSupertype(name, hasInitialiser.or(Checks::hasUnguardedCode)).isPresent()
+        ? new Check.ClassUse(name)
+        : null;
+  }
+
+  private static boolean hasUnguardedCode(Outline type) {
+    return switch (type.reach()) {
+      case NOTHING -> false;
+      case LIBRARY, CODE -> true;
+      case INSTANCES -> type.methods().values().stream().anyMatch(m -> (m & ACC_NATIVE) != 0);
+    };
+  }
+
+  private @Nullable Check ofCall(MethodInsnNode call) {
+    if (call.owner.startsWith("io/oneheap/runtime/") || call.name.startsWith("oneheap$")) {
+      return null; // An earlier pass has put it there.
+    }
+    String method = call.name + call.desc;
+    String start = call.owner.startsWith("[") ? OBJECT : call.owner;
+    Outline declarer =
+        hierarchy.findSupertype(start, each -> each.methods().containsKey(method)).orElse(null);
+    if (declarer == null) {
+      return calls(call.owner, call);
+    } else if (method.equals("hashCode()I") || method.equals("toString()Ljava/lang/String;")) {
+      return ofHashOrText(call, declarer);
+    } else if (declarer.reach() != Reach.INSTANCES) {
+      return ofOutsideCall(call, declarer.name());
+    }
+    int access = declarer.methods().getOrDefault(method, 0);
+    if ((access & ACC_NATIVE) != 0) {
+      return new Check.Trap("calls the native method " + nameOf(declarer.name(), call.name));
+    } else if ((access & ACC_STATIC) == 0) {
+      return null;
+    }
+    return (access & ACC_SYNCHRONIZED) != 0
+        ? new Check.Trap("locks the class " + declarer.name().replace('/', '.'))
+        : ofClass(call.owner);
+  }
+
+  private @Nullable Check ofHashOrText(MethodInsnNode call, Outline declarer) {
+    boolean isNamed = declarer.reach() == Reach.INSTANCES;
+    if (call.getOpcode() == INVOKESPECIAL || call.getOpcode() == INVOKESTATIC) {
+      return isNamed || declarer.name().equals(THROWABLE) ? null : calls(declarer.name(), call);
+    } else if (!isNamed && !allows(declarer.name(), call)) {
+      return calls(declarer.name(), call);
+    }
+    boolean isKnown = isNamed ? !declarer.isInterface() : call.owner.startsWith("java/lang/String");
+    String hook = call.name.equals("hashCode") ? "hashing" : "printing";
+    return isKnown ? null : new Check.Operands(hook, List.of(Code.OBJECT));
+  }
+
+  private @Nullable Check ofOutsideCall(MethodInsnNode call, String declarer) {
+    List<Type> parameters = List.of(Type.getArgumentTypes(call.desc));
+    if (readsClock(declarer, call)) {
+      return new Check.Clock(call);
+    } else if (declarer.equals("java/lang/Thread") && call.name.equals("holdsLock")) {
+      return new Check.Operands("locking", parameters);
+    } else if (declarer.equals(OBJECT) && call.name.startsWith("notify")) {
+      return new Check.Operands("locking", List.of(Code.OBJECT));
+    } else if (!allows(declarer, call)) {
+      return calls(declarer, call);
+    } else if (!call.desc.substring(0, call.desc.indexOf(')')).contains("L" + OBJECT + ";")) {
+      return null;
+    } else if (PRINTING.contains(call.name)) {
+      return new Check.Operands("printing", parameters);
+    }
+    return HASHING.contains(call.name) ? new Check.Operands("hashing", parameters) : null;
+  }
+
+  private static boolean readsClock(String declarer, MethodInsnNode call) {
+    return declarer.equals("java/lang/System")
+        ? call.name.equals("currentTimeMillis") || call.name.equals("nanoTime")
+        : declarer.startsWith("java/time/")
+            && AllowList.allowsClass(declarer)
+            && call.name.equals("now")
+            && !call.desc.contains("Clock");
+  }
+
+  private boolean allows(String declarer, MethodInsnNode call) {
+    return AllowList.allowsCall(declarer, call.name, call.desc)
+        || (declarer.startsWith("java/")
+            && AllowList.allowsCallOnException(call.name)
+            && hierarchy.lineage(declarer).stream()
+                .anyMatch(each -> each.name().equals(THROWABLE)));
+  }
+
+  private @Nullable Check ofDynamicCall(InvokeDynamicInsnNode call) {
+    List<Type> parameters = List.of(Type.getArgumentTypes(call.desc));
+    return switch (call.bsm.getOwner()) {
+      case BOOTSTRAPS + "LambdaMetafactory" -> ofLambda(call);
+      case BOOTSTRAPS + "StringConcatFactory" -> new Check.Operands("printing", erased(parameters));
+      case "java/lang/runtime/ObjectMethods" ->
+          switch (call.name) {
+            case "toString" -> new Check.Operands("printingParts", parameters);
+            case "hashCode" -> new Check.Operands("hashingParts", parameters);
+            default -> null;
+          };
+      case "java/lang/runtime/SwitchBootstraps" -> null;
+      default -> new Check.Trap("calls " + nameOf(call.bsm.getOwner(), call.bsm.getName()));
+    };
+  }
+
+  /** Nothing guards what a method reference calls, so a section may not make one that needs it. */
+  private @Nullable Check ofLambda(InvokeDynamicInsnNode lambda) {
+    String type = Type.getReturnType(lambda.desc).getInternalName();
+    if (hierarchy.findSupertype(type, Checks::hasUnguardedCode).isPresent()) {
+      return new Check.Trap("makes a " + type.replace('/', '.'));
+    }
+    Handle target = (Handle) lambda.bsmArgs[1];
+    Check check = ofCall(callOf(target));
+    if (check == null && target.getTag() == H_NEWINVOKESPECIAL) {
+      check = ofClass(target.getOwner());
+    }
+    return check == null || check instanceof Check.ClassUse
+        ? check
+        : new Check.Trap("refers to " + nameOf(target.getOwner(), target.getName()));
+  }
+
+  private static MethodInsnNode callOf(Handle target) {
+    int opcode =
+        switch (target.getTag()) {
+          case H_INVOKESTATIC -> INVOKESTATIC;
+          case H_INVOKESPECIAL, H_NEWINVOKESPECIAL -> INVOKESPECIAL;
+          default -> INVOKEVIRTUAL;
+        };
+    return new MethodInsnNode(opcode, target.getOwner(), target.getName(), target.getDesc(), false);
+  }
+
+  /** An array in a concatenation is printed as an object, not by its elements. */
+  private static List<Type> erased(List<Type> types) {
+    return types.stream().map(type -> type.getSort() == Type.ARRAY ? Code.OBJECT : type).toList();
+  }
+
+  private static Check calls(String declarer, MethodInsnNode call) {
+    return new Check.Trap(
+        call.name.equals("<init>")
+            ? "makes a " + declarer.replace('/', '.')
+            : "calls " + nameOf(declarer, call.name));
+  }
+
+  private static String nameOf(String type, String member) {
+    return type.replace('/', '.') + "." + member;
+  }
+}

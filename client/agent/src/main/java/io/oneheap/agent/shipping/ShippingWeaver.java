@@ -1,0 +1,89 @@
+package io.oneheap.agent.shipping;
+
+import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
+import static org.objectweb.asm.Opcodes.V1_7;
+import static org.objectweb.asm.Opcodes.V1_8;
+
+import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.runtime.shipping.Offers;
+import io.oneheap.runtime.shipping.Site;
+import java.util.List;
+import java.util.Set;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** The steps that prepare one class of the named packages for shipping, in their order. */
+public final class ShippingWeaver {
+  private static final String INITIALISER = "<clinit>";
+  private static final String HOOKS = Offers.class.getPackageName().replace('.', '/');
+
+  private final ClassNode node;
+  private final Hierarchy hierarchy;
+  private final Checks checks;
+  private final Set<String> tooLarge;
+
+  /** Takes the names and descriptors of the methods that have no room for offers and guards. */
+  public ShippingWeaver(ClassNode node, Hierarchy hierarchy, Set<String> tooLarge) {
+    this.node = node;
+    this.hierarchy = hierarchy;
+    this.checks = new Checks(node.name, hierarchy);
+    this.tooLarge = tooLarge;
+  }
+
+  /** Tells whether these passes have put a call there. Its callee knows about shared arrays. */
+  public static boolean isHook(MethodInsnNode call) {
+    return call.owner.startsWith(HOOKS);
+  }
+
+  /** Tells whether a call needs a guard, which it gets only in a method of the class. */
+  public boolean guards(MethodInsnNode call) {
+    Check check = checks.of(call);
+    return check != null && !(check instanceof Check.ClassUse);
+  }
+
+  /** Adds the twins of the blocks. Comes before the passes that rewrite code. */
+  public void outlineBlocks() {
+    // An interface can have no twin before Java 8.
+    if ((node.version & 0xFFFF) >= ((node.access & ACC_INTERFACE) != 0 ? V1_8 : V1_7)) {
+      for (MethodNode method : List.copyOf(node.methods)) {
+        if (hasRoom(method)) {
+          List<MethodNode> twins = BlockOutliner.weave(node.name, method, hierarchy);
+          twins.forEach(GuardWeaver::weaveLoops);
+          node.methods.addAll(twins);
+        }
+      }
+    }
+  }
+
+  /** Comes before the passes that replace calls and fields. */
+  public void guard(MethodNode method) {
+    if (method.name.equals(INITIALISER) || method.name.startsWith("$SWITCH_TABLE$")) {
+      return; // The second is how ecj fills the table for a switch on an enum.
+    } else if (hasRoom(method)) {
+      GuardWeaver.weave(method, checks, hierarchy);
+    } else {
+      method.instructions.insert(GuardWeaver.trap("calls a method that is too large to guard"));
+    }
+  }
+
+  /**
+   * Comes after all other passes.
+   *
+   * @param access the method's modifiers before those
+   */
+  public void finish(MethodNode method, int access, boolean delegated) {
+    if (method.name.equals(INITIALISER)) {
+      GuardWeaver.weaveInitialiser(method);
+    } else if ((access & (ACC_SYNCHRONIZED | ACC_STATIC)) == ACC_SYNCHRONIZED) {
+      Site.Form form = delegated ? Site.Form.DELEGATED : Site.Form.METHOD;
+      node.methods.add(MethodOutliner.weave(node.name, method, form));
+    }
+  }
+
+  private boolean hasRoom(MethodNode method) {
+    return !tooLarge.contains(method.name + method.desc);
+  }
+}

@@ -1,0 +1,19 @@
+package io.oneheap.runtime.monitors;
+
+import static java.util.Objects.requireNonNull;
+
+/** Stands in for an empty synchronized block that has no handler to weave. Not for programs. */
+public final class EmptyBlock {
+  private EmptyBlock() {}
+
+  public static void enterAndExit(Object object) {
+    Object monitor = requireNonNull(Monitors.monitorFor(object));
+    try {
+      synchronized (monitor) {
+        Monitors.entered(monitor);
+      }
+    } finally {
+      Monitors.exited(monitor);
+    }
+  }
+}

@@ -1,0 +1,45 @@
+package io.oneheap.runtime.shipping;
+
+import io.oneheap.HeapException;
+import io.oneheap.OutcomeUnknownException;
+import io.oneheap.UnshareableException;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** How a twin's outcome travels: whether it threw, and then the exception or the outputs. */
+final class Answer {
+  private Answer() {}
+
+  /** Takes the parcel that brought the inputs. */
+  static @Nullable Object[] ofOutputs(Parcel parcel, Locals outputs) throws Parcel.CannotSend {
+    List<@Nullable Object> answer = new ArrayList<>(1 + outputs.values.size());
+    answer.add(false);
+    parcel.packInto(answer, outputs.values);
+    return answer.toArray();
+  }
+
+  static @Nullable Object[] ofThrown(Parcel parcel, Site site, Throwable thrown)
+      throws Parcel.CannotSend {
+    return new @Nullable Object[] {true, Thrown.pack(thrown, parcel, site)};
+  }
+
+  /** Returns the outputs, or throws what the twin threw. Takes the parcel that sent the inputs. */
+  static Locals open(Parcel parcel, Site site, @Nullable Object[] answer) throws Throwable {
+    Throwable thrown;
+    try {
+      if (Boolean.FALSE.equals(answer[0])) {
+        return new Locals(parcel.unpackFrom(1, answer));
+      }
+      thrown = Thrown.unpack(answer[1], parcel, site);
+    } catch (HeapException e) {
+      String message =
+          "The call of %s took effect, but this node cannot read its outcome. %s"
+              .formatted(site.describe(), e.getMessage());
+      throw e instanceof UnshareableException
+          ? new UnshareableException(message)
+          : new OutcomeUnknownException(message);
+    }
+    throw thrown;
+  }
+}

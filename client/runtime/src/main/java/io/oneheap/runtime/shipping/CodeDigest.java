@@ -1,0 +1,125 @@
+package io.oneheap.runtime.shipping;
+
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.types.StableHash;
+import java.io.File;
+import java.io.IOException;
+import java.net.JarURLConnection;
+import java.net.URISyntaxException;
+import java.net.URL;
+import java.nio.charset.Charset;
+import java.nio.file.FileVisitOption;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.TimeZone;
+import java.util.jar.JarFile;
+import java.util.stream.Stream;
+import java.util.zip.CRC32;
+
+/**
+ * A hash of all that a section's result may depend on without a guard: the class files of the named
+ * packages, Java's version, and the default locale, charset and time zone. Not for programs.
+ */
+public final class CodeDigest {
+  private static final String SUFFIX = ".class";
+  private static final long PLATFORM =
+      StableHash.ofText(
+          Runtime.version().feature() + Charset.defaultCharset().name() + System.lineSeparator());
+
+  /** The class files, as they were when this many changes of the code had been noted. */
+  private record Listing(int changes, Set<String> classNames, long hash) {}
+
+  private static volatile Listing latest = new Listing(-1, Set.of(), 0);
+
+  private CodeDigest() {}
+
+  /** Reads the class files ahead of the first call that needs them. */
+  public static void prepare() {
+    Thread thread = new Thread(null, CodeDigest::listing, "oneheap-code-digest", 0, false);
+    thread.setDaemon(true);
+    thread.start();
+  }
+
+  static long current() {
+    long hash = StableHash.combine(PLATFORM, listing().hash());
+    hash = StableHash.combine(hash, Locale.getDefault().hashCode());
+    hash = StableHash.combine(hash, Locale.getDefault(Locale.Category.FORMAT).hashCode());
+    return StableHash.combine(hash, TimeZone.getDefault().getID().hashCode());
+  }
+
+  /** Returns false if a class was generated, or its loader cannot list its package. */
+  static boolean covers(Class<?> type) {
+    return listing().classNames().contains(type.getName());
+  }
+
+  private static Listing listing() {
+    Listing listing = latest;
+    return listing.changes() == Installation.get().codeChanges() ? listing : listAgain();
+  }
+
+  private static synchronized Listing listAgain() {
+    Installation installation = Installation.get();
+    int changes = installation.codeChanges();
+    if (latest.changes() != changes) {
+      Set<Map.Entry<String, Long>> files =
+          new HashSet<>(installation.redefinedClasses().entrySet());
+      try {
+        for (ClassLoader loader : installation.wovenLoaders()) {
+          for (String prefix : installation.packages().prefixes()) {
+            for (URL directory : Collections.list(loader.getResources(prefix))) {
+              addFiles(directory, prefix, files);
+            }
+          }
+        }
+      } catch (IOException | URISyntaxException | RuntimeException e) {
+        files.clear(); // Then it covers no class, and matches no node that offers one.
+      }
+      Set<String> classNames = new HashSet<>();
+      long hash = 0;
+      for (Map.Entry<String, Long> file : files) {
+        classNames.add(file.getKey().replace('/', '.'));
+        hash += StableHash.combine(StableHash.ofText(file.getKey()), file.getValue());
+      }
+      latest = new Listing(changes, classNames, hash);
+    }
+    return latest;
+  }
+
+  /** Adds each class's internal name with the CRC-32 of its file, which a jar has ready. */
+  private static void addFiles(URL directory, String prefix, Set<Map.Entry<String, Long>> files)
+      throws IOException, URISyntaxException {
+    if (directory.openConnection() instanceof JarURLConnection connection) {
+      connection.setUseCaches(false); // Otherwise closing it would close it for others too.
+      String start = connection.getEntryName();
+      try (JarFile jar = connection.getJarFile()) {
+        jar.stream()
+            .filter(entry -> entry.getName().startsWith(start) && entry.getName().endsWith(SUFFIX))
+            .forEach(
+                entry ->
+                    files.add(
+                        Map.entry(
+                            classNameOf(prefix + entry.getName().substring(start.length())),
+                            entry.getCrc())));
+      }
+      return;
+    }
+    Path root = Path.of(directory.toURI());
+    try (Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
+      for (Path path : paths.filter(each -> each.toString().endsWith(SUFFIX)).toList()) {
+        String name = prefix + root.relativize(path).toString().replace(File.separatorChar, '/');
+        CRC32 checksum = new CRC32();
+        checksum.update(Files.readAllBytes(path));
+        files.add(Map.entry(classNameOf(name), checksum.getValue()));
+      }
+    }
+  }
+
+  private static String classNameOf(String file) {
+    return file.substring(0, file.length() - SUFFIX.length());
+  }
+}

@@ -1,0 +1,133 @@
+package io.oneheap.runtime.shipping;
+
+import io.oneheap.Delegated;
+import io.oneheap.HeapException;
+import io.oneheap.node.delegation.Run;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.sharing.HeldMonitors;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.ExecutorThread;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Both ends of a call of a {@link Delegated} method. Its message is the site's name and then the
+ * inputs. Whatever cannot travel makes the call run in place, where it works as in one JVM.
+ */
+final class Delegation {
+  private static final System.Logger LOG = System.getLogger(Delegated.class.getName());
+
+  /** The methods whose last outcome here could not have been sent. Their calls stay in place. */
+  private static final Set<Site> STAYING = ConcurrentHashMap.newKeySet();
+
+  private static final Set<Site> WARNED = ConcurrentHashMap.newKeySet();
+
+  private Delegation() {}
+
+  static Locals call(Handle lock, Site site, Locals inputs) throws Throwable {
+    // On another thread, the body could wait for a monitor that its own caller is inside.
+    boolean staysHere =
+        STAYING.contains(site) || HeldMonitors.current().any() || ExecutorThread.guarded() != null;
+    Parcel parcel = new Parcel(site);
+    @Nullable Object[] message = staysHere ? null : pack(parcel, site, inputs);
+    @Nullable Object[] answer = message == null ? null : Shared.node().delegate(lock, message);
+    return answer == null || answer.length == 0
+        ? runInPlace(lock, site, inputs)
+        : Answer.open(parcel, site, answer);
+  }
+
+  private static @Nullable Object @Nullable [] pack(Parcel parcel, Site site, Locals inputs) {
+    try {
+      List<@Nullable Object> message = new ArrayList<>();
+      message.add(parcel.plain(site.name));
+      parcel.packInto(message, inputs.values);
+      return message.toArray();
+    } catch (Parcel.CannotSend | RuntimeException e) {
+      warnOnce(site, "an argument", e);
+      return null;
+    }
+  }
+
+  private static Locals runInPlace(Handle lock, Site site, Locals inputs) throws Throwable {
+    Node node = Shared.node();
+    Strand strand = node.strand();
+    node.acquire(strand, lock, Mode.WRITE);
+    strand.beginBody(lock, site.describe());
+    try {
+      Locals outputs = site.invoke(inputs.values);
+      packOutcome(new Parcel(site), site, outputs, null);
+      return outputs;
+    } catch (HeapException e) {
+      throw strand.hasDrafts() ? node.fail(strand, e) : e;
+    } catch (Exception e) {
+      packOutcome(new Parcel(site), site, Locals.empty(), e);
+      throw e;
+    } finally {
+      strand.endBody();
+      node.release(strand, lock);
+    }
+  }
+
+  /** Returns the answer, or null. Either way the method learns whether its calls can travel. */
+  private static @Nullable Object @Nullable [] packOutcome(
+      Parcel parcel, Site site, Locals outputs, @Nullable Throwable thrown) {
+    try {
+      @Nullable Object[] answer =
+          thrown == null
+              ? Answer.ofOutputs(parcel, outputs)
+              : Answer.ofThrown(parcel, site, thrown);
+      STAYING.remove(site);
+      return answer;
+    } catch (Parcel.CannotSend | RuntimeException e) { // Packing runs the program's conversions.
+      STAYING.add(site);
+      warnOnce(site, thrown == null ? "its result" : "what it throws", e);
+      return null;
+    }
+  }
+
+  /** Runs another node's call. */
+  static void serve(Run run, Site site, @Nullable Object[] message) {
+    Parcel parcel = new Parcel(site);
+    List<@Nullable Object> inputs;
+    try {
+      inputs = parcel.unpackFrom(1, message);
+    } catch (RuntimeException | LinkageError e) {
+      run.decline(); // This node lacks a class. The caller has it.
+      return;
+    }
+    @Nullable Object[] answer;
+    run.strand().beginBody(run.lock(), site.describe());
+    try {
+      answer = packOutcome(parcel, site, site.invoke(inputs), null);
+    } catch (HeapException | Error e) {
+      answer = null; // It may be this node's own trouble. If not, the caller meets it in place.
+    } catch (Throwable e) {
+      answer = packOutcome(parcel, site, Locals.empty(), e);
+    } finally {
+      run.strand().endBody();
+    }
+    if (answer == null) {
+      run.undo();
+    } else {
+      run.answer(answer);
+    }
+  }
+
+  private static void warnOnce(Site site, String what, Exception cause) {
+    if (WARNED.add(site)) {
+      LOG.log(
+          System.Logger.Level.WARNING,
+          "{0} is @Delegated, but {1} cannot be sent: {2}. Such calls take the lock as plain"
+              + " synchronized does.",
+          site.describe(),
+          what,
+          cause.getMessage());
+    }
+  }
+}

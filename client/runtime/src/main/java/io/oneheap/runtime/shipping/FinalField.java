@@ -1,0 +1,166 @@
+package io.oneheap.runtime.shipping;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.state.Handle;
+import io.oneheap.runtime.fields.Layout;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.sharing.Constants;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.ValueKind;
+import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.StableHash;
+import java.lang.reflect.Field;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A static final field, or a final field of an enum's constants. Each node sets it for itself, so a
+ * shipped section may read it only if it is immutable, and has the same hash on the caller's node.
+ */
+final class FinalField {
+  private static final int MAX_DEPTH = 16;
+  private static final Map<String, FinalField> BY_NAME = new ConcurrentHashMap<>();
+
+  /**
+   * What the field holds.
+   *
+   * @param hash null if any part can change
+   * @param objects the unshared objects in it that are not values
+   */
+  private record Contents(
+      List<@Nullable Object> values, @Nullable Long hash, List<Object> objects) {}
+
+  final String name;
+  private final Field field;
+  private volatile @Nullable Contents known;
+
+  private FinalField(String name) {
+    this.name = name;
+    int dot = name.lastIndexOf('.');
+    try {
+      field =
+          Installation.get()
+              .loadNamed(name.substring(0, dot))
+              .getDeclaredField(name.substring(dot + 1));
+    } catch (NoSuchFieldException e) {
+      throw new IllegalArgumentException("This node has no " + name, e);
+    }
+    field.setAccessible(true);
+  }
+
+  /** Takes the class's name, a dot and the field's. It does not initialise the class. */
+  static FinalField named(String name) {
+    FinalField field = BY_NAME.get(name);
+    return field != null ? field : BY_NAME.computeIfAbsent(name, FinalField::new);
+  }
+
+  Class<?> declarer() {
+    return field.getDeclaringClass();
+  }
+
+  /** Returns null if a part can change, or if the class has not been initialised yet. */
+  @Nullable Long hash() {
+    return JdkInternals.isInitialised(declarer()) ? contents().hash() : null;
+  }
+
+  /** Tells whether the field is static, and holds this very object. */
+  boolean holds(Object value) {
+    return Modifier.isStatic(field.getModifiers()) && contents().values().get(0) == value;
+  }
+
+  Object value() {
+    return requireNonNull(contents().values().get(0));
+  }
+
+  List<Object> objects() {
+    return contents().objects();
+  }
+
+  boolean reaches(Object instance) {
+    return objects().stream().anyMatch(part -> part == instance);
+  }
+
+  private Contents contents() {
+    Contents contents = known;
+    if (contents == null || !areUnshared(contents.objects())) {
+      List<@Nullable Object> values = read();
+      List<Object> objects = new ArrayList<>();
+      Long hash = hashAll(values, name, true, objects, 0);
+      contents = new Contents(values, hash, objects);
+      known = contents;
+    }
+    return contents;
+  }
+
+  private static boolean areUnshared(List<Object> objects) {
+    return objects.stream().allMatch(part -> Shared.handleOf(part) == null);
+  }
+
+  private List<@Nullable Object> read() {
+    List<@Nullable Object> values = new ArrayList<>();
+    try {
+      if (Modifier.isStatic(field.getModifiers())) {
+        values.add(field.get(null));
+        return values;
+      }
+      Class<?> type = declarer().isEnum() ? declarer() : declarer().getSuperclass();
+      for (Object constant : type.getEnumConstants()) {
+        values.add(declarer().isInstance(constant) ? field.get(constant) : null);
+      }
+      return values;
+    } catch (IllegalAccessException e) {
+      throw new IllegalStateException("Cannot read " + name, e);
+    }
+  }
+
+  private static @Nullable Long hashOf(@Nullable Object value, List<Object> objects, int depth) {
+    if (value == null || Shared.isSlotValue(value)) {
+      return StableHash.ofText(value == null ? "" : value.getClass().getName() + value);
+    }
+    Handle handle = Shared.handleOf(value);
+    Object kind = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
+    if (handle != null) {
+      return handle.id();
+    } else if (kind instanceof ValueKind valueKind) {
+      @Nullable Object[] parts = valueKind.parts(value);
+      // The order of an immutable set or map differs between JVMs.
+      boolean isOrdered = !(value instanceof Set || value instanceof Map);
+      List<?> members = value instanceof Map ? inPairs(parts) : Arrays.asList(parts);
+      return hashAll(members, valueKind.name(), isOrdered, objects, depth);
+    }
+    objects.add(value);
+    return kind instanceof Layout layout && layout.isImmutable()
+        ? hashAll(Arrays.asList(layout.realValues(value)), layout.name(), true, objects, depth)
+        : null;
+  }
+
+  /** A view of a map has only one part, the map. */
+  private static List<?> inPairs(@Nullable Object[] parts) {
+    List<List<?>> pairs = new ArrayList<>();
+    for (int i = 0; i < parts.length; i += 2) {
+      pairs.add(Arrays.stream(parts, i, Math.min(i + 2, parts.length)).toList());
+    }
+    return pairs;
+  }
+
+  private static @Nullable Long hashAll(
+      List<?> parts, String seed, boolean isOrdered, List<Object> objects, int depth) {
+    long hash = StableHash.ofText(seed);
+    for (Object part : parts) {
+      Long next = depth < MAX_DEPTH ? hashOf(part, objects, depth + 1) : null;
+      if (next == null) {
+        return null;
+      }
+      hash = isOrdered ? StableHash.combine(hash, next) : hash + StableHash.ofBits(next);
+    }
+    return hash;
+  }
+}

@@ -1,0 +1,74 @@
+package io.oneheap.runtime.shipping;
+
+import io.oneheap.runtime.fields.Hashes;
+import io.oneheap.runtime.fields.Layout;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.ValueKind;
+import io.oneheap.runtime.spi.Woven;
+import io.oneheap.runtime.types.EnumHashes;
+import io.oneheap.runtime.types.Kinds;
+import java.util.concurrent.atomic.AtomicReference;
+import org.jspecify.annotations.Nullable;
+
+/** The ways in which an object can show its identity hash, which differs from node to node. */
+final class Identity {
+  static final Identity HASH = new Identity("hashCode");
+  static final Identity TEXT = new Identity("toString");
+
+  private static final int MAX_DEPTH = 16;
+
+  private final String method;
+
+  /** The class whose method an instance has. */
+  private final ClassValue<Class<?>> declarers =
+      new ClassValue<>() {
+        @Override
+        protected Class<?> computeValue(Class<?> type) {
+          try {
+            return type.getMethod(method).getDeclaringClass();
+          } catch (NoSuchMethodException e) {
+            throw new LinkageError(type + " has no " + method + " method", e);
+          }
+        }
+      };
+
+  private Identity(String method) {
+    this.method = method;
+  }
+
+  /** Tells whether an object is a value of which there can be several equal instances. */
+  static boolean isLostInCopying(Object value) {
+    return Shared.isSlotValue(value)
+        || (!(value instanceof Enum) && Kinds.of(value.getClass()) instanceof ValueKind);
+  }
+
+  void trapIfShownBy(@Nullable Object value, Body body) {
+    check(value, body, 0);
+  }
+
+  void trapIfShownByParts(@Nullable Object whole, Body body) {
+    if (whole instanceof Record && Kinds.of(whole.getClass()) instanceof Layout layout) {
+      layout.valuesOf(whole, any -> true).forEach(part -> check(part, body, 0));
+    } else if (whole != null) {
+      Hashes.hashedPartsOf(whole).forEach(part -> check(part, body, 0));
+    }
+  }
+
+  private void check(@Nullable Object value, Body body, int depth) {
+    if (value == null || Shared.isSlotValue(value)) {
+      return;
+    }
+    Class<?> declarer = declarers.get(value.getClass());
+    boolean varies =
+        value instanceof Enum<?> constant
+            ? this == HASH && !EnumHashes.isStable(constant)
+            : declarer == Object.class || depth > MAX_DEPTH;
+    if (varies) {
+      throw body.trap("calls " + method + " on a " + value.getClass().getTypeName());
+    } else if (value instanceof AtomicReference<?> reference) {
+      check(reference.get(), body, depth + 1);
+    } else if (!declarer.isAnnotationPresent(Woven.class)) { // A woven one has its own guards.
+      Hashes.hashedPartsOf(value).forEach(part -> check(part, body, depth + 1));
+    }
+  }
+}

@@ -1,0 +1,159 @@
+package io.oneheap.runtime.shipping;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.delegation.Outcome;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.node.threads.StackRoom;
+import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.monitors.HotLockAdvice;
+import io.oneheap.runtime.sharing.HeldMonitors;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.ExclusiveLock;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What woven code calls before it takes a lock. It first asks for the lock to offer the section on,
+ * which costs little, and gathers the inputs only if there is one. Not for programs.
+ */
+public final class Offers {
+  private static volatile boolean enabled;
+
+  private Offers() {}
+
+  /** Lets this node offer its sections. It serves those of others in any case. */
+  public static void enable() {
+    enabled = true;
+  }
+
+  /** Returns the lock to offer a synchronized section on, or null to run it in place. */
+  public static @Nullable Handle forMonitor(@Nullable Object monitor) {
+    Handle lock = Shared.handleOf(monitor);
+    if (lock == null) {
+      Traps.locking(monitor);
+    }
+    return ifWorthOffering(lock);
+  }
+
+  /** Does the same for the code after {@code lock()}. */
+  public static @Nullable Handle forLock(@Nullable Object lock) {
+    return lock instanceof ExclusiveLock exclusive
+        ? ifWorthOffering(exclusive.oneheapLock())
+        : null;
+  }
+
+  private static @Nullable Handle ifWorthOffering(@Nullable Handle lock) {
+    return lock != null && isWorthOffering(lock) ? lock : null;
+  }
+
+  /** Tells whether a lock may be hot, and this thread is free to have its work done elsewhere. */
+  public static boolean isWorthOffering(Handle lock) {
+    if (lock.isIdleHere() || !enabled) {
+      return false;
+    }
+    Node node = Shared.node();
+    // A monitor that is shared meanwhile would be held with no shared lock to show for it.
+    return node.mayOffer(node.strand(), lock) && !HeldMonitors.current().any();
+  }
+
+  /** Returns null if a marked method is to run as a plain one does. */
+  public static @Nullable Handle forDelegated(Object target) {
+    Handle lock = Shared.handleOf(target);
+    if (lock == null) {
+      Traps.locking(target);
+      return null;
+    }
+    Strand strand = Shared.node().strand();
+    boolean isPlain =
+        strand.holds(lock) || strand.isInSnapshot() || HeldMonitors.current().contains(target);
+    return isPlain ? null : lock;
+  }
+
+  /**
+   * Returns the twin's outputs, or throws what it threw. Null means that it has had no effect, and
+   * that the section is to run in place.
+   */
+  public static @Nullable Locals offer(Handle lock, Class<?> owner, String twin, Locals inputs)
+      throws Throwable {
+    Site site = Site.of(owner, twin);
+    return site.form == Site.Form.DELEGATED
+        ? Delegation.call(lock, site, inputs)
+        : offer(lock, site, inputs);
+  }
+
+  static @Nullable Locals offer(Handle lock, Site site, Locals inputs) throws Throwable {
+    Locals outputs = site.skipsCall() ? null : ship(lock, site, inputs);
+    if (outputs == null && Shared.node().hotLocks().isSought(lock)) {
+      Object locked =
+          switch (site.form) {
+            case OPERATION -> inputs.values.get(0);
+            case EXPLICIT -> inputs.values.get(inputs.values.size() - 1);
+            default -> Shared.load(lock);
+          };
+      HotLockAdvice.give(Shared.node(), requireNonNull(locked), site.cause());
+    }
+    return outputs;
+  }
+
+  private static @Nullable Locals ship(Handle lock, Site site, Locals inputs) throws Throwable {
+    StackRoom.forOperation(); // Once the section has taken effect, its outcome must arrive.
+    Parcel parcel = new Parcel(site);
+    @Nullable Object[] message;
+    try {
+      message = pack(parcel, site, inputs);
+      if (!site.storedClasses.isEmpty() && shareWhatIsStored(parcel, site, lock)) {
+        parcel = new Parcel(site);
+        message = pack(parcel, site, inputs);
+      }
+    } catch (Parcel.CannotSend | RuntimeException e) { // Packing runs the program's conversions.
+      site.failed("needs " + (e instanceof Parcel.CannotSend ? e.getMessage() : e));
+      return null;
+    }
+    Node node = Shared.node();
+    Outcome outcome = node.offer(node.strand(), lock, message);
+    if (outcome.values() != null) {
+      site.succeeded();
+      return Answer.open(parcel, site, outcome.values());
+    } else if (outcome.cause() != null && !learn(site, outcome.cause())) {
+      site.failed(outcome.cause());
+    }
+    return null;
+  }
+
+  private static @Nullable Object[] pack(Parcel parcel, Site site, Locals inputs)
+      throws Parcel.CannotSend {
+    List<@Nullable Object> message = new ArrayList<>();
+    message.add(parcel.plain(site.name));
+    Surroundings.packInto(message, parcel, site);
+    parcel.packInto(message, inputs.values);
+    return message.toArray();
+  }
+
+  /**
+   * A stored copy would not be the caller's object. So the caller shares that first, which no
+   * program can notice, since it never changes.
+   */
+  private static boolean shareWhatIsStored(Parcel parcel, Site site, Handle lock) {
+    @Nullable Object[] stored =
+        parcel.copiedObjects().stream()
+            .filter(copy -> site.storedClasses.contains(copy.getClass().getName()))
+            .toArray();
+    if (stored.length > 0) {
+      Shared.encodeAll(stored, Ids.partition(lock.id()), site.describe());
+    }
+    return stored.length > 0;
+  }
+
+  /** Returns whether the next offer can avoid this trap. */
+  private static boolean learn(Site site, String cause) {
+    if (cause.startsWith(Body.STORES)) {
+      return site.storedClasses.add(cause.substring(Body.STORES.length()));
+    }
+    return cause.startsWith(Body.READS)
+        && site.constants.addIfAbsent(FinalField.named(cause.substring(Body.READS.length())));
+  }
+}

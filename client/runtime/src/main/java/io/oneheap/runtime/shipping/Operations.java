@@ -1,0 +1,86 @@
+package io.oneheap.runtime.shipping;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.state.Handle;
+import io.oneheap.runtime.spi.Kind;
+import io.oneheap.runtime.types.Kinds;
+import java.util.concurrent.ConcurrentMap;
+import java.util.function.BiFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Ships single calls on atomics and concurrent maps, which take their locks inside the runtime.
+ * They have one twin, which makes the call again on the holder. Not for programs.
+ */
+public final class Operations {
+  /** The name of that twin, here and on the wire. */
+  static final String TWIN = "perform";
+
+  /** A {@link Kind} whose instances have such calls. */
+  public interface Performer {
+    /** Makes the call. The thread holds the lock that it was offered on. */
+    @Nullable Object perform(
+        Object target, String method, @Nullable Object first, @Nullable Object second);
+  }
+
+  /** Whether a call can be shipped depends mostly on its function, so each has its own site. */
+  private static final ClassValue<Site> BY_LAST_ARGUMENT =
+      new ClassValue<>() {
+        @Override
+        protected Site computeValue(Class<?> type) {
+          return new Site(Operations.class, TWIN);
+        }
+      };
+
+  private Operations() {}
+
+  /**
+   * Offers a call on a lock that {@link Offers#isWorthOffering}. Returns its result as the only
+   * output, or null if it is to run in place.
+   */
+  public static @Nullable Locals offer(
+      Handle lock, Object target, String method, @Nullable Object... arguments) {
+    Locals inputs = Locals.empty().add(target).add(method);
+    Object last = target;
+    for (Object argument : arguments) {
+      inputs.add(argument);
+      last = argument != null ? argument : last;
+    }
+    Site site = BY_LAST_ARGUMENT.get(last.getClass());
+    try {
+      return Offers.offer(lock, site, inputs);
+    } catch (Throwable e) {
+      throw Operations.<RuntimeException>unchecked(e);
+    }
+  }
+
+  /** A function that Kotlin compiled may throw anything. */
+  @SuppressWarnings("unchecked")
+  private static <E extends Throwable> RuntimeException unchecked(Throwable thrown) throws E {
+    throw (E) thrown;
+  }
+
+  @SuppressWarnings("unchecked")
+  static Locals perform(Locals inputs) {
+    Object target = requireNonNull(inputs.nextObject());
+    String method = (String) requireNonNull(inputs.nextObject());
+    Object first = inputs.nextObject();
+    Object second = inputs.nextObject();
+    if (!(target instanceof ConcurrentMap)) {
+      Performer kind = (Performer) Kinds.of(target.getClass());
+      return Locals.empty().add(kind.perform(target, method, first, second));
+    }
+    ConcurrentMap<Object, Object> map = (ConcurrentMap<Object, Object>) target;
+    Object key = requireNonNull(first);
+    Object last = requireNonNull(inputs.values.get(inputs.values.size() - 1));
+    BiFunction<Object, Object, Object> function = (BiFunction<Object, Object, Object>) last;
+    return Locals.empty()
+        .add(
+            switch (method) {
+              case "merge" -> map.merge(key, requireNonNull(second), function);
+              case "compute" -> map.compute(key, function);
+              default -> throw new IllegalArgumentException("No such operation: " + method);
+            });
+  }
+}

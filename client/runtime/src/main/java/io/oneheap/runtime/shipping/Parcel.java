@@ -1,0 +1,285 @@
+package io.oneheap.runtime.shipping;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Limits;
+import io.oneheap.runtime.arrays.ArrayKind;
+import io.oneheap.runtime.fields.Layout;
+import io.oneheap.runtime.sharing.Constants;
+import io.oneheap.runtime.sharing.PendingMapEntries;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.Kind;
+import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.spi.ValueKind;
+import io.oneheap.runtime.types.Kinds;
+import java.lang.reflect.Array;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Turns what travels with one call, and then with its answer, into slot values and back. Unlike a
+ * store, it shares nothing: a shared object goes by reference, and an immutable one by copy.
+ *
+ * <p>Both ends number the copies alike, and a copy that comes up again travels as its number. So an
+ * input that comes back is the caller's own instance.
+ */
+final class Parcel {
+  /** No type has this number. The first part of such a value is a type, or one of the marks. */
+  private static final int MARKED = 0;
+
+  private static final int EARLIER_COPY = -1;
+  private static final int LITERAL = -2;
+  private static final int CONSTANT = -3;
+  private static final int ELEMENTS = -4;
+
+  /** The most that a value takes on the wire, apart from its characters and parts. */
+  private static final int VALUE_BYTES = 12;
+
+  private static final int MAX_BYTES = Answers.PARCEL_BYTES - VALUE_BYTES;
+
+  /** Leaves room for the nesting of a thrown exception's causes. */
+  private static final int MAX_DEPTH = Limits.VALUE_DEPTH / 2;
+
+  /** Something cannot travel. The message names it. */
+  static final class CannotSend extends Exception {
+    private static final long serialVersionUID = 1;
+
+    CannotSend(String what) {
+      super(what, null, false, false);
+    }
+  }
+
+  private final boolean onlyRecords;
+  private final List<Object> copies;
+  private long bytesLeft = MAX_BYTES;
+
+  /** Set while a shipped section's answer is packed. */
+  private @Nullable List<FinalField> constantsRead;
+
+  Parcel(Site site) {
+    // With no guards, the copy of any other object could pass for a second one.
+    this(site.form == Site.Form.DELEGATED, new ArrayList<>(4));
+  }
+
+  private Parcel(boolean onlyRecords, List<Object> copies) {
+    this.onlyRecords = onlyRecords;
+    this.copies = copies;
+  }
+
+  /** Returns one that can unpack what this one packs from now on. */
+  Parcel otherEnd() {
+    return new Parcel(onlyRecords, new ArrayList<>(copies));
+  }
+
+  List<Object> copies() {
+    return copies;
+  }
+
+  /** Returns the copied objects that have an identity to lose: all but values. */
+  List<Object> copiedObjects() {
+    List<Object> objects = new ArrayList<>(0);
+    for (Object copy : copies) {
+      if (copy instanceof Shareable shareable && shareable.oneheapHandle() == null) {
+        objects.add(copy);
+      }
+    }
+    return objects;
+  }
+
+  /**
+   * Starts a shipped section's answer. Literals and these constants will be the caller's own. Any
+   * other unshared object is new and has no other user, so it can be copied even if it is mutable.
+   */
+  void beginAnswer(List<FinalField> constants) {
+    constantsRead = constants;
+  }
+
+  /** Adds the packed values to a message. */
+  void packInto(List<@Nullable Object> message, List<@Nullable Object> values) throws CannotSend {
+    for (Object value : values) {
+      message.add(pack(value, 0));
+    }
+  }
+
+  @Nullable Object pack(@Nullable Object value) throws CannotSend {
+    return pack(value, 0);
+  }
+
+  /** Only makes room for a number or a string that the other end reads as it is. */
+  @Nullable Object plain(@Nullable Object value) throws CannotSend {
+    bytesLeft -= VALUE_BYTES + (value instanceof String text ? 2L * text.length() : 0);
+    if (bytesLeft < 0) {
+      throw tooLarge();
+    }
+    return value;
+  }
+
+  private @Nullable Object pack(@Nullable Object value, int depth) throws CannotSend {
+    plain(value);
+    if (depth > MAX_DEPTH) {
+      throw new CannotSend("objects that nest too deep");
+    } else if (value == null || (Shared.isSlotValue(value) && !(value instanceof String))) {
+      return value;
+    }
+    for (int number = 0; number < copies.size(); number++) {
+      if (copies.get(number) == value && Shared.handleOf(value) == null) {
+        return new Composite(MARKED, new Object[] {EARLIER_COPY, number});
+      }
+    }
+    Handle handle = Shared.handleOf(value);
+    if (handle != null) {
+      return PendingMapEntries.saveFor(handle);
+    }
+    Object packed = constantsRead == null ? null : packByName(value, constantsRead);
+    packed = packed != null ? packed : packCopy(value, depth);
+    copies.add(value);
+    return packed;
+  }
+
+  private @Nullable Object packByName(Object value, List<FinalField> constants) throws CannotSend {
+    for (FinalField constant : constants) {
+      if (constant.holds(value)) {
+        return new Composite(MARKED, new @Nullable Object[] {CONSTANT, plain(constant.name)});
+      }
+    }
+    for (FinalField constant : constants) {
+      if (constant.reaches(value)) {
+        throw new CannotSend("a part of " + constant.name);
+      }
+    }
+    // Interning the string itself would always succeed.
+    return value instanceof String text && (Object) new String(text).intern() == value
+        ? new Composite(MARKED, new Object[] {LITERAL, text})
+        : null;
+  }
+
+  private Object packCopy(Object value, int depth) throws CannotSend {
+    if (value instanceof String) {
+      return value;
+    }
+    Object kind = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
+    if (kind instanceof ValueKind valueKind) {
+      @Nullable Object[] parts = packAll(valueKind.parts(value), depth);
+      return new Composite(Kinds.typeOf(valueKind), parts);
+    } else if (kind instanceof Layout layout && canCopy(value, layout)) {
+      return packObject(layout, packAll(layout.realValues(value), depth));
+    } else if (constantsRead != null
+        && kind instanceof Kind container
+        && (value instanceof ArrayList || container instanceof ArrayKind)) {
+      Composite elements = new Composite(MARKED, packAll(elementsOf(value), depth));
+      return new Composite(MARKED, new Object[] {ELEMENTS, Kinds.typeOf(container), elements});
+    }
+    throw new CannotSend("an unshared " + value.getClass().getTypeName());
+  }
+
+  private boolean canCopy(Object value, Layout layout) {
+    if (constantsRead != null) {
+      return !layout.isContainer(); // A container may rest on hashes.
+    }
+    return value instanceof Record || (layout.isImmutable() && !onlyRecords);
+  }
+
+  private @Nullable Object[] elementsOf(Object container) throws CannotSend {
+    if (container instanceof ArrayList<?> list) {
+      return list.toArray();
+    } else if (Array.getLength(container) > bytesLeft / VALUE_BYTES) {
+      throw tooLarge();
+    }
+    return IntStream.range(0, Array.getLength(container))
+        .mapToObj(index -> Array.get(container, index))
+        .toArray();
+  }
+
+  private static CannotSend tooLarge() {
+    return new CannotSend("more than " + Answers.PARCEL_BYTES / 1024 + " KB");
+  }
+
+  private @Nullable Object[] packAll(@Nullable Object[] values, int depth) throws CannotSend {
+    @Nullable Object[] packed = new Object[values.length];
+    for (int i = 0; i < values.length; i++) {
+      packed[i] = pack(values[i], depth + 1);
+    }
+    return packed;
+  }
+
+  /** Each field goes with its slot, so that they match by name across versions. */
+  private static Composite packObject(Layout layout, @Nullable Object[] fields) {
+    @Nullable Object[] parts = new Object[1 + 2 * fields.length];
+    parts[0] = Kinds.typeOf(layout);
+    for (int number = 0; number < fields.length; number++) {
+      parts[1 + 2 * number] = layout.slot(number);
+      parts[2 + 2 * number] = fields[number];
+    }
+    return new Composite(MARKED, parts);
+  }
+
+  /** Unpacks the rest of a message. */
+  List<@Nullable Object> unpackFrom(int start, @Nullable Object[] message) {
+    List<@Nullable Object> values = new ArrayList<>(message.length - start);
+    for (int i = start; i < message.length; i++) {
+      values.add(unpack(message[i]));
+    }
+    return values;
+  }
+
+  @Nullable Object unpack(@Nullable Object packed) {
+    if (packed instanceof String text) {
+      copies.add(text);
+      return text;
+    }
+    if (!(packed instanceof Composite composite)) {
+      return Shared.decode(packed);
+    }
+    List<@Nullable Object> parts = composite.parts();
+    Object copy;
+    if (composite.type() != MARKED) {
+      copy = Kinds.valueKindOf(composite.type()).make(unpackFrom(0, parts.toArray()).toArray());
+    } else {
+      int mark = (Integer) requireNonNull(parts.get(0));
+      if (mark == EARLIER_COPY) {
+        return copies.get((Integer) requireNonNull(parts.get(1)));
+      }
+      copy =
+          switch (mark) {
+            case LITERAL -> ((String) requireNonNull(parts.get(1))).intern();
+            case CONSTANT -> FinalField.named((String) requireNonNull(parts.get(1))).value();
+            case ELEMENTS -> unpackElements(parts);
+            default -> unpackObject((Layout) Kinds.kindOf(mark), parts);
+          };
+    }
+    copies.add(copy);
+    return copy;
+  }
+
+  @SuppressWarnings("unchecked")
+  private Object unpackElements(List<@Nullable Object> parts) {
+    Kind kind = Kinds.kindOf((Integer) requireNonNull(parts.get(1)));
+    List<@Nullable Object> elements =
+        unpackFrom(0, ((Composite) requireNonNull(parts.get(2))).parts().toArray());
+    if (kind instanceof ArrayKind arrays) {
+      Object array = Array.newInstance(arrays.type().getComponentType(), elements.size());
+      for (int index = 0; index < elements.size(); index++) {
+        Array.set(array, index, elements.get(index));
+      }
+      return array;
+    }
+    List<@Nullable Object> list = (List<@Nullable Object>) kind.newShell(Slots.of());
+    list.addAll(elements);
+    return list;
+  }
+
+  /** No constructor runs, since one that adjusts its arguments would do so a second time. */
+  private Object unpackObject(Layout layout, List<@Nullable Object> parts) {
+    Object copy = layout.newInstance();
+    for (int i = 1; i < parts.size(); i += 2) {
+      layout.setRealValue(copy, (Integer) requireNonNull(parts.get(i)), unpack(parts.get(i + 1)));
+    }
+    return copy;
+  }
+}

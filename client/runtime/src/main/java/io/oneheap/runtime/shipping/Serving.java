@@ -1,0 +1,81 @@
+package io.oneheap.runtime.shipping;
+
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.delegation.Run;
+import io.oneheap.runtime.monitors.ExplicitHolds;
+import io.oneheap.runtime.spi.ExecutorThread;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/** Runs other nodes' calls, on an {@link ExecutorThread} that works as the run's strand. */
+public final class Serving {
+  private Serving() {}
+
+  public static void serve(Run run) {
+    for (@Nullable Object[] message; (message = run.next()) != null; ) {
+      Site site;
+      try {
+        site = Site.named((String) requireNonNull(message[0]));
+      } catch (RuntimeException | LinkageError e) {
+        run.decline(); // This node lacks the code. The caller has it.
+        continue;
+      }
+      if (site.form == Site.Form.DELEGATED) {
+        Delegation.serve(run, site, message);
+      } else {
+        serveShipped(run, site, message);
+      }
+    }
+  }
+
+  private static void serveShipped(Run run, Site site, @Nullable Object[] message) {
+    Surroundings caller = Surroundings.unpackFrom(1, message);
+    if (caller.digest() != CodeDigest.current()) {
+      run.sendBack("would meet other code, or another locale, time zone or Java version");
+      return;
+    }
+    Body body = new Body(run.caller(), caller);
+    @Nullable Object[] answer = null;
+    try {
+      answer = outcomeOf(body, site, message);
+    } catch (Parcel.CannotSend e) {
+      body.noteTrap("hands back " + e.getMessage());
+    } catch (Throwable e) {
+      body.noteTrap("meets " + e);
+    }
+    if (answer == null) {
+      run.sendBack(requireNonNull(body.cause()));
+    } else {
+      run.answer(answer);
+    }
+  }
+
+  /** Returns the answer, or null after a trap. */
+  private static @Nullable Object @Nullable [] outcomeOf(
+      Body body, Site site, @Nullable Object[] message) throws Throwable {
+    Parcel parcel = new Parcel(site);
+    Locals outputs = Locals.empty();
+    Throwable thrown = null;
+    ExecutorThread.guard(body);
+    try {
+      List<@Nullable Object> inputs = parcel.unpackFrom(1 + body.surroundings.length(), message);
+      body.begin(parcel);
+      outputs = site.invoke(inputs);
+    } catch (Throwable e) {
+      thrown = e;
+    } finally {
+      ExecutorThread.guard(null);
+      ExplicitHolds.forgetAll();
+    }
+    if (body.cause() != null) {
+      return null;
+    } else if (thrown != null && Body.mayBeOwnTrouble(thrown)) {
+      throw thrown;
+    }
+    parcel.beginAnswer(body.constantsRead());
+    return thrown == null
+        ? Answer.ofOutputs(parcel, outputs)
+        : Answer.ofThrown(parcel, site, thrown);
+  }
+}

@@ -1,0 +1,169 @@
+package io.oneheap.runtime.shipping;
+
+import io.oneheap.runtime.jvm.Installation;
+import java.lang.invoke.MethodHandle;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A section that has a twin, and what this node has learnt from offering it. Nothing but a twin can
+ * be invoked from the wire. Not for programs.
+ */
+public final class Site {
+  private static final String PREFIX = "oneheap$";
+  private static final MethodType TWIN = MethodType.methodType(Locals.class, Locals.class);
+
+  /** A site that always traps is still offered once in this many calls. */
+  private static final int MAX_SKIPS = 1024;
+
+  private static final Map<String, Site> BY_NAME = new ConcurrentHashMap<>();
+  private static final ClassValue<Map<String, Site>> BY_TWIN =
+      new ClassValue<>() {
+        @Override
+        protected Map<String, Site> computeValue(Class<?> type) {
+          return new ConcurrentHashMap<>();
+        }
+      };
+
+  /** How a section is written. */
+  public enum Form {
+    BLOCK,
+    METHOD,
+    /** From {@code lock()} to {@code unlock()}. */
+    EXPLICIT,
+    /** A marked method. It has no guards, so any version of it may run. */
+    DELEGATED,
+    /** See {@link Operations}. */
+    OPERATION;
+
+    /** Takes the method's name and descriptor, and the section's place in it. */
+    public String twinName(String method, String descriptor, int number) {
+      return prefix() + method + "$" + Integer.toHexString(descriptor.hashCode() + number);
+    }
+
+    /** Tells whether the twin only calls the method, where another has a copy of the code. */
+    boolean isWholeMethod() {
+      return this != BLOCK && this != EXPLICIT;
+    }
+
+    private String prefix() {
+      return PREFIX + name().toLowerCase(Locale.ROOT) + "$";
+    }
+  }
+
+  /** What stands for it on the wire. */
+  final String name;
+
+  final Class<?> owner;
+  final String twinName;
+  final Form form;
+
+  /** The name of the method that the section is in, without its class. */
+  final String method;
+
+  /** The final fields that the section has been found to read. */
+  final CopyOnWriteArrayList<FinalField> constants = new CopyOnWriteArrayList<>();
+
+  /** The names of the classes whose unshared instances it has been given, and has stored. */
+  final Set<String> storedClasses = ConcurrentHashMap.newKeySet();
+
+  private final String description;
+  private final MethodHandle twin;
+
+  // Threads race for these, which at worst costs or spares a few offers.
+  private int penalty;
+  private int skips;
+  private @Nullable String cause;
+
+  Site(Class<?> owner, String twinName) {
+    boolean isOperation = owner == Operations.class;
+    this.owner = owner;
+    this.twinName = twinName;
+    this.name = isOperation ? twinName : owner.getName() + "." + twinName;
+    this.form = isOperation ? Form.OPERATION : formOf(twinName);
+    this.method =
+        isOperation
+            ? twinName
+            : twinName.substring(form.prefix().length(), twinName.lastIndexOf('$'));
+    this.description = owner.getName() + "." + method;
+    try {
+      this.twin =
+          MethodHandles.privateLookupIn(owner, MethodHandles.lookup())
+              .findStatic(owner, twinName, TWIN);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalArgumentException("This node has no " + name, e);
+    }
+  }
+
+  private static Form formOf(String twinName) {
+    return Arrays.stream(Form.values())
+        .filter(each -> twinName.startsWith(each.prefix()))
+        .findAny()
+        .orElseThrow(() -> new IllegalArgumentException(twinName + " is not a twin"));
+  }
+
+  static Site of(Class<?> owner, String twinName) {
+    Map<String, Site> sites = BY_TWIN.get(owner);
+    Site site = sites.get(twinName);
+    return site != null ? site : sites.computeIfAbsent(twinName, any -> new Site(owner, twinName));
+  }
+
+  /** Returns the site that another node has named. It throws if this node lacks it. */
+  static Site named(String name) {
+    Site site = BY_NAME.get(name);
+    if (site == null) {
+      int dot = name.lastIndexOf('.');
+      site =
+          name.equals(Operations.TWIN)
+              ? of(Operations.class, name)
+              : of(Installation.get().loadNamed(name.substring(0, dot)), name.substring(dot + 1));
+      BY_NAME.put(name, site);
+    }
+    return site;
+  }
+
+  /** Runs the twin. The thread must hold its lock. */
+  Locals invoke(List<@Nullable Object> inputs) throws Throwable {
+    return (Locals) twin.invokeExact(new Locals(inputs));
+  }
+
+  /** Returns the method as errors name it. */
+  String describe() {
+    return description;
+  }
+
+  /** Returns whether this call should not be offered, since recent ones were in vain. */
+  boolean skipsCall() {
+    int left = skips;
+    if (left > 0) {
+      skips = left - 1;
+    }
+    return left > 0;
+  }
+
+  /** Each failure in a row doubles the calls to skip, from the third on. */
+  void failed(String why) {
+    cause = why;
+    penalty = Math.min(4 * MAX_SKIPS, 2 * penalty + 1);
+    skips = penalty / 4;
+  }
+
+  void succeeded() {
+    if (penalty > 0) {
+      penalty /= 2;
+    }
+  }
+
+  /** Returns why the section last had to stay in place. */
+  @Nullable String cause() {
+    return cause;
+  }
+}

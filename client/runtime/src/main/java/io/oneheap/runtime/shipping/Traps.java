@@ -1,0 +1,120 @@
+package io.oneheap.runtime.shipping;
+
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.ExecutorThread;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The guards that woven code calls before it uses anything that may be local to a node. Each does
+ * nothing, unless the thread is running a shipped section. Not for programs.
+ */
+public final class Traps {
+  private record Suspended(Body body, Strand strand) {}
+
+  private Traps() {}
+
+  public static void trap(String cause) {
+    Body body = Body.current();
+    if (body != null) {
+      throw body.trap(cause);
+    }
+  }
+
+  /** Precedes a read of a static final field, or of an enum's final one. */
+  public static void reading(String field) {
+    Body body = Body.current();
+    if (body != null) {
+      body.read(FinalField.named(field));
+    }
+  }
+
+  /** Precedes making an instance of a class, or using its statics. */
+  public static void using(Class<?> type) {
+    Body body = Body.current();
+    if (body != null) {
+      body.using(type);
+    }
+  }
+
+  public static void locking(@Nullable Object monitor) {
+    Body body = Body.current();
+    if (body != null && monitor != null && Shared.handleOf(monitor) == null) {
+      throw body.trap("locks an unshared " + monitor.getClass().getTypeName());
+    }
+  }
+
+  /** Precedes {@code ==}. Whether two equal values are one instance depends on the node. */
+  public static void comparing(@Nullable Object one, @Nullable Object other) {
+    Body body = Body.current();
+    if (body != null && one != null && Identity.isLostInCopying(one) && one.equals(other)) {
+      throw body.trap("compares a " + one.getClass().getTypeName() + " with ==");
+    }
+  }
+
+  public static void hashing(@Nullable Object value) {
+    Body body = Body.current();
+    if (body != null) {
+      Identity.HASH.trapIfShownBy(value, body);
+    }
+  }
+
+  /** Takes an array or a record, whose parts are hashed. */
+  public static void hashingParts(@Nullable Object whole) {
+    Body body = Body.current();
+    if (body != null) {
+      Identity.HASH.trapIfShownByParts(whole, body);
+    }
+  }
+
+  public static void printing(@Nullable Object value) {
+    Body body = Body.current();
+    if (body != null) {
+      Identity.TEXT.trapIfShownBy(value, body);
+    }
+  }
+
+  public static void printingParts(@Nullable Object whole) {
+    Body body = Body.current();
+    if (body != null) {
+      Identity.TEXT.trapIfShownByParts(whole, body);
+    }
+  }
+
+  /** Starts a catch clause. */
+  public static void catching(Throwable thrown) {
+    Body body = Body.current();
+    if (body != null && Body.mayBeOwnTrouble(thrown)) {
+      throw body.trap("meets " + thrown);
+    }
+  }
+
+  public static void looping() {
+    Body body = Body.current();
+    if (body != null) {
+      body.looped();
+    }
+  }
+
+  /**
+   * Starts a static initialiser. It runs once, so it must neither trap nor have its writes undone
+   * with a section's. Returns what {@link #endInitialiser} needs.
+   */
+  public static @Nullable Object beginInitialiser() {
+    Body body = Body.current();
+    if (body == null) {
+      return null;
+    }
+    ExecutorThread.guard(null);
+    Node node = Shared.node();
+    return new Suspended(body, node.swapStrand(node.newStrand()));
+  }
+
+  public static void endInitialiser(@Nullable Object begun) {
+    if (begun instanceof Suspended suspended) {
+      Shared.node().swapStrand(suspended.strand());
+      ExecutorThread.guard(suspended.body());
+    }
+  }
+}

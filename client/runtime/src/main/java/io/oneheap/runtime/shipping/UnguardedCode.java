@@ -1,0 +1,47 @@
+package io.oneheap.runtime.shipping;
+
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.Packages;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Type;
+
+/**
+ * Finds the classes of the named packages that have code with no guards: a native method, or one
+ * that they inherit from a library. A call through an interface could reach it unnoticed.
+ */
+final class UnguardedCode {
+  private static final ClassValue<Boolean> FOUND =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return isNamed(type) && isInOrAbove(type);
+        }
+      };
+
+  private UnguardedCode() {}
+
+  static boolean isIn(Class<?> type) {
+    return FOUND.get(type);
+  }
+
+  private static boolean isInOrAbove(@Nullable Class<?> type) {
+    if (type == null || Packages.isReserved(Type.getInternalName(type))) {
+      return false;
+    }
+    IntPredicate isUnguarded =
+        isNamed(type) ? Modifier::isNative : modifiers -> !Modifier.isAbstract(modifiers);
+    return Arrays.stream(type.getDeclaredMethods())
+            .mapToInt(Method::getModifiers)
+            .anyMatch(isUnguarded.and(modifiers -> !Modifier.isStatic(modifiers)))
+        || isInOrAbove(type.getSuperclass())
+        || Arrays.stream(type.getInterfaces()).anyMatch(UnguardedCode::isInOrAbove);
+  }
+
+  private static boolean isNamed(Class<?> type) {
+    return Installation.get().packages().contain(Type.getInternalName(type));
+  }
+}

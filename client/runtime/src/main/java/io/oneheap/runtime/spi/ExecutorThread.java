@@ -1,0 +1,35 @@
+package io.oneheap.runtime.spi;
+
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A thread that runs other nodes' sections. It has a class of its own so that every other thread
+ * passes a guard with one test, which the JIT can move out of a loop.
+ */
+public final class ExecutorThread extends Thread {
+  /** A shipped section as it runs. Either method may stop it by throwing an error. */
+  public interface Guarded {
+    /** The section has come upon a shared object. */
+    void reaching(Object instance);
+
+    /** The section is about to share an object. */
+    void sharing(Object instance);
+  }
+
+  /** Only this thread uses it. */
+  private @Nullable Guarded guarded;
+
+  public ExecutorThread(Runnable work) {
+    super(null, work, "oneheap-executor", 0, false);
+  }
+
+  /** Returns the shipped section that the current thread is running, if any. */
+  public static @Nullable Guarded guarded() {
+    return Thread.currentThread() instanceof ExecutorThread executor ? executor.guarded : null;
+  }
+
+  /** Sets that section. The current thread must be an executor's. */
+  public static void guard(@Nullable Guarded section) {
+    ((ExecutorThread) Thread.currentThread()).guarded = section;
+  }
+}

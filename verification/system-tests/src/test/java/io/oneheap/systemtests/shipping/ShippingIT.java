@@ -1,0 +1,158 @@
+package io.oneheap.systemtests.shipping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.Heap;
+import io.oneheap.NodeStatistics;
+import io.oneheap.cluster.Await;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.lang.reflect.InvocationTargetException;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** Each section gives the same on a hot shared object as it does on an unshared one. */
+class ShippingIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster();
+
+  /** The first offer finds the lock cold, and a site learns one thing from each of the next. */
+  private static final int OFFERS = 6;
+
+  private static final int MAX_ROUNDS = 200;
+
+  private static TestNode holder;
+  private static TestNode caller;
+
+  /** On the caller, the store that is never shared. */
+  private static Store plain;
+
+  /** What the calls of one section came to. */
+  private record Tally(int offered, int shipped) {}
+
+  @BeforeAll
+  static void startNodes() {
+    holder = cluster.node();
+    caller = cluster.node();
+    holder.run(
+        heap -> assertThat(List.of(Store.Coupon.STAFF, LocalSections.Fallback.ORDER)).hasSize(2));
+    holder.run(heap -> keepMonitors());
+  }
+
+  private static void keepMonitors() {
+    Thread keeper =
+        new Thread(
+            () -> {
+              synchronized (Store.class) {
+                synchronized (Store.Size.LARGE) {
+                  Await.sleep(Duration.ofDays(1));
+                }
+              }
+            });
+    keeper.setDaemon(true);
+    keeper.start();
+  }
+
+  static Stream<String> shippable() {
+    return casesIn(Sections.class);
+  }
+
+  static Stream<String> local() {
+    return casesIn(LocalSections.class);
+  }
+
+  private static Stream<String> casesIn(Class<?> type) {
+    return Arrays.stream(type.getDeclaredMethods())
+        .filter(method -> method.getModifiers() == Modifier.STATIC)
+        .map(Method::getName)
+        .sorted();
+  }
+
+  @ParameterizedTest
+  @MethodSource("shippable")
+  void aSectionRunsOnTheHolder(String name) {
+    assertThat(compare(Sections.class, name, caller).shipped()).isPositive();
+  }
+
+  @ParameterizedTest
+  @MethodSource("local")
+  void aSectionIsSentBack(String name) {
+    Tally tally = compare(LocalSections.class, name, caller);
+    assertThat(tally.offered()).isEqualTo(OFFERS);
+    assertThat(tally.shipped()).isZero();
+  }
+
+  @Test
+  void aNodeInAnotherTimeZoneKeepsItsSections() {
+    TestNode abroad = cluster.node("-Duser.timezone=Pacific/Chatham");
+    assertThat(compare(Sections.class, "idCounter", abroad).shipped()).isZero();
+  }
+
+  @Test
+  void aSectionThatKeepsItsLockMovingIsReportedWithItsCause() {
+    String cause = "(it uses the static field " + Store.class.getName() + ".localCount)";
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () -> {
+                  holder.run(heap -> heap.root("moving", Store::new).fetchLocks());
+                  return caller.call(
+                      heap -> {
+                        LocalSections.writesAStatic(heap.root("moving", Store::new));
+                        return heap.statistics().hotLocks().keySet().stream()
+                            .anyMatch(
+                                lock -> lock.contains("writesAStatic") && lock.endsWith(cause));
+                      });
+                }))
+        .isTrue();
+  }
+
+  private static Tally compare(Class<?> type, String name, TestNode node) {
+    String root = name + " from " + node.process().pid();
+    holder.run(heap -> heap.root(root, Store::new));
+    node.run(heap -> plain = new Store());
+    int offered = 0;
+    int shipped = 0;
+    for (int round = 0; round < MAX_ROUNDS && offered < OFFERS; round++) {
+      for (int use = 0; use < 3; use++) { // A node hands back a lock that it uses only once.
+        holder.run(heap -> heap.root(root, Store::new).fetchLocks());
+      }
+      List<Boolean> call =
+          node.call(heap -> callBoth(heap, heap.root(root, Store::new), type, name));
+      offered += call.get(0) ? 1 : 0;
+      shipped += call.get(1) ? 1 : 0;
+    }
+    node.run(heap -> assertThat(heap.root(root, Store::new).state()).isEqualTo(plain.state()));
+    return new Tally(offered, shipped);
+  }
+
+  /** Returns whether the call left the node, and whether it ran elsewhere. */
+  private static List<Boolean> callBoth(Heap heap, Store shared, Class<?> type, String name)
+      throws ReflectiveOperationException {
+    Method section = type.getDeclaredMethod(name, Store.class);
+    Object expected = outcomeOf(section, plain);
+    NodeStatistics before = heap.statistics();
+    Object actual = outcomeOf(section, shared);
+    NodeStatistics after = heap.statistics();
+    assertThat(actual).isEqualTo(expected);
+    boolean offered = after.callsSent() > before.callsSent();
+    return List.of(offered, after.sectionsShipped() > before.sectionsShipped());
+  }
+
+  private static Object outcomeOf(Method section, Store store) throws IllegalAccessException {
+    try {
+      return section.invoke(null, store);
+    } catch (InvocationTargetException e) {
+      assertThat(e.getCause()).hasMessageStartingWith("even");
+      return e.getCause().toString();
+    }
+  }
+}
