@@ -47,8 +47,18 @@ On one 32-core machine that other work kept at a load near 40, with `bench booki
 | Closed loop, 256 threads a node, 149,000 requests a second, p99 42 ms, 20 s | No switchover |
 | 10,000 a second; the active stopped for 80 ms of each 100; twice, 17 s apart | A mirror served after 3.0 s both times. No call failed, and the slowest took 250 ms |
 
-Slow disks, loss and delay are tested only in the simulator, where a lost frame waits 200 ms. Real TCP
-repairs many losses sooner, so light loss may stay under the threshold.
+On real machines at commit ce83d89, with each server on 8 cores of its own and 21 nodes at 20,000 plain requests a
+second, where p99 was normally 10 to 15 ms. One run of 20 s each:
+
+| Fault on the active | p99 in each second from the fault, ms | Result |
+|---|---|---|
+| Its disk capped at 200 operations a second | 246, 848, 1,466, 1,516, 1,057, 14 | Replaced; 5 s of slow service |
+| 40 ms added to what it sends | 191, 590, 1,303, 1,827, 1,753, 1,860, 28, 14 | Replaced; 6 s of slow service, with the backlog |
+| 5% of its packets lost | 200 to 620 throughout | **Not replaced** |
+
+The simulator makes a lost frame wait 200 ms, and there the active is replaced. The likely cause of the miss: the links between
+servers are busy, so TCP repairs their losses at once, while a node's quieter link waits for a retransmission timer. Nothing
+times those links yet. Nodes that pinged the mirrors as well as the active could compare them.
 
 ## "A message came out of turn"
 
