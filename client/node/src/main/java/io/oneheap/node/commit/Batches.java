@@ -41,6 +41,9 @@ import org.jspecify.annotations.Nullable;
  * connection, until the stripe says what became of it.
  */
 public final class Batches {
+  /** With more than this under way, results come so often that a batch can leave on the next. */
+  private static final int BUSY_BATCHES = 8;
+
   /** A resend confirms no more than the first did, so the stripe still knows what it builds on. */
   private record Pending(
       Batch batch,
@@ -222,7 +225,11 @@ public final class Batches {
     strand.dependencies = strand.dependencies.plus(Dependencies.on(batch));
     unacknowledged.add(pending);
     unacknowledgedBytes += pending.bytes();
-    link.send(stripe -> send(stripe, pending));
+    if (answers == null && unacknowledged.size() > BUSY_BATCHES) {
+      link.sendSoon(stripe -> send(stripe, pending));
+    } else {
+      link.send(stripe -> send(stripe, pending));
+    }
     return null;
   }
 

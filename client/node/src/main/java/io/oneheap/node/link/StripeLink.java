@@ -67,6 +67,13 @@ public final class StripeLink {
     }
   }
 
+  /** Sends a message that may leave with the next, or when a frame arrives. One must be due. */
+  public void sendSoon(Consumer<ToStripe> message) {
+    boolean othersCanWait = !unflushed || expectsMore;
+    send(message);
+    expectsMore = othersCanWait;
+  }
+
   /** Sends a message that can wait for the next frame or tick. */
   public void sendWithNext(Consumer<ToStripe> message) {
     if (active != null) {

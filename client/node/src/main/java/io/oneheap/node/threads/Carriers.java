@@ -5,7 +5,6 @@ import java.util.Collections;
 import java.util.Map;
 import java.util.WeakHashMap;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -79,15 +78,14 @@ public final class Carriers {
     }
   }
 
-  /** Takes a lock that is only ever held briefly, without giving up the carrier. */
-  @SuppressWarnings("LockNotBeforeTry") // The caller unlocks.
-  static void lock(Lock mutex) {
+  /** Pauses briefly, without giving up the carrier. It may use up a wake-up. */
+  static void nap(long nanos) {
     if (mayPin(Thread.currentThread())) {
       synchronized (bellOf(Thread.currentThread()).pin) {
-        mutex.lock();
+        LockSupport.parkNanos(nanos);
       }
     } else {
-      mutex.lock();
+      LockSupport.parkNanos(nanos);
     }
   }
 

@@ -21,7 +21,6 @@ import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -37,14 +36,12 @@ import org.jspecify.annotations.Nullable;
  * Breakdown}.
  */
 final class CoreRunner {
-  private static final int SPINS = 200;
-  private static final int YIELDS = 20;
   private static final long POLL_NANOS = 1_000_000;
   private static final long GATHER_NANOS = 1_000_000;
   private static final long QUIET_NANOS = 1_000_000;
   static final System.Logger LOG = System.getLogger(CoreRunner.class.getName());
 
-  private final ReentrantLock mutex = new ReentrantLock();
+  private final Mutex mutex = new Mutex();
   private final Breakdown breakdown = new Breakdown();
   private final SocketNetwork sockets;
   private final Network network;
@@ -54,11 +51,14 @@ final class CoreRunner {
   private final Queue<Runnable> sends = new ConcurrentLinkedQueue<>();
   private final AtomicBoolean sending = new AtomicBoolean();
 
+  /** Filled under the mutex too. Any thread that has just let go of it, or woken, empties it. */
+  private final Queue<Thread> toWake = new ConcurrentLinkedQueue<>();
+
   private volatile boolean tickScheduled;
   private volatile boolean closed;
 
   // Guarded by the mutex.
-  private List<Thread> woken = new ArrayList<>();
+  private final List<Thread> woken = new ArrayList<>();
   private long sentAtNanos = System.nanoTime();
   private boolean flushScheduled;
   private boolean lateFlushScheduled;
@@ -135,13 +135,12 @@ final class CoreRunner {
   }
 
   void close() {
-    List<Thread> threads =
-        evenIfBroken(
-            () -> {
-              core.stop();
-              return takeWoken();
-            });
-    threads.forEach(Carriers::unpark);
+    evenIfBroken(
+        () -> {
+          core.stop();
+          return passOnWoken();
+        });
+    wake();
     if (breakdown.hasHappened()) {
       breakdown.announce();
     }
@@ -178,7 +177,7 @@ final class CoreRunner {
   /** Makes a call that relies on nothing in the core being whole. */
   <T> T evenIfBroken(Supplier<T> action) {
     StackRoom.forCore();
-    lock();
+    mutex.lock();
     try {
       return action.get();
     } finally {
@@ -217,6 +216,7 @@ final class CoreRunner {
           continue;
         }
         breakdown.sleep(() -> Carriers.park(this));
+        wake();
         interrupted |= Thread.interrupted();
       }
       return result;
@@ -258,7 +258,7 @@ final class CoreRunner {
 
   private <T extends @Nullable Object> T inMutex(Supplier<T> action, boolean sleepsOnNull) {
     boolean sleeps = false;
-    lock();
+    mutex.lock();
     try {
       breakdown.endCall();
       T result = action.get();
@@ -291,26 +291,34 @@ final class CoreRunner {
     boolean schedule;
     boolean scheduleLate;
     boolean here;
-    List<Thread> threads;
+    boolean wakes;
     try {
       boolean due = !flushScheduled && core.isUnflushed() && !core.isStopped();
       schedule = due && !core.isGathering();
       scheduleLate = due && !schedule && !lateFlushScheduled;
-      flushScheduled |= schedule;
       lateFlushScheduled |= scheduleLate;
       here = schedule && sleeps && System.nanoTime() - sentAtNanos > QUIET_NANOS;
-      threads = takeWoken();
+      flushScheduled |= schedule && !here;
+      if (here) {
+        core.flush();
+      }
+      wakes = passOnWoken();
+    } catch (Throwable e) {
+      breakdown.cause(e); // Before another thread gets in.
+      throw e;
     } finally {
       mutex.unlock();
     }
     if (here) {
-      flush();
-      // That may have parked for the mutex, and used up a wake-up. So the caller looks again.
+      send();
+      // That may have parked for a lock, and used up a wake-up. So the caller looks again.
       Carriers.unpark(Thread.currentThread());
     } else if (schedule) {
       sockets.loop().execute(this::flush);
     }
-    threads.forEach(Carriers::unpark);
+    if (wakes) {
+      wake();
+    }
     if (scheduleLate) {
       flushLate();
     }
@@ -331,13 +339,12 @@ final class CoreRunner {
   /** Nothing is thrown on purpose here, so whatever is thrown is a breakdown. */
   private void onLoop(Runnable event) {
     try {
-      List<Thread> threads = List.of();
-      lock();
+      mutex.lockFirst();
       try {
         if (!breakdown.hasHappened()) {
           event.run();
           core.flush();
-          threads = takeWoken();
+          passOnWoken();
         }
       } catch (Throwable e) {
         breakdown.cause(e); // Before another thread gets in.
@@ -345,7 +352,7 @@ final class CoreRunner {
         mutex.unlock();
       }
       send();
-      threads.forEach(Carriers::unpark);
+      wake();
     } catch (Throwable e) {
       breakdown.cause(e);
     }
@@ -367,30 +374,18 @@ final class CoreRunner {
     }
   }
 
-  /**
-   * The mutex is held for a microsecond or two, and sleeping for it costs tens. A longer wait
-   * mostly means that its holder has no processor.
-   */
-  private void lock() {
-    for (int spins = 0; spins < SPINS + YIELDS; spins++) {
-      if (!mutex.isLocked() && mutex.tryLock()) {
-        return;
-      } else if (spins < SPINS) {
-        Thread.onSpinWait();
-      } else {
-        Carriers.giveWay();
-      }
-    }
-    Carriers.lock(mutex);
+  /** Returns whether the core has asked for any wake-ups, for which {@link #wake} must follow. */
+  private boolean passOnWoken() {
+    boolean any = !woken.isEmpty() && toWake.addAll(woken);
+    woken.clear();
+    return any;
   }
 
-  private List<Thread> takeWoken() {
-    if (woken.isEmpty()) {
-      return List.of();
+  /** A wake-up takes microseconds, and one frame can end hundreds of waits. So the woken help. */
+  private void wake() {
+    for (Thread thread; (thread = toWake.poll()) != null; ) {
+      Carriers.unpark(thread);
     }
-    List<Thread> threads = woken;
-    woken = new ArrayList<>();
-    return threads;
   }
 
   /** A socket as the core sees it. Its writes wait until the mutex is free. */

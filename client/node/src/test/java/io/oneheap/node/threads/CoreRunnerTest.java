@@ -22,33 +22,33 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
-import java.util.concurrent.locks.ReentrantLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 class CoreRunnerTest {
   private static final Duration LIMIT = Duration.ofSeconds(10);
 
-  private final Turnstile mutex = new Turnstile();
+  private final CompletableFuture<Void> isSending = new CompletableFuture<>();
+  private volatile boolean mayGoOn;
+  private volatile Thread caller;
 
   /**
-   * A caller on a quiet node sends its own request, and takes the mutex again to do so. If it has
-   * to sleep for the mutex, that uses up any wake-up that came in between.
+   * A caller on a quiet node sends its own request. If it has to sleep for a lock in doing so, as
+   * TLS may make it, that uses up any wake-up that came in between.
    */
   @Test
   @Timeout(60)
-  void aWakeUpOutlastsTheCallersWaitForTheMutex() throws Exception {
-    try (SocketNetwork stripe = new SocketNetwork("stripe", 1)) {
-      CoreRunner runner = quietNodeOf(stripe);
+  void aWakeUpOutlastsTheCallersOwnWrite() throws Exception {
+    try (SocketNetwork sockets = new SocketNetwork("stripe", 1)) {
+      CoreRunner runner = quietNodeOn(sockets);
       try {
         NodeCore core = runner.core();
         CompletableFuture<Strand> strand = new CompletableFuture<>();
         AtomicBoolean granted = new AtomicBoolean();
-        Thread caller =
+        caller =
             new Thread(
                 () -> {
                   strand.complete(runner.newStrand());
-                  mutex.stopAfterNextUnlock();
                   runner.blockUntil(
                       () -> {
                         core.request(core.handle(Ids.named(1)), Mode.WRITE);
@@ -58,18 +58,10 @@ class CoreRunnerTest {
         caller.setDaemon(true);
         caller.start();
 
-        mutex.stopped.join();
+        isSending.get();
         granted.set(true);
         runner.run(strand.join()::wake);
-        mutex.lock();
-        try {
-          mutex.mayGoOn = true;
-          assertThat(mutex.waitedFrom.get())
-              .as("the caller waits in order to send")
-              .contains("flush");
-        } finally {
-          mutex.unlock();
-        }
+        mayGoOn = true;
 
         caller.join(LIMIT.toMillis());
         assertThat(caller.getState()).isEqualTo(Thread.State.TERMINATED);
@@ -80,13 +72,13 @@ class CoreRunnerTest {
   }
 
   /** The node has checked in. Its timer is not started, so nothing else sends or wakes. */
-  private CoreRunner quietNodeOf(SocketNetwork stripe) throws Exception {
+  private CoreRunner quietNodeOn(SocketNetwork sockets) throws Exception {
     Address address = freeAddress();
-    stripe.listen(address, new SilentActive(address));
+    sockets.listen(address, new SilentActive(address));
     CoreRunner runner =
         new CoreRunner(
-            new NodeSettings(List.of(address), 1 << 20, LIMIT, LIMIT, "node", Security.LOOPBACK));
-    set(runner, "mutex", mutex);
+            new NodeSettings(List.of(address), 1 << 20, LIMIT, LIMIT, "node", Security.LOOPBACK),
+            (to, listener) -> new SlowWrites(sockets.dial(to, listener)));
     runner.run(runner.core()::tick);
     assertThat(runner.await(core -> core.statistics().bytesSent() > 0, LIMIT)).isTrue();
     runner.run(() -> set(runner, "sentAtNanos", System.nanoTime() - LIMIT.toNanos()));
@@ -109,40 +101,33 @@ class CoreRunnerTest {
     }
   }
 
-  /** A mutex that can hold a thread up just after it has let go. */
-  @SuppressWarnings("serial")
-  private static final class Turnstile extends ReentrantLock {
-    final CompletableFuture<Void> stopped = new CompletableFuture<>();
+  /** Holds the caller up in its write. */
+  private final class SlowWrites implements Connection {
+    private final Connection real;
 
-    /** The methods that the thread was in when it next had to wait. */
-    final CompletableFuture<List<String>> waitedFrom = new CompletableFuture<>();
-
-    volatile boolean mayGoOn;
-    private volatile Thread target;
-
-    void stopAfterNextUnlock() {
-      target = Thread.currentThread();
+    SlowWrites(Connection real) {
+      this.real = real;
     }
 
     @Override
-    public void lock() {
-      if (Thread.currentThread().equals(target) && stopped.isDone()) {
-        LockSupport.parkNanos(1); // This uses up the wake-up, as a sleep in the queue does.
-        waitedFrom.complete(
-            StackWalker.getInstance()
-                .walk(frames -> frames.map(StackWalker.StackFrame::getMethodName).toList()));
-      }
-      super.lock();
-    }
-
-    @Override
-    public void unlock() {
-      super.unlock();
-      if (Thread.currentThread().equals(target) && stopped.complete(null)) {
+    public void send(byte[] frame) {
+      if (Thread.currentThread().equals(caller) && isSending.complete(null)) {
         while (!mayGoOn) {
-          Thread.onSpinWait(); // Parking here would itself use up the wake-up.
+          Thread.onSpinWait();
         }
+        LockSupport.parkNanos(1); // This uses up the wake-up, as a sleep for a lock does.
       }
+      real.send(frame);
+    }
+
+    @Override
+    public long queuedBytes() {
+      return real.queuedBytes();
+    }
+
+    @Override
+    public void close() {
+      real.close();
     }
   }
 

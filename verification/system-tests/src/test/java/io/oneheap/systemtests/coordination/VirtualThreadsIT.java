@@ -41,6 +41,26 @@ class VirtualThreadsIT {
     int arrived;
   }
 
+  static final class Settings {
+    static final Desk DESK = Heap.connect().root("settings", Desk::new);
+  }
+
+  /** A thread that waits for a static initializer keeps its carrier, on any JDK. */
+  @Test
+  @Tag("newer-java")
+  void busyThreadsAllReachAnInitializerThatNamesARoot() {
+    TestNode node = cluster.node();
+    Assumptions.assumeTrue(node.call(heap -> Runtime.version().feature()) >= 24);
+    node.run(
+        heap -> {
+          Desk[] desks = desks(heap);
+          long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(2);
+          runAll(
+              4 * DESKS, thread -> () -> keepBusyThenInitialize(desks[thread % DESKS], endNanos));
+          assertThat(Settings.DESK).isSameAs(heap.root("settings", Desk::new));
+        });
+  }
+
   @Test
   @Tag("newer-java")
   void tenThousandLockAndLoadOnOneCore() {
@@ -89,6 +109,19 @@ class VirtualThreadsIT {
     synchronized (desks[thread * 7 % DESKS]) {
       return open(desk);
     }
+  }
+
+  @SuppressWarnings("ThreadPriorityCheck") // It lets the other virtual threads run.
+  private static int keepBusyThenInitialize(Desk desk, long endNanos) {
+    int seen = 0;
+    for (; System.nanoTime() - endNanos < 0; Thread.yield()) {
+      for (int i = 0; i < PARTY; i++) {
+        synchronized (desk) {
+          seen += desk.arrived;
+        }
+      }
+    }
+    return seen + Settings.DESK.arrived;
   }
 
   private static int meet(Desk desk) throws InterruptedException {

@@ -1,0 +1,69 @@
+package io.oneheap.node.threads;
+
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * The lock under which a node's core runs. It is held for a microsecond or two, and sleeping for it
+ * costs tens, so a thread spins first. A longer wait mostly means that the holder has no processor.
+ *
+ * <p>Waiting threads poll, and nobody wakes them. In a queue, a virtual thread with no carrier
+ * would hold up those behind it, which may be the ones that have the carriers.
+ */
+final class Mutex {
+  private static final int SPINS = 200;
+  private static final int YIELDS = 20;
+  private static final long FIRST_NAP_NANOS = 50_000;
+  private static final long LONGEST_NAP_NANOS = 4_000_000;
+
+  private final AtomicBoolean held = new AtomicBoolean();
+
+  /** Set once the network thread has waited long. It renews the lease, and so must not starve. */
+  private volatile boolean isReserved;
+
+  void lock() {
+    if (!tryLock(false)) {
+      await(false);
+    }
+  }
+
+  /** Takes the lock for the network thread, which after a long wait goes ahead of the others. */
+  void lockFirst() {
+    if (!tryLock(true)) {
+      try {
+        await(true);
+      } finally {
+        isReserved = false;
+      }
+    }
+  }
+
+  void unlock() {
+    held.setRelease(false);
+  }
+
+  private void await(boolean first) {
+    boolean interrupted = false;
+    long napNanos = FIRST_NAP_NANOS;
+    for (long tries = 0; !tryLock(first); tries++) {
+      if (tries < SPINS) {
+        Thread.onSpinWait();
+      } else if (tries < SPINS + YIELDS) {
+        Carriers.giveWay();
+      } else {
+        if (first) {
+          isReserved = true;
+        }
+        Carriers.nap(napNanos);
+        napNanos = first ? napNanos : Math.min(2 * napNanos, LONGEST_NAP_NANOS);
+        interrupted |= Thread.interrupted();
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private boolean tryLock(boolean first) {
+    return (first || !isReserved) && !held.get() && held.compareAndSet(false, true);
+  }
+}
