@@ -17,7 +17,7 @@ One loaded run each, at 60,000 requests/s.
 |---|---|---|
 | From the kill until a mirror serves | 130 ms | 82 to 104 ms |
 | From then until all nodes have checked in | 126 ms | 77 to 117 ms |
-| The new active's compilers, in the first second | 2.5 core-seconds | 1.7 to 1.8; 0.6 with the final synthetic load |
+| The new active's compilers, in the first second | 2.5 core-seconds | 1.7 to 1.8; 0.6 with a later synthetic load, at 50,000/s |
 
 After that comes a backlog, and near the peak it is most of the stall. It had four causes.
 
@@ -42,8 +42,8 @@ After that comes a backlog, and near the peak it is most of the stall. It had fo
 
 The scratch stripe has three servers and fails over six times, since the compiler drops every branch
 that it has not seen taken. The first synthetic load still left 58 such traps to fire in the real
-failover. Resends, read grants, staggered check-ins and more locks moved most of the rest into the
-network library, and garbage cycles were added after that count.
+failover. Resends, read grants, staggered check-ins and more locks left 52, but nearly half of those in
+the network library. Garbage cycles were added after that count.
 
 `-XX:PerMethodTrapLimit=0 -XX:PerBytecodeTrapLimit=0`, with the like for speculation, left 4. We adopted
 the two, and then took them out: the scratch stripe ran 30% slower with them (6.1 to 6.2 µs a batch against 4.7,
@@ -61,6 +61,10 @@ On an idle machine, with servers on 8 cores and nodes on 12. One run each.
 | Offered | State before the fault | Cold | Warmed |
 |---|---|---|---|
 | 120,000/s, plain, before lookups were grouped | At capacity | 3.3 s, on the earlier JVM options | 2.4 and 2.6 s |
-| 80,000/s, delegated, 28 s of warm-up | Nodes still compiling, and behind by 0.15 to 1.6 s | 2.1 and 1.0 s | 1.2 and 3.3 s |
+| 80,000/s, delegated, 28 s of warm-up | Nodes still compiling, and behind by 0.15 to 1.6 s | 2.1 and 1.0 s | 1.2 and 3.3 s; frozen, 3.6 s |
 
-The second row settles nothing: the state before the fault decides it.
+The second row settles nothing: the state before the fault decides it. Loaded, at 50,000/s of plain code, a warmed
+mirror gave a stall of 1.3 s, with a p99 of 0.5 s and normal again within 2.5 s. The slowest requests probably queue for the
+hottest seat map.
+
+A wiped mirror at 80,000/s left each second's p99 at 16 to 114 ms, against 14 to 86 before. It had not caught up after 11 s.

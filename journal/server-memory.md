@@ -23,7 +23,7 @@ The heap's limit is never below the JVM's own default, so stored data that opene
 | Options | Pauses on each server | Longest, ms |
 |---|---|---|
 | The JVM's defaults | 13 to 18 | 132 to 169 |
-| A young generation of 2 GB, and `MaxTenuringThreshold=1` (two runs) | 9 to 11 | 19 to 39, while loading |
+| A young generation of 2 GB, and `MaxTenuringThreshold=1` (two runs) | 9 to 11 | 19 to 39 |
 | The same, pre-touched, with other compiler options | 9 to 11 | 17 to 26 |
 
 Pre-touching was left out. Its gain is mostly in the first collection, and an idle cluster from `up` would take 9 GB.
