@@ -49,6 +49,7 @@ once. A counter that `merge` creates pays the same.
 
 The first run of ae18e95 lost processor time to its host. Waits fell, and throughput did not move. The nodes' 12 cores
 were full, at 560 µs a request, and 14 s of warm-up left them still compiling. A node's cache holds far less than the 1 GB
-of sessions, so most requests bring a whole session: 9 KB a request, where `booking` has 1. The target of twice Valkey's
-72,000 a second allows 83 µs. It is missed, and the next thing to cut is the cost of taking 13 objects into the cache and
-evicting 13 others.
+of sessions, so most requests bring a whole session: 9 KB a request, where `booking` has 1. Two nodes that had
+finished compiling, on a busy machine, took 158 µs a request, and their servers 98. The target of twice Valkey's 72,000 a
+second allows 83 and 56. It is missed. The likely next step, from the bytes and not from a profile, is the cost of
+sending 13 objects, taking them into the cache and evicting 13 others.

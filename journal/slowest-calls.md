@@ -53,6 +53,10 @@ work as it had cores. Only the large ratios mean much.
 | `removeIf` of 6,000 entries | 9.9 s | 1.2 s | A save for each entry. All 300,000 now take 3.6 s |
 | `clear` | 7.6 s | 5.4 s | Each write and release walked the 1,024 locks that its batch held |
 
+`clear` is still slow: a million entries took 18 s at three times the machine's load. The node and the active each spend
+about 20 µs an entry, compiling included, since every entry is copied, granted, changed and saved. The active's time goes on its
+hash tables. Asking for eight pages of grants ahead (5103d82) showed no gain, and was removed. Emptying a map on the server would need a way to recall all of its grants at once.
+
 **Snapshots.** With no writers the same walks took 3.0 and 0.9 s, so fetching ahead worked. But a node learns that a
 copy is too new only when it comes, and it then asked for that one old version alone. It now asks for all the old
 versions that its last window lacks. Asking the stripe for old versions of the whole window at once would save one more
@@ -63,7 +67,7 @@ that thread first saves what it has chosen. Running the filter under the entries
 deadlock where the JDK cannot.
 
 **Queues.** A queue was one `ArrayDeque`, which the store rewrote for each change. A backlog of 30 MB cut the queue and
-every other writer to a twentieth of their pace.
+every other writer to a twentieth of their pace. They now keep 72% and 90% of it.
 
 | Option | Why not, or why |
 |---|---|

@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedThread;
+import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.model.LockedCell;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Queue;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -137,6 +139,23 @@ class RoundTripScenariosTest extends Story {
     succeeds(holder.unlock(session.field.lock), visitor);
 
     heapHas(session.field, 5);
+  }
+
+  @Test
+  void aSnapshotAsksForTheOldVersionsOfAllThatItIsAboutToRead() {
+    List<LockedCell> cells = sim.layout.groups.stream().map(HeapLayout.Group::detail).toList();
+    var reader = b.thread();
+    reader.snapshot(
+        () -> {
+          reader.sleep(SECOND).prefetch(cells);
+          cells.forEach(reader::read);
+        });
+    aWhile();
+    cells.forEach(cell -> succeeds(a.thread().increment(cell)));
+
+    cells.forEach(cell -> sees(reader, cell, 0));
+    assertThat(sim.trace.count("pastCopy")).isEqualTo(cells.size());
+    assertThat(sim.trace.count("fetchAt")).isLessThanOrEqualTo(2);
   }
 
   /** Puts a session in the map, and makes {@code a} its home with three changes. */

@@ -220,6 +220,14 @@ public final class SimulatedThread {
         .unlock(bucket.lock);
   }
 
+  /** Says what the thread is about to read, as an iterator does. */
+  public SimulatedThread prefetch(List<LockedCell> cells) {
+    return then(
+        () ->
+            node.core.prefetch(
+                caller.strand, cells.stream().map(cell -> node.handle(cell.object)).toList()));
+  }
+
   public SimulatedThread sleep(long nanos) {
     return within(nanos, timeIsUp -> timeIsUp);
   }

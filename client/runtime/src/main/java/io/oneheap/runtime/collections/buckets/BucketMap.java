@@ -37,7 +37,6 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -47,7 +46,6 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMap<K, V> {
   private static final int CHUNK_ENTRIES = 8192;
-  private static final int PAGES_TO_CLEAR = 8;
 
   final BucketTable table;
   private final Node node;
@@ -314,23 +312,18 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     Strand strand = writer();
     long afterBucket = 0;
     for (boolean more = true; more; ) {
-      // With several pages, the grants for the next come while one is being saved.
-      LongStream.Builder buckets = LongStream.builder();
-      for (int pages = 0; more && pages < PAGES_TO_CLEAR; pages++) {
-        Page page = table.scan(strand, afterBucket, ReadAhead.maxWindow(node));
-        page.buckets().forEach(bucket -> buckets.add(bucket.id()));
-        more = page.more();
-        afterBucket = more ? page.buckets().get(page.buckets().size() - 1).id() : 0;
-      }
+      Page page = table.scan(strand, afterBucket, ReadAhead.maxWindow(node));
       table.writeAll(
           strand,
-          buckets.build().toArray(),
+          page.buckets().stream().mapToLong(Handle::id).toArray(),
           (i, bucket, version) -> {
             int[] entries = table.entries(version);
             for (int last = entries.length - 1; last >= 0; last--) {
               table.remove(strand, bucket, entries[last]);
             }
           });
+      more = page.more();
+      afterBucket = more ? page.buckets().get(page.buckets().size() - 1).id() : 0;
     }
   }
 
