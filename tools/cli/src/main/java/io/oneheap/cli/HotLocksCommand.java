@@ -15,7 +15,7 @@ import picocli.CommandLine.Command;
     sortOptions = false,
     description = {
       "Lists the 20 locks that nodes queued for most in the last 2 seconds.",
-      "It also says where the program would gain from @Delegated."
+      "It also names the sections that are not shipped to them, with the cause."
     })
 final class HotLocksCommand extends LookCommand {
   @Override
@@ -46,7 +46,7 @@ final class HotLocksCommand extends LookCommand {
             .toList();
     if (!places.isEmpty()) {
       show("");
-      show("These would stay put if the work were a synchronized method marked @Delegated:");
+      show("These sections move their lock. Remove the cause, or mark a method @Delegated:");
       places.forEach(place -> show("  %s", place));
     }
   }
