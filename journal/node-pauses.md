@@ -43,7 +43,7 @@ it needs six uses close together.
 
 ## Results
 
-These are three alternating runs on an idle 32-core machine, before and after all but the last cure, which both builds had.
+These are three alternating runs on an idle 32-core machine, before and after. Both builds already had the tables by id, and kept the `Lock`.
 The command was `./oneheap bench booking --threads 96 --rate 100000,150000 --seconds 10 --warm-up 28 --server-cpus 0-7 --node-cpus 8-19`.
 
 | At 150,000 offered | Before | After |
@@ -59,7 +59,8 @@ The CPU may have got worse. Two suspects were removed afterwards and not timed a
 every field's read, and the main queue counted six uses.
 
 With 4 nodes and 50,000 sessions, the objects that survive their first collection fell from 647,000 to 117,000, with collections about
-two and a half times as far apart. The prototype reached 31,000, with 8 nodes. What is left:
+two and a half times as far apart. The count is a sample, and may be high: it showed 10,000 weak references
+where a histogram of a smaller run had 2,300. The prototype reached 31,000, with 8 nodes and an exact count. What is left:
 
 - What the warm-up made. G1 moves a survivor up to 15 times, so each session's `MutableCopy` is moved for minutes. In the runs above
   about half of the surviving bytes were older than one collection.
