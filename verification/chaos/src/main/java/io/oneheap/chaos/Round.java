@@ -10,6 +10,7 @@ import io.oneheap.chaos.history.CallFile;
 import io.oneheap.chaos.history.Fault;
 import io.oneheap.chaos.history.FinalHeap;
 import io.oneheap.chaos.history.History;
+import io.oneheap.chaos.load.ShippedCounts;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.cluster.Directories;
 import io.oneheap.cluster.Jvm;
@@ -103,6 +104,8 @@ final class Round {
         calls.size(),
         calls.stream()
             .collect(Collectors.groupingBy(Call::outcome, TreeMap::new, Collectors.counting())));
+    out.printf(
+        "%,d sections were shipped to their lock's holder%n", ShippedCounts.total(directory));
     Checker.check(new History(calls, faults, FinalHeap.read(directory), Stage.TIMEOUT), verdicts);
   }
 

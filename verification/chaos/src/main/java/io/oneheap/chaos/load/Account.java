@@ -5,6 +5,7 @@ import io.oneheap.chaos.history.Call;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A ledger with a balance, guarded by its monitor. It names its last writer in five ways, which one
@@ -61,6 +62,18 @@ final class Account {
     pay(id, Call.payment(id, true));
     if (complain) {
       throw new Complaint(previous);
+    }
+    return previous;
+  }
+
+  /** Is paid, by {@code payer} if that has not paid yet, and returns the previous writer. */
+  synchronized long receive(long id, @Nullable Account payer) {
+    long previous = lastWriter((int) (id % 2));
+    pay(id, Call.payment(id, true));
+    if (payer != null) {
+      synchronized (payer) {
+        payer.pay(id, Call.payment(id, false));
+      }
     }
     return previous;
   }

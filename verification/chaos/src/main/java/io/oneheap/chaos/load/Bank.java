@@ -23,6 +23,10 @@ final class Bank {
   static final int QUIET_GROUP = FIRST_HOME_GROUP + LoadMain.SEATS;
   static final int GROUPS = 256;
   static final int ACCOUNTS = GROUPS * GROUP_SIZE;
+
+  /** Is paid from the accounts just before it, in sections that can be shipped. */
+  static final int MERCHANT = ACCOUNTS - 2;
+
   static final int MAP_KEYS = 32;
 
   final Account[] accounts = new Account[ACCOUNTS];

@@ -30,6 +30,7 @@ public final class LoadMain {
           new Job<>("mixer", 10, Duration.ZERO, Teller::new, Teller::mix),
           new Job<>("home", 10, Duration.ZERO, Teller::new, Teller::workAtHome),
           new Job<>("delegator", 3, READER_PAUSE, Teller::new, Teller::delegate),
+          new Job<>("shipper", 3, READER_PAUSE, Teller::new, Teller::payHotAccount),
           new Job<>("dawdler", 1, Duration.ZERO, Teller::new, Teller::dawdle),
           new Job<>("own-reader", 1, READER_PAUSE, Teller::new, Teller::readOwnAccount),
           new Job<>("own-watcher", 1, READER_PAUSE, Teller::new, Teller::watchOwnAccount),
@@ -104,6 +105,7 @@ public final class LoadMain {
         new Thread(job.forThread(heap, recorder, new Random(seeds.nextLong()), seat), name).start();
       }
     }
+    new Thread(() -> ShippedCounts.keep(directory, node, heap), "shipped-count").start();
     while (true) {
       String question = parent.receive();
       long askedMicros = clock.micros();

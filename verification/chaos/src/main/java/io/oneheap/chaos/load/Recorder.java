@@ -117,7 +117,10 @@ final class Recorder {
       write(Outcome.UNFINISHED, Clock.NEVER);
     }
 
-    /** Must come before a delegated call. Its caller cannot say when the lock is held. */
+    /**
+     * Must come before a delegated call or a section that may be shipped. Its caller cannot say
+     * when the lock is held.
+     */
     void delegating() {
       write(Outcome.UNFINISHED, Clock.NEVER);
     }

@@ -97,6 +97,32 @@ final class Teller {
     recorder.call(Kind.WATCH, List.of(), call -> glance(call, number));
   }
 
+  /**
+   * A nested transfer whose inner section uses nothing unshared, so it goes to the hot account's
+   * holder with the payer's unpublished change. Half of them change the payer there instead.
+   */
+  void payHotAccount() {
+    int payer = Bank.MERCHANT - 1 - random.nextInt(4 * Bank.GROUP_SIZE);
+    Account from = bank.accounts[payer];
+    Account to = bank.accounts[Bank.MERCHANT];
+    boolean paysFirst = random.nextBoolean();
+    recorder.call(
+        Kind.WRITE,
+        List.of(Bank.MERCHANT, payer),
+        call -> {
+          synchronized (from) {
+            inspect(call, payer);
+            call.delegating();
+            if (paysFirst) {
+              from.pay(call.id, Call.payment(call.id, false));
+            }
+            call.saw(Bank.MERCHANT, to.receive(call.id, paysFirst ? null : from));
+            call.acknowledged();
+          }
+        });
+    recorder.call(Kind.WATCH, List.of(), call -> glance(call, payer));
+  }
+
   /** Reuses one cached grant, which is how a cut-off node would come to read stale data. */
   void readOwnAccount() {
     read(ownQuietAccount);
