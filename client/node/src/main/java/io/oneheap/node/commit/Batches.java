@@ -28,12 +28,14 @@ import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToStripe;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -160,11 +162,12 @@ public final class Batches {
 
   /** Sends the strand's drafts as one batch, on which it then depends, or returns why not. */
   public @Nullable Supplier<HeapException> publish(Strand strand) {
-    return publish(strand, null);
+    return publish(strand, null, List.of());
   }
 
-  /** With a list of {@link Answers}, the batch is a run. */
-  public @Nullable Supplier<HeapException> publish(Strand strand, @Nullable Output answers) {
+  /** With a list of {@link Answers}, the batch is a run, made under its callers' locks too. */
+  public @Nullable Supplier<HeapException> publish(
+      Strand strand, @Nullable Output answers, Collection<Long> callersLocks) {
     Set<Premises.Unseen> unseen = new LinkedHashSet<>();
     Supplier<HeapException> conflict = conflicts.check(strand, unseen);
     if (conflict != null) {
@@ -176,11 +179,10 @@ public final class Batches {
       changes = Answers.before(answers.toInput(), changes.toInput());
     }
     List<Premises.Base> bases = Conflicts.basesOf(strand);
-    // A run does not know which locks its callers hold.
-    List<Long> locks =
-        answers != null
-            ? List.of(Premises.ANY_LOCK)
-            : HeldLock.ids(Conflicts.writeLocksOf(strand), lock -> true);
+    List<Long> locks = HeldLock.ids(Conflicts.writeLocksOf(strand), lock -> true);
+    if (!callersLocks.isEmpty()) {
+      locks = Stream.concat(locks.stream(), callersLocks.stream()).toList();
+    }
     Premises premises =
         new Premises(
             strand.dependencies.frontier(),

@@ -10,6 +10,11 @@ import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.tasks.TaskOrder;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Shipment;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Turns each {@link Run} into one batch, which carries its answers. */
@@ -104,12 +109,27 @@ public final class RunBatches {
   /** Returns the run's batch, or null if it is refused here. */
   @Nullable Batch publish(Run run) {
     Strand strand = run.strand();
-    if (batches.publish(strand, run.answers) != null) {
+    if (batches.publish(strand, run.answers, callersLocks(run)) != null) {
       return null;
     }
     taskOrder.published(strand);
     dependents.addHeir(strand); // It goes on reading behind its own unsaved batch.
     return strand.dependencies.newestUnsettled();
+  }
+
+  private static Set<Long> callersLocks(Run run) {
+    Set<Long> locks = new LinkedHashSet<>();
+    for (ServedCall call : run.answered) {
+      if (call.shipment == null) {
+        return Set.of(Premises.ANY_LOCK); // A delegated call does not say.
+      }
+      for (Shipment.HeldLock lock : call.shipment.locks()) {
+        if (lock.mode() == Mode.WRITE) {
+          locks.add(lock.id());
+        }
+      }
+    }
+    return locks;
   }
 
   /** Drops whatever the run wrote and did not publish. */
