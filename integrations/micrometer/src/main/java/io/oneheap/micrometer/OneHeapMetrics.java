@@ -23,8 +23,9 @@ public final class OneHeapMetrics implements MeterBinder {
           new Count("batches", "Batches published", NodeStatistics::batches),
           new Count("cache.faults", "Reads that had to ask a server", NodeStatistics::faults),
           new Count("cache.evictions", "Copies dropped for room", NodeStatistics::evictions),
-          new Count("calls.sent", "Delegated calls sent", NodeStatistics::callsSent),
-          new Count("calls.served", "Delegated calls run here", NodeStatistics::callsServed));
+          new Count("calls.sent", "Delegated calls and offers sent", NodeStatistics::callsSent),
+          new Count("calls.served", "Calls and sections run here", NodeStatistics::callsServed),
+          new Count("sections.shipped", "Sections run by their lock's holder", NodeStatistics::sectionsShipped));
 
   private static final List<Count> TRAFFIC =
       List.of(
