@@ -25,7 +25,10 @@ public final class OneHeapMetrics implements MeterBinder {
           new Count("cache.evictions", "Copies dropped for room", NodeStatistics::evictions),
           new Count("calls.sent", "Delegated calls and offers sent", NodeStatistics::callsSent),
           new Count("calls.served", "Calls and sections run here", NodeStatistics::callsServed),
-          new Count("sections.shipped", "Sections run by their lock's holder", NodeStatistics::sectionsShipped));
+          new Count(
+              "sections.shipped",
+              "Sections run by their lock's holder",
+              NodeStatistics::sectionsShipped));
 
   private static final List<Count> TRAFFIC =
       List.of(

@@ -56,11 +56,6 @@ public final class ShippedBody {
     return own;
   }
 
-  /** Undoes {@link #reenter} of the hot lock, and returns whether it did. */
-  public boolean leaveHotLock(Handle lock) {
-    return lock.equals(hotLock) && left(lock);
-  }
-
   public void took(Handle lock) {
     taken.add(lock);
   }

@@ -113,7 +113,7 @@ public final class CallRouter {
     }
     return holder != null
         && heat.isHot(lock)
-        && (!slowHolders.isSlow(holder) || slowHolders.isSlow(own));
+        && (!slowHolders.isSlow(holder, nowNanos) || slowHolders.isSlow(own, nowNanos));
   }
 
   /** Passes on an offer, at once or, if it {@code waits}, when its creations are saved. */
@@ -249,6 +249,7 @@ public final class CallRouter {
   public void lost(MemberNode member, NodeStream stream) {
     forwards.remove(member.incarnation);
     waiting.remove(member.incarnation);
+    slowHolders.lost(stream);
     declineAll(forward -> forward.to() == stream);
   }
 
@@ -272,7 +273,6 @@ public final class CallRouter {
       sweptAtNanos = nowNanos;
       fetchers.clear();
       heat.tick(nowNanos);
-      slowHolders.tick(nowNanos);
       declineAll(forward -> nowNanos - forward.atNanos() >= ServerSettings.LEASE_NANOS);
     }
     while (!departures.isEmpty() && nowNanos - departures.getFirst().atNanos() >= keptNanos) {

@@ -4,14 +4,15 @@ import io.oneheap.stripe.member.NodeStream;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 
 /**
- * Finds the nodes that keep every caller waiting, because they pause or are short of processors.
- * Their hot locks then go to other nodes.
+ * Finds the nodes that keep pausing while calls wait for them. Their hot locks then go to other
+ * nodes. A holder that is only busy keeps its locks: a new one would be slower until it has
+ * compiled their sections.
  */
 final class SlowHolders {
-  /** A stall keeps this many calls waiting at once, each for this long. */
+  /** In a stall the holder answers nothing for this long, while this many calls wait. */
   private static final int STALL_CALLS = 4;
 
-  private static final long STALL_NANOS = 20_000_000;
+  private static final long STALL_NANOS = 50_000_000;
 
   /** A node is slow after this many stalls, each within the period of the last. */
   private static final int STALLS = 3;
@@ -26,7 +27,8 @@ final class SlowHolders {
     int count;
     int callsInLast;
     long lastEndNanos;
-    boolean isSlow;
+    long lastAnswerNanos;
+    long slowUntilNanos;
   }
 
   /** By connection. */
@@ -34,33 +36,34 @@ final class SlowHolders {
 
   private long nextMoveNanos;
 
-  boolean isSlow(NodeStream node) {
+  boolean isSlow(NodeStream node, long nowNanos) {
     Stalls stalls = nodes.isEmpty() ? null : nodes.get(node.number);
-    return stalls != null && stalls.isSlow;
+    return stalls != null && nowNanos < stalls.slowUntilNanos;
   }
 
-  /** Notes that a holder has now answered a call, and returns whether that was late. */
+  /**
+   * Notes that a holder has now answered a call, and returns whether that waited through a stall.
+   */
   boolean answered(NodeStream holder, long calledNanos, long nowNanos) {
-    if (nowNanos - calledNanos < STALL_NANOS) {
-      return false;
-    }
     Stalls stalls = nodes.computeIfAbsent(holder.number, first -> new Stalls());
-    if (calledNanos >= stalls.lastEndNanos) { // Otherwise it waited through the same stall.
+    if (nowNanos - Math.max(calledNanos, stalls.lastAnswerNanos) >= STALL_NANOS) {
+      stalls.count = nowNanos - stalls.lastEndNanos > PERIOD_NANOS ? 0 : stalls.count;
       stalls.callsInLast = 0;
       stalls.lastEndNanos = nowNanos;
     }
+    stalls.lastAnswerNanos = nowNanos;
+    if (stalls.lastEndNanos - calledNanos < STALL_NANOS) {
+      return false;
+    }
     stalls.count += ++stalls.callsInLast == STALL_CALLS ? 1 : 0;
-    if (!stalls.isSlow && stalls.count >= STALLS && nowNanos >= nextMoveNanos) {
-      stalls.isSlow = true;
+    if (stalls.count >= STALLS && nowNanos >= Math.max(nextMoveNanos, stalls.slowUntilNanos)) {
+      stalls.slowUntilNanos = nowNanos + SLOW_NANOS;
       nextMoveNanos = nowNanos + BETWEEN_MOVES_NANOS;
     }
     return true;
   }
 
-  void tick(long nowNanos) {
-    nodes
-        .values()
-        .removeIf(
-            stalls -> nowNanos - stalls.lastEndNanos > (stalls.isSlow ? SLOW_NANOS : PERIOD_NANOS));
+  void lost(NodeStream node) {
+    nodes.remove(node.number);
   }
 }

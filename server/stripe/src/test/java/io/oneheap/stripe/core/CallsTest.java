@@ -164,12 +164,29 @@ class CallsTest {
   }
 
   @Test
+  void aHolderThatIsOnlyBusyKeepsItsHotLock() {
+    warmTheLock();
+    int backlog = 10;
+    for (long call = 2; call < 60; call++) {
+      offer(call, 0);
+      assertThat(holder.heard()).last().isEqualTo("ship #1 " + CALLER + "/" + call);
+      stripe.pass(20);
+      if (call >= 2 + backlog) {
+        run(call - backlog, 0, 0, edits().set(id(LOCK), 1));
+      } else {
+        offer(100 + call, 0);
+        run(100 + call, 0, 0, edits().set(id(LOCK), 1));
+      }
+    }
+  }
+
+  @Test
   void aHolderThatKeepsStallingLosesItsHotLock() {
     warmTheLock();
     for (long first = 2; first < 14; first += 4) {
       LongStream.range(first, first + 4).forEach(call -> offer(call, 0));
       assertThat(holder.heard()).hasSize(4).allMatch(line -> line.startsWith("ship"));
-      stripe.pass(50);
+      stripe.pass(60);
       LongStream.range(first, first + 4).forEach(call -> run(call, 0, 0, edits().set(id(LOCK), 1)));
       holder.heard();
     }

@@ -67,12 +67,12 @@ final class Account {
   }
 
   /** Is paid, by {@code payer} if that has not paid yet, and returns the previous writer. */
-  synchronized long receive(long id, @Nullable Account payer) {
+  synchronized long receive(long id, long amount, @Nullable Account payer) {
     long previous = lastWriter((int) (id % 2));
-    pay(id, Call.payment(id, true));
+    pay(id, amount);
     if (payer != null) {
       synchronized (payer) {
-        payer.pay(id, Call.payment(id, false));
+        payer.pay(id, -amount);
       }
     }
     return previous;

@@ -116,7 +116,8 @@ final class Teller {
             if (paysFirst) {
               from.pay(call.id, Call.payment(call.id, false));
             }
-            call.saw(Bank.MERCHANT, to.receive(call.id, paysFirst ? null : from));
+            long amount = Call.payment(call.id, true);
+            call.saw(Bank.MERCHANT, to.receive(call.id, amount, paysFirst ? null : from));
             call.acknowledged();
           }
         });
