@@ -3,6 +3,7 @@ package io.oneheap.runtime.shipping;
 import io.oneheap.HeapException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -36,9 +37,13 @@ final class Answer {
       String message =
           "The call of %s took effect, but this node cannot read its outcome. %s"
               .formatted(site.describe(), e.getMessage());
-      throw e instanceof UnshareableException
-          ? new UnshareableException(message)
-          : new OutcomeUnknownException(message);
+      // The releases that this unwinds must repeat it, and not say that the work was dropped.
+      throw Shared.node()
+          .fail(
+              Shared.node().strand(),
+              e instanceof UnshareableException
+                  ? new UnshareableException(message)
+                  : new OutcomeUnknownException(message));
     }
     throw thrown;
   }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.OutcomeUnknownException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
@@ -29,6 +30,11 @@ class DelegationFaultsIT {
 
   /** Calls while holding another lock, and returns once the body has written and is held up. */
   private static Pending<Long> startCall(TestNode on, String name) {
+    return startCall(on, name, false);
+  }
+
+  /** With {@code prints}, the result is a new object, which the caller has to fetch. */
+  private static Pending<Long> startCall(TestNode on, String name, boolean prints) {
     Kiosk.keepOn(on, name);
     long slowNode = on.process().pid();
     Pending<Long> call =
@@ -36,7 +42,9 @@ class DelegationFaultsIT {
             heap -> {
               Kiosk kiosk = Kiosk.of(heap, name);
               synchronized (kiosk.blank) {
-                return kiosk.sellSlowly(name, slowNode);
+                return prints
+                    ? kiosk.printSlowly(name, slowNode).text.length()
+                    : kiosk.sellSlowly(name, slowNode);
               }
             });
     assertThat(
@@ -76,6 +84,27 @@ class DelegationFaultsIT {
     assertThat(result).isEqualTo(1);
     assertThat(sales(holder, "failover")).isEqualTo(1);
     assertThat(sales(caller, "failover")).isEqualTo(1);
+  }
+
+  @Test
+  void aCallThatTookEffectIsNotSaidToBeDroppedByTheLockAroundIt() {
+    Pending<Long> call = startCall(holder, "unread", true);
+    caller.process().freeze();
+    try {
+      resume("unread");
+      holder.run(
+          heap -> {
+            synchronized (Kiosk.of(heap, "unread").blank) {
+              assertThat(Kiosk.of(heap, "unread").count()).isEqualTo(1); // The caller has expired.
+            }
+          });
+    } finally {
+      caller.process().thaw();
+    }
+
+    assertThatThrownBy(call::get)
+        .isInstanceOf(OutcomeUnknownException.class)
+        .hasMessageContaining("took effect");
   }
 
   @Test

@@ -104,6 +104,14 @@ class Kiosk implements UnaryOperator<String> {
   }
 
   @Delegated
+  synchronized Ticket printSlowly(String name, long slowNode) {
+    sellSlowly(name, slowNode);
+    Ticket ticket = new Ticket();
+    tickets.add(ticket);
+    return ticket;
+  }
+
+  @Delegated
   synchronized List<Object> echo(byte b, char c, double d, Order order) {
     sell();
     return List.of(b, c, d, order);
