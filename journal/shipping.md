@@ -48,6 +48,12 @@ that lacks a copy fetches it while other calls go on. Answers with no record wou
   section was then a lost update. So the answer lists the slots written.
 - **That any slow answer is a stall.** The first call of each section loads classes. Three of those moved the lock away from a healthy holder,
   and failed 5 of `ShippingIT`'s cases. A stall now has to hold up four calls at once.
+- **That four late answers are a stall.** A saturated holder's answers are all late. In each of three runs of `hot` the rate dipped for two seconds, with a p99 of
+  85 to 510 ms, which fits a move to a node that had not compiled the section. A stall is now 50 ms in which the holder answers nothing. The rule's gain is not measured.
+- **That `chaos` shipped its new transfers.** Its count was above zero, but those were atomics: the transfer called a class outside the named packages, and trapped.
+  A run of 25 s now ships 8,800 sections, where it shipped about 800.
+- **That an answer ends the doubt.** A caller that expired while it fetched a result said so, but its outer release then threw that the work was dropped.
+  The section's failure is now that first exception.
 
 ## What is left
 
@@ -57,3 +63,14 @@ would be simpler, but would hit every `if (map.hasRoom()) synchronized (map)`.
 
 ## Measured
 
+`./oneheap bench hot --threads 400 --seconds 4 --warm-up 12 --server-cpus 0-7 --node-cpus 8-19`, on a quiet machine with 32 cores. The runs alternated.
+The plain ones still had the second rule for stalls, and each shows its dip. The warm-up was short: the nodes compiled for 11 to 21% of the time.
+
+| | Requests/s | p99, ms | Bytes a request | Hand-offs/s |
+|---|---|---|---|---|
+| Plain, shipped | 156,000; 150,000; 84,000 | 42; 56; 152 | 333 to 338 | 0 |
+| `@Delegated` | 122,000; 184,000; 176,000 | 52; 39; 39 | 223 | 0 |
+
+So plain code was not shown to match `@Delegated`, and neither reached 400,000. The holder has not been profiled.
+
+In a small `booking` on four nodes, 3,192 of 4,416 offered seat steps were shipped. The rest found their train cold. The holder had to fetch in 25.
