@@ -25,7 +25,12 @@ public final class Timeline {
 
   /** Returns one of 64 bits, so that a set of objects fits in a number, though roughly. */
   public static long bitOf(long id) {
-    return 1L << ((id * GOLDEN_RATIO) >>> 58);
+    return 1L << placeOf(id);
+  }
+
+  /** Returns the number of that bit. */
+  public static int placeOf(long id) {
+    return (int) ((id * GOLDEN_RATIO) >>> 58);
   }
 
   /** Returns a stamp up to which no followed copy lacks a change. Any thread may call this. */

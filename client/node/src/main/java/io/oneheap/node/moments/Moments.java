@@ -186,7 +186,8 @@ public final class Moments {
   boolean moveOn(Strand strand) {
     Viewpoint view = strand.viewpoint();
     view.isPinned =
-        view.isPinned || !timeline.isUnchangedSince(view.stamp, view.shown, strand.inherited);
+        view.isPinned
+            || !timeline.isUnchangedSince(view.stamp, strand.reads.noted.shown, strand.inherited);
     if (!view.isPinned) {
       view.open(lease.nowNanos());
     }
@@ -260,7 +261,7 @@ public final class Moments {
     Viewpoint view = strand.viewpoint();
     Slots copy = handle.goodCopy();
     if (copy != null && (!view.isInMoment() || suits(strand, handle))) {
-      view.shown |= Timeline.bitOf(handle.id());
+      strand.reads.noted.shown |= Timeline.bitOf(handle.id());
       return withOverlays(strand, handle, copy);
     }
     Slots past = moveOn(strand) ? null : past(strand, handle);

@@ -19,6 +19,7 @@ import org.jspecify.annotations.Nullable;
 public final class Reads {
   private static final TaskReads.Task[] NO_TASKS = {};
 
+  public final NotedReads noted = new NotedReads();
   public final ReadList own = new ReadList();
   public final ShippedWrites shippedWrites = new ShippedWrites();
 
@@ -41,6 +42,7 @@ public final class Reads {
   private long time;
 
   public void begin(ChangeClock clock) {
+    noted.forget();
     changes = clock;
     inSection = true;
     start = clock.now();
@@ -50,6 +52,7 @@ public final class Reads {
 
   public void end() {
     shippedWrites.clear();
+    noted.forget();
     inSection = false;
     drafts.clear();
     own.clear();
@@ -63,9 +66,13 @@ public final class Reads {
   /** Notes that the reads which follow show the latest copies. Call it before loading one. */
   void catchUp() {
     ChangeClock clock = changes;
-    if (clock != null && (inSection || asTask.length > 0)) {
+    if (clock != null && isListing()) {
       time = clock.now();
     }
+  }
+
+  boolean isListing() {
+    return inSection || asTask.length > 0;
   }
 
   void add(long id) {
@@ -147,6 +154,7 @@ public final class Reads {
     if (parents.isEmpty() && asTask.length == 0) {
       return;
     }
+    noted.forget();
     List<TaskReads.Task> ended = new ArrayList<>(Arrays.asList(asTask));
     List<TaskReads.Task> now = new ArrayList<>(parents.size());
     for (Strand parent : parents) {

@@ -23,10 +23,8 @@ public final class Viewpoint {
 
   private static final long LATEST = Long.MAX_VALUE;
 
-  // Woven code ends a call by clearing one of these, since a store cannot overflow the stack.
-  private final boolean[] inCall = {false};
-  private final boolean[] inRendering = {false};
-
+  private final boolean[] inCall;
+  private final boolean[] inRendering;
   private final Timeline timeline;
   private final Lease lease;
   private final Reads reads;
@@ -35,9 +33,6 @@ public final class Viewpoint {
   public boolean inSnapshot;
   public long stamp = NOT_OPEN;
   public long openedNanos;
-
-  /** The {@link Timeline#bitOf bit} of each object that the moment has shown. */
-  public long shown;
 
   /** Whether the moment has shown something that is no longer so, and must keep its stamp. */
   public boolean isPinned;
@@ -61,6 +56,8 @@ public final class Viewpoint {
   private volatile boolean forkHasLocked;
 
   Viewpoint(Timeline timeline, Lease lease, Reads reads, Holds holds) {
+    inCall = reads.noted.inCall;
+    inRendering = reads.noted.inRendering;
     this.reads = reads;
     this.timeline = timeline;
     this.lease = lease;
@@ -146,7 +143,11 @@ public final class Viewpoint {
   public @Nullable Object[] cleanValues(Handle handle) {
     long limit = limit();
     @Nullable Object[] values = handle.cleanValues();
-    return values.length > 0 && shows(handle, limit) ? values : Slots.NO_VALUES;
+    if (values.length == 0 || !shows(handle, limit)) {
+      return Slots.NO_VALUES;
+    }
+    reads.noted.add(handle, limit, inSnapshot || holds.count() > 0, reads.isListing());
+    return values;
   }
 
   /** Starts a new moment, and does {@link #clean} in it. It always checks the lease. */
@@ -198,6 +199,7 @@ public final class Viewpoint {
   }
 
   public void open(long nowNanos) {
+    reads.noted.forget();
     reads.catchUp();
     stamp = timeline.through();
     openedNanos = nowNanos;
@@ -213,8 +215,9 @@ public final class Viewpoint {
   }
 
   private void close() {
+    reads.noted.forget();
     stamp = NOT_OPEN;
-    shown = 0;
+    reads.noted.shown = 0;
     isPinned = false;
     if (moment != null) {
       moment = null;
@@ -249,7 +252,7 @@ public final class Viewpoint {
   private boolean shows(Handle handle, long limit) {
     boolean suits = handle.since <= limit;
     if (suits) {
-      shown |= Timeline.bitOf(handle.id());
+      reads.noted.shown |= Timeline.bitOf(handle.id());
       reads.add(handle.id());
     }
     return suits;

@@ -47,9 +47,7 @@ public final class Node implements AutoCloseable {
   private final SkippedReleases skippedReleases;
   private final Rewrites rewrites;
 
-  @SuppressWarnings("ThreadLocalUsage") // A process has one node, apart from tests.
-  private final ThreadLocal<Strand> strands =
-      ThreadLocal.withInitial(() -> tasks().forStartedThread(newStrand()));
+  private final Strands strands = new Strands(() -> tasks().forStartedThread(newStrand()));
 
   private Node(CoreRunner runner) {
     this.runner = runner;
@@ -90,6 +88,11 @@ public final class Node implements AutoCloseable {
   /** Returns the current thread's strand. */
   public Strand strand() {
     return strands.get();
+  }
+
+  /** Tells {@code listener}, on the thread itself, of each strand that becomes a thread's. */
+  public void watchStrands(Consumer<Strand> listener) {
+    strands.listener = listener;
   }
 
   /** Returns another strand for the current thread, whose work is apart from the thread's own. */

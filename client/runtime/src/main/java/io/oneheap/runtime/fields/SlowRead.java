@@ -7,13 +7,17 @@ import java.lang.invoke.MethodType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The reads of a field that ask the node or a mutable copy, kept out of line. All field reads share
- * one branch profile, so the compiler takes this path for hot everywhere and would copy it into
- * each of them. It cannot see through a method handle that is not a constant.
+ * The slower reads of a field, kept out of line. All field reads share one branch profile, so the
+ * compiler takes these paths for hot everywhere and would copy them into each of them. It cannot
+ * see through a method handle that is not a constant.
  */
 final class SlowRead {
-  @SuppressWarnings("FieldCanBeFinal") // Being final would make it a constant.
-  private static MethodHandle read = find("slotValue", Object.class);
+  // Being final would make these constants.
+  @SuppressWarnings("FieldCanBeFinal")
+  private static MethodHandle throughNode = find("slotValue", Object.class);
+
+  @SuppressWarnings("FieldCanBeFinal")
+  private static MethodHandle first = find("firstBox", Object.class);
 
   @SuppressWarnings("FieldCanBeFinal")
   private static MethodHandle readBits = find("bitsInPlace", long.class, Object.class);
@@ -21,6 +25,14 @@ final class SlowRead {
   private SlowRead() {}
 
   static @Nullable Object of(Handle handle, int number) {
+    return call(throughNode, handle, number);
+  }
+
+  static @Nullable Object firstBox(Handle handle, int number) {
+    return call(first, handle, number);
+  }
+
+  private static @Nullable Object call(MethodHandle read, Handle handle, int number) {
     try {
       return (Object) read.invokeExact(handle, number);
     } catch (RuntimeException | Error e) {

@@ -1,0 +1,79 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.link.Timeline;
+import io.oneheap.node.state.Handle;
+
+/**
+ * What a strand's earlier reads of fields have settled for the next: which copies it may show, that
+ * the lease is good, and which objects its section has listed. This refers to nothing in the heap,
+ * and so may outlive its strand.
+ */
+public final class NotedReads {
+  private static final int PLACES = 16;
+
+  // Woven code ends a call by clearing one of these, since a store cannot overflow the stack.
+  final boolean[] inCall = {false};
+  final boolean[] inRendering = {false};
+
+  /** The id of the thread that uses this. The runtime sets it. */
+  public long threadId;
+
+  /** The {@link Timeline#bitOf bit} of each object that the moment has shown. */
+  public long shown;
+
+  /** The newest stamp that a read may show. */
+  private long limit = Viewpoint.NOT_OPEN;
+
+  /** Whether a lock or a snapshot answers for the lease, even outside a call. */
+  private boolean isVouched;
+
+  /** Whether the first read of each object must go into a section's list. */
+  private boolean isListing;
+
+  /** Some that have. An id counts only while its place's bit is set in {@link #used}. */
+  private final long[] listed = new long[PLACES];
+
+  private int used;
+
+  /** Notes the read of the copy that was just loaded, or returns false if that takes more. */
+  public boolean tryToAdd(Handle handle) {
+    long id = handle.id();
+    boolean suits =
+        handle.since <= limit
+            && (isVouched || inCall[0] || inRendering[0])
+            && (!isListing || isListed(id));
+    if (suits) {
+      shown |= Timeline.bitOf(id);
+    }
+    return suits;
+  }
+
+  public boolean isInCall() {
+    return inCall[0];
+  }
+
+  /** Notes a read that took the full path. */
+  void add(Handle handle, long newest, boolean vouched, boolean listing) {
+    limit = newest;
+    isVouched = vouched;
+    isListing = listing;
+    int place = placeOf(handle.id());
+    listed[place] = handle.id();
+    used |= 1 << place;
+  }
+
+  /** Call this whenever the moment changes, or the sections for which reads are listed. */
+  void forget() {
+    limit = Viewpoint.NOT_OPEN;
+    used = 0;
+  }
+
+  private boolean isListed(long id) {
+    int place = placeOf(id);
+    return listed[place] == id && (used & 1 << place) != 0;
+  }
+
+  private static int placeOf(long id) {
+    return Timeline.placeOf(id) & (PLACES - 1);
+  }
+}
