@@ -47,6 +47,7 @@ public final class Node implements AutoCloseable {
   private final SkippedReleases skippedReleases;
   private final Rewrites rewrites;
 
+  @SuppressWarnings("ThreadLocalUsage") // A process has one node, apart from tests.
   private final Strands strands = new Strands(() -> tasks().forStartedThread(newStrand()));
 
   private Node(CoreRunner runner) {
