@@ -152,7 +152,7 @@
       </subpackage>
     </subpackage>
     <subpackage name="coordination">
-      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|monitors|collections|coordination)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|monitors|shipping|collections|coordination)" regex="true"/>
     </subpackage>
     <subpackage name="boot">
       <allow pkg="io.oneheap.runtime"/>

@@ -41,6 +41,8 @@ import org.objectweb.asm.tree.VarInsnNode;
  * <p>A twin numbers its variables as the method does, so the copied frames hold as they are.
  */
 final class BlockOutliner {
+  private static final String KEY_SET = "java/util/concurrent/ConcurrentHashMap$KeySetView";
+
   private final String owner;
   private final MethodNode method;
   private final Flow flow;
@@ -68,7 +70,10 @@ final class BlockOutliner {
     List<Block> blocks = new ArrayList<>();
     for (int i = 0; i < flow.code.length; i++) {
       if (Locking.takesLock(flow.code[i])) {
-        finder.from(i).filter(block -> canCastOutputs(block, hierarchy)).ifPresent(blocks::add);
+        finder
+            .from(i)
+            .filter(block -> canCastOutputs(block, hierarchy) && !passesKeySet(block))
+            .ifPresent(blocks::add);
       }
     }
     List<MethodNode> twins = new ArrayList<>();
@@ -88,6 +93,12 @@ final class BlockOutliner {
                     exit.types().stack().stream(),
                     exit.outputs().stream().mapToObj(exit.types().locals()::get)))
         .allMatch(type -> hierarchy.isAccessible(Types.typeOf(type), owner));
+  }
+
+  /** A cast to this class would stop the agent from making the method's key sets shareable. */
+  private static boolean passesKeySet(Block block) {
+    return Stream.concat(Stream.of(block.types()), block.exits().stream().map(Block.Exit::types))
+        .anyMatch(types -> types.locals().contains(KEY_SET) || types.stack().contains(KEY_SET));
   }
 
   private Site.Form formOf(Block block) {

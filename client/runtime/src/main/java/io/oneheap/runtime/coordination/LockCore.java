@@ -10,6 +10,7 @@ import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.monitors.HeapLock;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.shipping.Traps;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
@@ -173,6 +174,7 @@ final class LockCore implements Assembly {
   private <E extends Exception> boolean acquire(
       Mode mode, PlainAttempt<E> plainly, HeapLock.Attempt<E> attempt) throws E {
     if (inUse() == null) {
+      Traps.trap("takes an unshared lock"); // It might store the lock, and leave it held.
       Lock plain = plain(mode);
       if (!plainly.take(plain)) {
         return false;

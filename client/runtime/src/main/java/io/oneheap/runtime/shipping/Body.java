@@ -1,6 +1,7 @@
 package io.oneheap.runtime.shipping;
 
 import io.oneheap.HeapException;
+import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.spi.ExecutorThread;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ final class Body implements ExecutorThread.Guarded {
   final long caller;
   final Surroundings surroundings;
   final long startNanos = System.nanoTime();
+  final ChangedCollections changed = new ChangedCollections();
 
   private final List<FinalField> constantsRead = new ArrayList<>(0);
   private List<Object> copiedInputs = List.of();
@@ -139,6 +141,11 @@ final class Body implements ExecutorThread.Guarded {
         throw trap("stores " + constant.name + ", of which each node has its own");
       }
     }
+  }
+
+  @Override
+  public void changed(Handle collection, boolean resized) {
+    changed.add(collection, resized);
   }
 
   void looped() {

@@ -49,6 +49,7 @@ public final class CodeDigest {
     long hash = StableHash.combine(PLATFORM, listing().hash());
     hash = StableHash.combine(hash, Locale.getDefault().hashCode());
     hash = StableHash.combine(hash, Locale.getDefault(Locale.Category.FORMAT).hashCode());
+    hash = StableHash.combine(hash, Locale.getDefault(Locale.Category.DISPLAY).hashCode());
     return StableHash.combine(hash, TimeZone.getDefault().getID().hashCode());
   }
 

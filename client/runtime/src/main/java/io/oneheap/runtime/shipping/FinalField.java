@@ -10,6 +10,7 @@ import io.oneheap.runtime.sharing.Constants;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.RegisteredValue;
 import io.oneheap.runtime.types.StableHash;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -129,6 +130,8 @@ final class FinalField {
     Object kind = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
     if (handle != null) {
       return handle.id();
+    } else if (kind instanceof RegisteredValue && UnguardedCode.isIn(value.getClass())) {
+      return null;
     } else if (kind instanceof ValueKind valueKind) {
       @Nullable Object[] parts = valueKind.parts(value);
       // The order of an immutable set or map differs between JVMs.

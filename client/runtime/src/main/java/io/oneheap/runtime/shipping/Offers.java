@@ -117,7 +117,7 @@ public final class Offers {
     Outcome outcome = node.offer(node.strand(), lock, message);
     if (outcome.values() != null) {
       site.succeeded();
-      return Answer.open(parcel, site, outcome.values());
+      return Answer.open(parcel, site, ChangedCollections.takeFrom(outcome.values()));
     } else if (outcome.cause() != null && !learn(site, outcome.cause())) {
       site.failed(outcome.cause());
     }

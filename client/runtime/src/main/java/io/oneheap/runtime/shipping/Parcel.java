@@ -19,6 +19,8 @@ import io.oneheap.runtime.types.Kinds;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -164,7 +166,9 @@ final class Parcel {
       return value;
     }
     Object kind = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
-    if (kind instanceof ValueKind valueKind) {
+    if (!onlyRecords && hasOrderOfItsJvm(value)) {
+      throw new CannotSend("a Set.of or Map.of, whose order differs between nodes");
+    } else if (kind instanceof ValueKind valueKind) {
       @Nullable Object[] parts = packAll(valueKind.parts(value), depth);
       return new Composite(Kinds.typeOf(valueKind), parts);
     } else if (kind instanceof Layout layout && canCopy(value, layout)) {
@@ -176,6 +180,12 @@ final class Parcel {
       return new Composite(MARKED, new Object[] {ELEMENTS, Kinds.typeOf(container), elements});
     }
     throw new CannotSend("an unshared " + value.getClass().getTypeName());
+  }
+
+  private static boolean hasOrderOfItsJvm(Object value) {
+    return value.getClass().getNestHost() == Set.of().getClass().getNestHost()
+        && ((value instanceof Set<?> set && set.size() > 1)
+            || (value instanceof Map<?, ?> map && map.size() > 1));
   }
 
   private boolean canCopy(Object value, Layout layout) {

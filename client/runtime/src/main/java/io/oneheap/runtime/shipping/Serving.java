@@ -74,8 +74,8 @@ public final class Serving {
       throw thrown;
     }
     parcel.beginAnswer(body.constantsRead());
-    return thrown == null
-        ? Answer.ofOutputs(parcel, outputs)
-        : Answer.ofThrown(parcel, site, thrown);
+    return body.changed.appendTo(
+        thrown == null ? Answer.ofOutputs(parcel, outputs) : Answer.ofThrown(parcel, site, thrown),
+        parcel);
   }
 }

@@ -7,6 +7,8 @@ import io.oneheap.protocol.Composite;
 import io.oneheap.runtime.fields.ReflectiveAccess;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
+import io.oneheap.runtime.jvm.PrivateFields;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
@@ -31,6 +33,11 @@ final class Thrown {
   private static final int CAUSE = 2;
   private static final int FRAMES = 3;
   private static final int FIELDS = 4;
+  private static final int MAY_SUPPRESS = 5;
+
+  /** Null if the exception's constructor has turned suppression off. */
+  private static final VarHandle SUPPRESSED =
+      PrivateFields.find(Throwable.class, "suppressedExceptions");
 
   private Thrown() {}
 
@@ -68,7 +75,8 @@ final class Thrown {
         parcel.plain(thrown.getMessage()),
         cause == null ? null : pack(cause, parcel, site, depth + 1),
         packFrames(thrown, parcel, site),
-        row(fields.toArray()));
+        row(fields.toArray()),
+        parcel.plain((Object) SUPPRESSED.get(thrown) != null));
   }
 
   /** Packs the frames down to the section's own, as they would be in place. */
@@ -120,7 +128,10 @@ final class Thrown {
     Object cause = parts.get(CAUSE);
     setInThrowable(copy, "detailMessage", parts.get(MESSAGE));
     setInThrowable(copy, "cause", cause == null ? copy : unpack(cause, parcel, site, beneath));
-    setInThrowable(copy, "suppressedExceptions", Collections.emptyList());
+    setInThrowable(
+        copy,
+        "suppressedExceptions",
+        Boolean.FALSE.equals(parts.get(MAY_SUPPRESS)) ? null : Collections.emptyList());
     List<StackTraceElement> trace = new ArrayList<>();
     for (Object frame : partsOf(parts.get(FRAMES))) {
       List<@Nullable Object> at = partsOf(frame);

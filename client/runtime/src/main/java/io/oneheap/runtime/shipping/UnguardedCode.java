@@ -2,6 +2,8 @@ package io.oneheap.runtime.shipping;
 
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Packages;
+import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.RegisteredValue;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.Arrays;
@@ -11,14 +13,15 @@ import org.objectweb.asm.Type;
 
 /**
  * Finds the classes of the named packages that have code with no guards: a native method, or one
- * that they inherit from a library. A call through an interface could reach it unnoticed.
+ * that they inherit from a library. It also finds the registered values of other packages. A call
+ * through an interface could reach it unnoticed.
  */
 final class UnguardedCode {
   private static final ClassValue<Boolean> FOUND =
       new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
-          return isNamed(type) && isInOrAbove(type);
+          return isNamed(type) ? isInOrAbove(type) : Kinds.of(type) instanceof RegisteredValue;
         }
       };
 

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.spi;
 
+import io.oneheap.node.state.Handle;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,13 +8,16 @@ import org.jspecify.annotations.Nullable;
  * passes a guard with one test, which the JIT can move out of a loop.
  */
 public final class ExecutorThread extends Thread {
-  /** A shipped section as it runs. Either method may stop it by throwing an error. */
+  /** A shipped section as it runs. A method may stop it by throwing an error. */
   public interface Guarded {
     /** The section has come upon a shared object. */
     void reaching(Object instance);
 
     /** The section is about to share an object. */
     void sharing(Object instance);
+
+    /** The section has changed a collection. See {@link Iterated}. */
+    void changed(Handle collection, boolean resized);
   }
 
   /** Only this thread uses it. */

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.locks.ReentrantLock;
 
 /**
  * Sections that would give another result on another node or thread, but for one guard. Each writes
@@ -273,6 +274,25 @@ final class LocalSections {
       store.nextId++;
       store.wait(1);
       return store.nextId;
+    }
+  }
+
+  static Object storesALockThatItHolds(Store store) {
+    ReentrantLock lock;
+    synchronized (store) {
+      store.nextId++;
+      lock = new ReentrantLock();
+      lock.lock();
+      store.latest = lock;
+    }
+    lock.unlock();
+    return lock.isHeldByCurrentThread();
+  }
+
+  static Object printsARegisteredValue(Store store) {
+    synchronized (store) {
+      store.nextId++;
+      return "" + store.label;
     }
   }
 }

@@ -9,6 +9,8 @@ import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
 import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
+import java.util.ConcurrentModificationException;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 
@@ -263,5 +265,35 @@ final class Sections {
     static {
       System.setProperty("shipping.late", "initialised");
     }
+  }
+
+  static Object replacesAnElementAheadOfItsCallersIterator(Store store) {
+    synchronized (store.cart) {
+      Iterator<String> items = refill(store.cart);
+      synchronized (store) {
+        store.cart.items.set(1, "jam");
+      }
+      return items.next() + items.next();
+    }
+  }
+
+  static Object addsBehindItsCallersIterator(Store store) {
+    synchronized (store.cart) {
+      Iterator<String> items = refill(store.cart);
+      synchronized (store) {
+        store.cart.items.add("jam");
+      }
+      try {
+        return items.next();
+      } catch (ConcurrentModificationException e) {
+        return "modified";
+      }
+    }
+  }
+
+  private static Iterator<String> refill(Store.Cart cart) {
+    cart.items.clear();
+    cart.items.addAll(List.of("tea", "bun"));
+    return cart.items.iterator();
   }
 }

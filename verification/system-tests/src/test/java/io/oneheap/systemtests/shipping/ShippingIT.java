@@ -7,12 +7,14 @@ import io.oneheap.NodeStatistics;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.unwoven.Label;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -45,6 +47,13 @@ class ShippingIT {
     holder.run(
         heap -> assertThat(List.of(Store.Coupon.STAFF, LocalSections.Fallback.ORDER)).hasSize(2));
     holder.run(heap -> keepMonitors());
+    for (TestNode node : List.of(holder, caller)) {
+      node.run(ShippingIT::registerLabel);
+    }
+  }
+
+  private static void registerLabel(Heap heap) {
+    heap.registerValue(Label.class, Label::text, Label::new);
   }
 
   private static void keepMonitors() {
@@ -91,8 +100,38 @@ class ShippingIT {
   }
 
   @Test
+  void anImmutableSetKeepsItsCallersOrder() {
+    assertThat(compare(ShippingIT.class, "printsAnImmutableSet", caller).shipped()).isZero();
+  }
+
+  static Object printsAnImmutableSet(Store store) {
+    Set<String> items = Set.of("tea", "bun", "jam", "egg", "ham");
+    synchronized (store) {
+      store.nextId++;
+      return items.toString();
+    }
+  }
+
+  @Test
+  void aSectionMayHandOutAConcurrentMapsKeys() {
+    int size =
+        caller.call(
+            heap -> {
+              Store store = heap.root("keys", Store::new);
+              Set<String> keys;
+              synchronized (store) {
+                keys = store.counts.keySet();
+              }
+              store.counts.put("tea", 1);
+              return keys.size();
+            });
+    assertThat(size).isOne();
+  }
+
+  @Test
   void aNodeInAnotherTimeZoneKeepsItsSections() {
     TestNode abroad = cluster.node("-Duser.timezone=Pacific/Chatham");
+    abroad.run(ShippingIT::registerLabel);
     assertThat(compare(Sections.class, "idCounter", abroad).shipped()).isZero();
   }
 

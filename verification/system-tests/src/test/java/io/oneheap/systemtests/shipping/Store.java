@@ -1,5 +1,6 @@
 package io.oneheap.systemtests.shipping;
 
+import io.oneheap.unwoven.Label;
 import io.oneheap.unwoven.Noisy;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -90,6 +91,8 @@ final class Store {
   final ConcurrentHashMap<String, Integer> counts = new ConcurrentHashMap<>();
   final Supplier<Object> borrowed = new Borrowed();
   final Function<Object, String> printer = Object::toString;
+  final Label label = new Label("tea");
+  Object latest = "";
   long nextId;
   long tickets;
   double tokens = 2.5;

@@ -11,6 +11,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.ExecutorThread;
 import org.jspecify.annotations.Nullable;
 
 /** A shared collection's slots, as the current thread reads and writes them. */
@@ -97,7 +98,7 @@ public final class Contents {
   public void set(int slot, @Nullable Object stored) {
     try {
       node().set(writer(), handle, slot, stored);
-      edits = edits.replaced();
+      changed(false);
     } catch (OutOfMemoryError e) {
       throw outOfMemory(e);
     }
@@ -118,7 +119,15 @@ public final class Contents {
 
   /** Notes that elements have changed places, which ends this thread's iterations. */
   public void reordered() {
-    edits = Edits.resized();
+    changed(true);
+  }
+
+  void changed(boolean resized) {
+    edits = resized ? Edits.resized() : edits.replaced();
+    ExecutorThread.Guarded section = ExecutorThread.guarded();
+    if (section != null) {
+      section.changed(handle, resized);
+    }
   }
 
   public void splice(int slot, int removed, int inserted) {

@@ -1,12 +1,13 @@
 package io.oneheap.runtime.collections.contents;
 
 import io.oneheap.node.state.Handle;
+import io.oneheap.runtime.spi.Iterated;
 import io.oneheap.runtime.spi.Shareable;
 import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** What a generated subclass adds to a JDK collection. Not for programs. */
-public interface Shell extends Shareable {
+public interface Shell extends Shareable, Iterated {
   /** Returns the {@link Backing.Factory} of the shell's class. */
   Object oneheapSubstitute();
 
@@ -25,6 +26,13 @@ public interface Shell extends Shareable {
 
   /** Returns whether the collection has given out a view that could not notice it being shared. */
   boolean oneheapHasUnguardedView();
+
+  @Override
+  default void oneheapChanged(boolean resized) {
+    if (oneheapBacking() instanceof Backing backing) {
+      backing.contents().changed(resized);
+    }
+  }
 
   @Override
   default @Nullable Handle oneheapHandle() {
