@@ -62,6 +62,11 @@ On an idle machine, with servers on 8 cores and nodes on 12. One run each.
 |---|---|---|---|
 | 120,000/s, plain, before lookups were grouped | At capacity | 3.3 s, on the earlier JVM options | 2.4 and 2.6 s |
 | 80,000/s, delegated, 28 s of warm-up | Nodes still compiling, and behind by 0.15 to 1.6 s | 2.1 and 1.0 s | 1.2 and 3.3 s; frozen, 3.6 s |
+| 70,000/s, plain and shipped, 56 s of warm-up | A p99 of 12 to 14 ms; nodes compiling 40% of the time | not run | **1.06 s; frozen, 1.31 s** |
+
+The target of 0.5 s is missed, and 1.5 s for a frozen active is met only at half the peak. In the last
+row the nodes served 55,000 requests in the second after the kill and at most 87,000 later, so the backlog
+outlasted the run.
 
 The second row settles nothing: the state before the fault decides it. Loaded, at 50,000/s of plain code, a warmed
 mirror gave a stall of 1.3 s, with a p99 of 0.5 s and normal again within 2.5 s. The slowest requests probably queue for the
