@@ -268,12 +268,12 @@ class DelegationIT {
   @Test
   void aPlainLockThatKeepsMovingIsNamedWithItsCallSite() throws Exception {
     String root = name;
-    String site = Kiosk.class.getName() + " at " + Kiosk.class.getName() + ".count";
+    String site = Kiosk.class.getName() + " at " + Kiosk.class.getName() + ".countPaused";
     Pending<Void> rival =
         holder.start(
             heap -> {
               while (!Kiosk.RESUMED.contains(root)) {
-                Kiosk.of(heap, root).count();
+                Kiosk.of(heap, root).countPaused();
               }
             });
     caller.run(
@@ -282,7 +282,7 @@ class DelegationIT {
                     Await.within(
                         PATIENCE,
                         () -> {
-                          IntStream.range(0, 20).forEach(i -> Kiosk.of(heap, root).count());
+                          IntStream.range(0, 20).forEach(i -> Kiosk.of(heap, root).countPaused());
                           return heap.statistics().hotLocks().keySet().stream()
                               .anyMatch(lock -> lock.startsWith(site));
                         }))

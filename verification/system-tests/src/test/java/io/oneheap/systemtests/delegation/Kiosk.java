@@ -81,6 +81,11 @@ class Kiosk implements UnaryOperator<String> {
     return sales;
   }
 
+  /** Reads a static, so it is never shipped. */
+  synchronized int countPaused() {
+    return PAUSED.size();
+  }
+
   @Delegated
   synchronized long where() {
     return ProcessHandle.current().pid();
