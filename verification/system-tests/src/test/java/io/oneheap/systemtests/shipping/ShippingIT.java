@@ -142,16 +142,31 @@ class ShippingIT {
             Await.within(
                 Duration.ofMinutes(1),
                 () -> {
-                  holder.run(heap -> heap.root("moving", Store::new).fetchLocks());
+                  moveLocksToHolder("moving");
                   return caller.call(
                       heap -> {
-                        LocalSections.writesAStatic(heap.root("moving", Store::new));
+                        countLocally(heap.root("moving", Store::new));
                         return heap.statistics().hotLocks().keySet().stream()
                             .anyMatch(
-                                lock -> lock.contains("writesAStatic") && lock.endsWith(cause));
+                                lock -> lock.contains("countLocally") && lock.endsWith(cause));
                       });
                 }))
         .isTrue();
+  }
+
+  /** No other test may use it, since a section that keeps trapping is offered less often. */
+  private static void countLocally(Store store) {
+    synchronized (store) {
+      store.nextId++;
+      Store.localCount++;
+    }
+  }
+
+  /** A node hands back a lock that it uses only once, and an offer then finds no holder. */
+  private static void moveLocksToHolder(String root) {
+    for (int use = 0; use < 3; use++) {
+      holder.run(heap -> heap.root(root, Store::new).fetchLocks());
+    }
   }
 
   private static Tally compare(Class<?> type, String name, TestNode node) {
@@ -161,9 +176,7 @@ class ShippingIT {
     int offered = 0;
     int shipped = 0;
     for (int round = 0; round < MAX_ROUNDS && offered < OFFERS; round++) {
-      for (int use = 0; use < 3; use++) { // A node hands back a lock that it uses only once.
-        holder.run(heap -> heap.root(root, Store::new).fetchLocks());
-      }
+      moveLocksToHolder(root);
       List<Boolean> call =
           node.call(heap -> callBoth(heap, heap.root(root, Store::new), type, name));
       offered += call.get(0) ? 1 : 0;
