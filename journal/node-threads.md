@@ -33,6 +33,8 @@ Eight nodes with 64 threads each on 12 cores, in a closed loop:
 - Not built: a waiting caller that reads the socket itself. A frame ends several waits, so it saves one switch
   for each frame and none for each request. Netty's pipeline and TLS would have to change threads for it.
 
+The variants that lost are commits 5e85379d and 6149b785.
+
 An earlier prototype paced the network thread at 200 to 400 µs, raised its priority, let callers write,
 and tried other spins. All stayed within 62 to 72 µs at 150,000/s.
 
