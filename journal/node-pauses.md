@@ -91,7 +91,8 @@ All but the last were measured on the prototype, or weighed on paper.
 
 - That a handle's version could change whenever its content did not. Decoding a copy made a waiter see a change that
   nobody had woken it for, which the simulator caught. A pinned copy is no longer decoded.
-- That one bar suits every handle. Evicting part of a session cost it six more misses, and `spill` three points. A handle that
-  has lasted, often because a cached copy refers to it, now needs three uses. With one, half as much again survived.
+- That one bar suits every handle. Evicting part of a session cost it six more misses, and `spill` three points. Commit a750fe4c let a
+  handle that had lasted back in after three uses; with one, half as much again survived. That was taken out again: rarely used objects
+  then displaced one another (3,145 in `CacheTest`, against a limit of 2,500), which is what makes pauses long. So those three points are still to win.
 - That counting to six uses was free. Each counted use takes the mutex once for each object, and every round of the main
   queue started the count again. It stops at three there.

@@ -6,7 +6,7 @@ package io.oneheap.node.cache;
  * each. So a few uses are enough only while a budget of bytes lasts.
  */
 final class AdmissionBudget {
-  static final int FEW_USES = 3;
+  private static final int FEW_USES = 3;
   static final int MANY_USES = 6;
 
   /** The budget earns the cache's size in about an hour. */

@@ -226,7 +226,7 @@ public final class Cache {
   private boolean endProbation(Handle handle, Predicate<Handle> letGo) {
     if (hasRoom()) {
       addToMain(handle);
-    } else if (handle.uses >= usesNeeded(handle)) {
+    } else if (handle.uses >= budget.usesNeeded()) {
       budget.spend(handle.cachedBytes);
       startRound(handle);
     } else if (evictIfIdle(handle, letGo)) {
@@ -238,11 +238,6 @@ public final class Cache {
       probation.add(handle);
     }
     return false;
-  }
-
-  /** A lasting handle is often the missing part of an object graph that is still cached. */
-  private int usesNeeded(Handle handle) {
-    return handle.isLasting ? AdmissionBudget.FEW_USES : budget.usesNeeded();
   }
 
   /** Near the bound there is no room: whatever is added would displace another handle. */
