@@ -52,6 +52,9 @@ public final class SimulatedNode {
   /** The grants that the node has, going by its messages. */
   private final Map<Long, Mode> grants = new HashMap<>();
 
+  /** When a version of each object last arrived. */
+  private final Map<Long, Long> receivedAtNanos = new HashMap<>();
+
   private @Nullable Wire checkedInOn;
   private int incarnation;
   private int dials;
@@ -172,6 +175,11 @@ public final class SimulatedNode {
     return incarnation;
   }
 
+  /** Returns whether a version of an object has arrived after a given time. */
+  public boolean hasReceived(long id, long afterNanos) {
+    return receivedAtNanos.getOrDefault(id, Long.MIN_VALUE) > afterNanos;
+  }
+
   public int dials() {
     return dials;
   }
@@ -205,6 +213,9 @@ public final class SimulatedNode {
     switch (message.kind()) {
       case "refused" -> storedGarbage |= message.arguments().contains(Refusal.COLLECTED);
       case "grant" -> granted(message.id(), (Mode) message.arguments().get(1));
+      case "copy" -> receivedAtNanos.put(message.id(), cluster.world.nowNanos());
+      case "pastCopy" ->
+          receivedAtNanos.put((Long) message.arguments().get(1), cluster.world.nowNanos());
       case "expired" -> {
         incarnation++;
         grants.clear();

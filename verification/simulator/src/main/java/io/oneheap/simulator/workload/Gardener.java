@@ -45,7 +45,9 @@ final class Gardener {
   private final List<Holding> inHand = new ArrayList<>();
 
   private @Nullable Handle locked;
-  private int lastTenure;
+
+  /** The tenure in which the job at hand began. */
+  private int jobTenure;
 
   Gardener(
       SimulatedCluster cluster,
@@ -96,8 +98,8 @@ final class Gardener {
     if (world.oneIn(8)) {
       node.collector.suggestRun(0);
     }
-    if (lastTenure != tenure.number()) {
-      lastTenure = tenure.number();
+    if (jobTenure != tenure.number()) {
+      jobTenure = tenure.number();
       takeStock();
     } else if (world.oneIn(12)) {
       lookInAMoment();
@@ -122,17 +124,26 @@ final class Gardener {
           node.handle(Garden.bucketOf(handle.id())),
           version -> found.accept(versionOrPlant(new Holding(version, plant.tenure()))));
     } else {
-      // Whatever the stripe still gives out is safe again, however old the reference was.
-      int since = grown.contains(handle.id()) ? plant.tenure() : now;
       read(
           handle,
           version -> {
             Promise.KEEPS_LIVE_OBJECTS.check(
                 Long.valueOf(handle.id()).equals(version.get(0)), "%s has lost its name", handle);
+            // Whatever the stripe still gives out is safe again, however old the reference was.
+            int since = needsNoStripe(handle) ? plant.tenure() : now;
             garden.checkKept(this, new Holding(handle, since));
             found.accept(versionOrPlant(new Holding(version, since)));
           });
     }
+  }
+
+  /**
+   * Returns whether the node may rightly read a plant that is gone: it made the plant, or a moment
+   * from an earlier tenure shows a copy from back then.
+   */
+  private boolean needsNoStripe(Handle plant) {
+    boolean inOldMoment = strand.viewpoint().isInMoment() && jobTenure != tenure.number();
+    return grown.contains(plant.id()) || (inOldMoment && !tenure.hasReceived(plant.id()));
   }
 
   /** Back from an expiry, it tries each of its old references. */

@@ -14,6 +14,7 @@ final class Tenure {
   private int number;
   private int incarnation;
   private long leasedAtNanos;
+  private long beganNanos;
 
   Tenure(SimulatedCluster cluster, SimulatedNode node) {
     this.cluster = cluster;
@@ -26,6 +27,7 @@ final class Tenure {
     long nowNanos = cluster.world.nowNanos();
     if (incarnation != node.incarnation() && nowNanos - leasedAtNanos >= safeNanos) {
       number++;
+      beganNanos = nowNanos;
       incarnation = node.incarnation();
     }
     if (node.hasLease()) {
@@ -36,5 +38,10 @@ final class Tenure {
       leasedAtNanos = nowNanos;
     }
     return number;
+  }
+
+  /** Returns whether the stripe has sent the node an object in the present tenure. */
+  boolean hasReceived(long id) {
+    return node.hasReceived(id, beganNanos);
   }
 }
