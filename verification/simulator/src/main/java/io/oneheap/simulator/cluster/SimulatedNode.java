@@ -135,8 +135,10 @@ public final class SimulatedNode {
 
   /** Resumes with a clock that has stood still since the pause. */
   public void resumeFromSuspension() {
-    process.miss(cluster.world.nowNanos() - pausedNanos);
-    pausedNanos = cluster.world.nowNanos();
+    // If an overlapping fault has resumed the node already, this would set its clock back.
+    if (process.isPaused()) {
+      process.miss(cluster.world.nowNanos() - pausedNanos);
+    }
     resume();
   }
 
