@@ -17,3 +17,28 @@ Plain `booking`, 8 nodes of 64 threads on 12 cores and servers on 8, JDK 17, on 
 
 So they cost 17% of the closed loop, all of it on the nodes. Part of that is a longer warm-up, since the compilers were still at work.
 The lesson: time the sum on a quiet machine, because five changes that are each within the noise are not.
+
+## The open loop
+
+Shipping, shorter pauses and fewer wake-ups were meant to win that back. They did not. Plain `booking` with 96 threads a node, on the
+same kind of machine, in three alternating runs with 10 s at each rate. The warm-up was 35 s for 54028c1 and 60 s for 35cacc6e.
+
+| Offered | | 54028c1 | 35cacc6e |
+|---|---|---|---|
+| 50,000/s | Served | 49,976; 49,975; 49,948 | 49,954; 49,958; 49,967 |
+| | p50, ms | 2.0; 2.0; 1.8 | 5.6; 2.6; 2.4 |
+| | p99, ms | 49; 41; 25 | 79; 186; 94 |
+| | Node CPU, µs | 144; 143; 139 | 193; 188; 191 |
+| 100,000/s | Served | 99,934; 99,906; 99,886 | 75,525; 97,900; 92,637 |
+| | p50, ms | 3.4; 3.9; 3.6 | 1,630; 59; 91 |
+| | p99, ms | 123; 153; 164 | misses; 905; misses |
+| | Node CPU, µs | 107; 107; 110 | 122; 106; 111 |
+
+At 50,000/s a request costs the nodes a third more, and the median p99 has more than doubled. 100,000/s is no longer held.
+A request puts about 1,400 bytes on the loopback, where 02ffdf5 put about 1,180 at that rate.
+
+The cause is not isolated. No profile was taken, and no run had shipping off. The next step is to alternate `-Doneheap.shipping=false`
+with the default, and then to bisect. Commit 57318509 changed the cache's admissions afterwards, and is not measured.
+
+The processors waited for their host for 23, 1 and 3 s in the runs of 54028c1. They waited 96, 32 and 329 s in those of 35cacc6e,
+which were three times as long and included Hazelcast's. That may explain some of the spread, but the quietest run lost too.

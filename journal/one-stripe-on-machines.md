@@ -82,6 +82,24 @@ A delegated lock never moved, and served 93 times as much. Its closed loop has l
 its open loop at a quarter of the rate, probably because each node's 8 calls then travel together.
 A plain lock moved 264 times a second, once in 3.8 ms: two round trips.
 
+## With shipping
+
+The same layout, with plain code, 16 threads a node and 8 s at each rate. Every audit passed. `booking` had 60 s of warm-up,
+and ran at 30d84c72 and then at 35cacc6e.
+
+| offered a second | 10,000 | 20,000 | 30,000 | 40,000 |
+|---|---|---|---|---|
+| p99, ms | 8.4; 8.2 | 13.6; 16.2 | 25.3; 20.9 | 32.5; 32.3 |
+
+The closed loop served 130,957 and 127,781 a second, twice what the moving lock did, at 1.4 KB a request. A change's median,
+two round trips, rose from 3.3 ms at 10,000 a second to 7.9 at 30,000. So round trips under load set the tail.
+
+`hot` ran once at 35cacc6e, after 40 s of warm-up. Its p99 was 9.0 ms at 25,000 a second and 128.5 at 50,000. The closed loop
+served 252,681 with a p99 of 34 ms, and a smallest share of 0.94.
+
+The active changed once or twice in each run. In the first that was during loading, for a slow disk. When it did in the others
+was not recorded.
+
 ## Not measured
 
 The full size of 3 million sessions, `day`, faults, and a network without the tunnel.
