@@ -35,7 +35,7 @@ same kind of machine, in three alternating runs with 10 s at each rate. The warm
 | | Node CPU, µs | 107; 107; 110 | 122; 106; 111 |
 
 At 50,000/s a request costs the nodes a third more, and the median p99 has more than doubled. 100,000/s is no longer held.
-A request puts about 1,400 bytes on the loopback, where 02ffdf5 put about 1,180 at that rate.
+A request puts about 1,400 bytes on the loopback, where plain code at 02ffdf5 put 1,140 to 1,170 in a closed loop.
 
 The cause is not isolated. No profile was taken, and no run had shipping off. The next step is to alternate `-Doneheap.shipping=false`
 with the default, and then to bisect. Commit 57318509 changed the cache's admissions afterwards, and is not measured.
