@@ -37,8 +37,18 @@ same kind of machine, in three alternating runs with 10 s at each rate. The warm
 At 50,000/s a request costs the nodes a third more, and the median p99 has more than doubled. 100,000/s is no longer held.
 A request puts about 1,400 bytes on the loopback, where plain code at 02ffdf5 put 1,140 to 1,170 in a closed loop.
 
-The cause is not isolated. No profile was taken, and no run had shipping off. The next step is to alternate `-Doneheap.shipping=false`
-with the default, and then to bisect. Commit 57318509 changed the cache's admissions afterwards, and is not measured.
+On an idle machine, and after 57318509 had changed the cache's admissions, the gap was smaller: see
+[the figures](../docs/benchmarks.md#booking-at-a-steady-load). The two were level at 50,000/s, a request cost the nodes a quarter more, and the
+closed loop was 16 to 22% lower in each pair. Whether the machine or that commit made the difference is not known.
+
+The cause is not isolated, but there are three leads, each from one run:
+
+- Young pauses still set the tail. At 100,000/s they had a median of 51 ms and took 0.9% of the time, with 54 MB surviving each.
+- A profile of 392 samples was flat. Primitive hash maps had 14%, and noting reads for the check on lost updates 4%.
+- With 4 nodes and half the cache, the closed loop served 47,700, or 54,800 with shipping off, where 54028c1 served 71,200. So there
+  shipping is under a third of the loss. Fetches for a request were 0.12, 0.18 and 0.09.
+
+The next step is to bisect by node CPU for a request.
 
 The processors waited for their host for 23, 1 and 3 s in the runs of 54028c1. They waited 96, 32 and 329 s in those of 35cacc6e,
 which were three times as long and included Hazelcast's. That may explain some of the spread, but the quietest run lost too.
