@@ -22,6 +22,8 @@ public final class Reads {
   private static final int FILTER_SIZE = 64;
   private static final long[] NO_READS = {};
 
+  public final NotedReads noted = new NotedReads();
+
   /** Null between sections. */
   private @Nullable ChangeClock changes;
 
@@ -46,6 +48,7 @@ public final class Reads {
   private final short[] places = new short[FILTER_SIZE];
 
   public void begin(ChangeClock clock) {
+    noted.forget();
     changes = clock;
     start = clock.now();
     time = start;
@@ -54,6 +57,7 @@ public final class Reads {
   }
 
   public void end() {
+    noted.forget();
     changes = null;
     drafts.clear();
     unsaved = null;

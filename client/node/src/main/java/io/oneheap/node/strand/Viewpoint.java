@@ -23,10 +23,8 @@ public final class Viewpoint {
 
   private static final long LATEST = Long.MAX_VALUE;
 
-  // Woven code ends a call by clearing one of these, since a store cannot overflow the stack.
-  private final boolean[] inCall = {false};
-  private final boolean[] inRendering = {false};
-
+  private final boolean[] inCall;
+  private final boolean[] inRendering;
   private final Timeline timeline;
   private final Lease lease;
   private final Reads reads;
@@ -61,6 +59,8 @@ public final class Viewpoint {
   private volatile boolean forkHasLocked;
 
   Viewpoint(Timeline timeline, Lease lease, Reads reads, Holds holds) {
+    inCall = reads.noted.inCall;
+    inRendering = reads.noted.inRendering;
     this.reads = reads;
     this.timeline = timeline;
     this.lease = lease;
@@ -146,7 +146,11 @@ public final class Viewpoint {
   public @Nullable Object[] cleanValues(Handle handle) {
     long limit = limit();
     @Nullable Object[] values = handle.cleanValues();
-    return values.length > 0 && shows(handle, limit) ? values : Slots.NO_VALUES;
+    if (values.length == 0 || !shows(handle, limit)) {
+      return Slots.NO_VALUES;
+    }
+    reads.noted.add(handle, limit, inSnapshot || holds.count() > 0);
+    return values;
   }
 
   /** Starts a new moment, and does {@link #clean} in it. It always checks the lease. */
@@ -198,6 +202,7 @@ public final class Viewpoint {
   }
 
   public void open(long nowNanos) {
+    reads.noted.forget();
     reads.catchUp();
     stamp = timeline.through();
     openedNanos = nowNanos;
@@ -213,6 +218,7 @@ public final class Viewpoint {
   }
 
   private void close() {
+    reads.noted.forget();
     stamp = NOT_OPEN;
     shown = 0;
     isPinned = false;

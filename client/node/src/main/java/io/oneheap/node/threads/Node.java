@@ -43,9 +43,7 @@ public final class Node implements AutoCloseable {
   private final IdBlocks ids = new IdBlocks(this);
   private final Tasks tasks;
 
-  @SuppressWarnings("ThreadLocalUsage") // A process has one node, apart from tests.
-  private final ThreadLocal<Strand> strands =
-      ThreadLocal.withInitial(() -> tasks().forStartedThread(newStrand()));
+  private final Strands strands = new Strands(() -> tasks().forStartedThread(newStrand()));
 
   private Node(CoreRunner runner) {
     this.runner = runner;
@@ -83,6 +81,11 @@ public final class Node implements AutoCloseable {
   /** Returns the current thread's strand. */
   public Strand strand() {
     return strands.get();
+  }
+
+  /** Tells {@code listener}, on the thread itself, of each strand that becomes a thread's. */
+  public void watchStrands(Consumer<Strand> listener) {
+    strands.listener = listener;
   }
 
   /** Returns another strand for the current thread, whose work is apart from the thread's own. */

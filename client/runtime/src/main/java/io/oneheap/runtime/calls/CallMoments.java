@@ -1,5 +1,8 @@
 package io.oneheap.runtime.calls;
 
+import io.oneheap.node.strand.NotedReads;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.runtime.sharing.ThreadReads;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.Installation;
@@ -23,6 +26,7 @@ public final class CallMoments {
 
   public static void start(Node joined) {
     Installation.get().rewriter().watchCalls();
+    joined.watchStrands(ThreadReads::use);
     node = joined;
   }
 
@@ -93,7 +97,12 @@ public final class CallMoments {
   public static void renew() {
     Node joined = node;
     if (joined != null) {
-      joined.strand().viewpoint().renew();
+      NotedReads noted = ThreadReads.current();
+      if (noted == null || noted.isInCall()) {
+        Strand strand = joined.strand();
+        ThreadReads.use(strand);
+        strand.viewpoint().renew();
+      }
     }
   }
 }

@@ -1,5 +1,7 @@
 package io.oneheap.runtime.fields;
 
+import io.oneheap.node.strand.NotedReads;
+import io.oneheap.runtime.sharing.ThreadReads;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Boxes;
 import io.oneheap.node.state.Handle;
@@ -108,10 +110,26 @@ public final class FieldAccess {
    * compiler copies this into every read of a field, so each instruction counts many times.
    */
   private static @Nullable Object box(Handle handle, int number) {
-    int[] slots = handle.fieldSlots();
-    @Nullable Object[] values = Shared.node().strand().viewpoint().cleanValues(handle);
-    int slot = number < slots.length ? slots[number] : Integer.MAX_VALUE;
+    NotedReads noted = ThreadReads.current();
+    int slot = slotOf(handle, number);
+    @Nullable Object[] values = handle.cleanValues();
+    return slot < values.length && noted != null && noted.covers(handle)
+        ? values[slot]
+        : SlowRead.firstBox(handle, number);
+  }
+
+  /** Does {@link #box} for an object that the thread has not noted. */
+  static @Nullable Object firstBox(Handle handle, int number) {
+    Strand strand = Shared.node().strand();
+    ThreadReads.use(strand);
+    int slot = slotOf(handle, number);
+    @Nullable Object[] values = strand.viewpoint().cleanValues(handle);
     return slot < values.length ? values[slot] : SlowRead.of(handle, number);
+  }
+
+  private static int slotOf(Handle handle, int number) {
+    int[] slots = handle.fieldSlots();
+    return number < slots.length ? slots[number] : Integer.MAX_VALUE;
   }
 
   /** Reads a field's slot value through the node. */

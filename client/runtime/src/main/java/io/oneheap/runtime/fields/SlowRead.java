@@ -7,17 +7,29 @@ import java.lang.invoke.MethodType;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The read of a field that has to ask the node, kept out of line. All field reads share one branch
- * profile, so the compiler takes this path for hot everywhere and would copy it into each of them.
+ * The slower reads of a field, kept out of line. All field reads share one branch
+ * profile, so the compiler takes these paths for hot everywhere and would copy them into each of them.
  * It cannot see through a method handle that is not a constant.
  */
 final class SlowRead {
-  @SuppressWarnings("FieldCanBeFinal") // Being final would make it a constant.
-  private static MethodHandle read = find();
+  // Being final would make these constants.
+  @SuppressWarnings("FieldCanBeFinal")
+  private static MethodHandle throughNode = find("slotValue");
+
+  @SuppressWarnings("FieldCanBeFinal")
+  private static MethodHandle first = find("firstBox");
 
   private SlowRead() {}
 
   static @Nullable Object of(Handle handle, int number) {
+    return call(throughNode, handle, number);
+  }
+
+  static @Nullable Object firstBox(Handle handle, int number) {
+    return call(first, handle, number);
+  }
+
+  private static @Nullable Object call(MethodHandle read, Handle handle, int number) {
     try {
       return (Object) read.invokeExact(handle, number);
     } catch (RuntimeException | Error e) {
@@ -27,15 +39,15 @@ final class SlowRead {
     }
   }
 
-  private static MethodHandle find() {
+  private static MethodHandle find(String name) {
     try {
       return MethodHandles.lookup()
           .findStatic(
               FieldAccess.class,
-              "slotValue",
+              name,
               MethodType.methodType(Object.class, Handle.class, int.class));
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("FieldAccess.slotValue", e);
+      throw new LinkageError("FieldAccess." + name, e);
     }
   }
 }

@@ -34,6 +34,12 @@ public final class JdkInternals {
   private static final MethodHandle PUT =
       unsafe("putReference", methodType(void.class, Object.class, long.class, Object.class));
 
+  private static final MethodHandle THREAD_ID =
+      call(
+          () ->
+              MethodHandles.privateLookupIn(Thread.class, INSIDER)
+                  .findGetter(Thread.class, "tid", long.class));
+
   private static final Map<Class<?>, MethodHandle> PUTS = new ConcurrentHashMap<>();
 
   /** The class through which the JDK defines every hidden class. */
@@ -49,6 +55,17 @@ public final class JdkInternals {
   /** Makes an instance with no constructor. It initialises the class. */
   public static Object allocate(Class<?> type) {
     return call(() -> (Object) ALLOCATE.invokeExact(type));
+  }
+
+  /** A subclass can override {@link Thread#getId}, and {@code threadId} is newer than JDK 17. */
+  public static long currentThreadId() {
+    try {
+      return (long) THREAD_ID.invokeExact(Thread.currentThread());
+    } catch (Error e) {
+      throw e;
+    } catch (Throwable e) {
+      throw new AssertionError(e);
+    }
   }
 
   public static long offsetOf(Field field) {

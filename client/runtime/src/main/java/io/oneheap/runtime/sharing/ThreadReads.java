@@ -1,0 +1,36 @@
+package io.oneheap.runtime.sharing;
+
+import io.oneheap.node.strand.NotedReads;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.runtime.jvm.JdkInternals;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the current thread's {@link NotedReads} in a third of the instructions that a {@link
+ * ThreadLocal} takes. Threads whose ids collide overwrite each other. Not for programs.
+ */
+public final class ThreadReads {
+  private static final @Nullable NotedReads[] BY_THREAD = new NotedReads[1 << 12];
+
+  private ThreadReads() {}
+
+  /** Returns null if the thread must ask its strand, and should then call {@link #use}. */
+  public static @Nullable NotedReads current() {
+    long threadId = JdkInternals.currentThreadId();
+    NotedReads noted = BY_THREAD[placeOf(threadId)];
+    return noted != null && noted.threadId == threadId ? noted : null;
+  }
+
+  /** Notes that a strand is the current thread's. */
+  public static void use(Strand strand) {
+    NotedReads noted = strand.reads.noted;
+    if (current() != noted) {
+      noted.threadId = JdkInternals.currentThreadId();
+      BY_THREAD[placeOf(noted.threadId)] = noted;
+    }
+  }
+
+  private static int placeOf(long threadId) {
+    return (int) threadId & (BY_THREAD.length - 1);
+  }
+}
