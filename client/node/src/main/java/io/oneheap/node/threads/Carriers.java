@@ -110,8 +110,12 @@ public final class Carriers {
     return BELLS.computeIfAbsent(thread, unused -> new Bell());
   }
 
-  /** {@code Thread.isVirtual} is newer than JDK 17. */
   private static boolean mayPin(Thread thread) {
-    return MONITORS_PIN && thread.getClass().getName().equals("java.lang.VirtualThread");
+    return MONITORS_PIN && isVirtual(thread);
+  }
+
+  /** {@code Thread.isVirtual} is newer than JDK 17. */
+  static boolean isVirtual(Thread thread) {
+    return thread.getClass().getName().equals("java.lang.VirtualThread");
   }
 }

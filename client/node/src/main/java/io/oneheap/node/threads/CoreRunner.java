@@ -1,5 +1,6 @@
 package io.oneheap.node.threads;
 
+import static java.util.Objects.requireNonNull;
 import static java.util.Objects.requireNonNullElse;
 
 import io.oneheap.node.core.Environment;
@@ -45,6 +46,8 @@ final class CoreRunner {
 
   private final ReentrantLock mutex = new ReentrantLock();
   private final Breakdown breakdown = new Breakdown();
+  private final Sleepers sleepers = new Sleepers();
+  private final Queue<Sleeper> posted = new ConcurrentLinkedQueue<>();
   private final SocketNetwork sockets;
   private final Network network;
   private final NodeCore core;
@@ -57,7 +60,6 @@ final class CoreRunner {
   private volatile boolean closed;
 
   // Guarded by the mutex.
-  private List<Thread> woken = new ArrayList<>();
   private long sentAtNanos = System.nanoTime();
   private boolean flushScheduled;
   private boolean lateFlushScheduled;
@@ -90,6 +92,7 @@ final class CoreRunner {
   }
 
   void start() {
+    Spike.start(this);
     startThread("oneheap-clock", this::keepTime);
   }
 
@@ -133,13 +136,12 @@ final class CoreRunner {
   }
 
   void close() {
-    List<Thread> threads =
-        evenIfBroken(
-            () -> {
-              core.stop();
-              return takeWoken();
-            });
-    threads.forEach(Carriers::unpark);
+    evenIfBroken(
+        () -> {
+          core.stop();
+          sleepers.wakeAll();
+          return core;
+        });
     if (breakdown.hasHappened()) {
       breakdown.announce();
     }
@@ -150,7 +152,7 @@ final class CoreRunner {
   Strand newStrand() {
     Thread maker = Thread.currentThread();
     Strand[] strand = new Strand[1];
-    strand[0] = core.newStrand(() -> woken.add(requireNonNullElse(strand[0].thread, maker)));
+    strand[0] = core.newStrand(() -> sleepers.name(requireNonNullElse(strand[0].thread, maker)));
     return strand[0];
   }
 
@@ -158,7 +160,16 @@ final class CoreRunner {
     StackRoom.forCore();
     breakdown.refuseCall();
     try {
-      return inMutex(action, false);
+      lock();
+      try {
+        breakdown.endCall();
+        return action.get();
+      } catch (Throwable e) {
+        breakdown.note(e); // Before another thread gets in.
+        throw e;
+      } finally {
+        unlock(false);
+      }
     } catch (Throwable e) {
       breakdown.note(e);
       throw e;
@@ -181,43 +192,73 @@ final class CoreRunner {
       return action.get();
     } finally {
       mutex.unlock();
+      afterUnlock();
     }
   }
 
   /** Repeats a call, after each wake-up, until it gives a result. */
   <T> T block(Supplier<@Nullable T> attempt) {
-    StackRoom.forCore();
-    return repeat(attempt, () -> false);
+    var call =
+        new BooleanSupplier() {
+          @Nullable T result;
+
+          @Override
+          public boolean getAsBoolean() {
+            result = attempt.get();
+            return result != null;
+          }
+        };
+    blockUntil(call);
+    return requireNonNull(call.result);
   }
 
   void blockUntil(BooleanSupplier attempt) {
-    block(() -> attempt.getAsBoolean() ? attempt : null);
+    StackRoom.forCore();
+    repeat(attempt, () -> false, false);
   }
 
   /** Takes a lock. It sleeps only if {@code wokenSoon}, which may spin, saw no wake-up. */
   void blockUntil(BooleanSupplier attempt, BooleanSupplier wokenSoon) {
     StackRoom.forLock();
-    repeat(() -> attempt.getAsBoolean() ? attempt : null, wokenSoon);
+    repeat(attempt, wokenSoon, false);
   }
 
-  /** Leaves a lock, in the room that taking it made sure of. */
+  /**
+   * Leaves a lock, in the room that taking it made sure of. The thread that hears the result
+   * finishes the call, so the caller needs no mutex when it wakes.
+   */
   void leave(BooleanSupplier attempt) {
-    repeat(() -> attempt.getAsBoolean() ? attempt : null, () -> false);
+    repeat(attempt, () -> false, Spike.finish == 1);
   }
 
-  private <T> T repeat(Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon) {
+  void leave(BooleanSupplier attempt, boolean sleeps) {
+    if (sleeps && Spike.combine == 1 && mutex.isLocked()) {
+      Sleeper sleeper = new Sleeper(attempt);
+      posted.add(sleeper);
+      if (mutex.tryLock()) {
+        unlock(true);
+      }
+      while (!sleepers.sleep(sleeper, () -> Carriers.park(this))) {}
+      if (sleeper.failure != null) throw sleeper.failure;
+    } else {
+      leave(attempt);
+    }
+  }
+
+  private void repeat(BooleanSupplier attempt, BooleanSupplier wokenSoon, boolean byAnyThread) {
     breakdown.refuseCall();
     boolean interrupted = false;
     try {
-      T result;
-      while ((result = inMutex(attempt, true)) == null) {
-        if (wokenSoon.getAsBoolean()) {
-          continue;
+      for (Sleeper sleeper; (sleeper = tryOnce(attempt, byAnyThread)) != null; ) {
+        if (!wokenSoon.getAsBoolean()) {
+          while (!sleepers.sleep(sleeper, () -> Carriers.park(this))) {
+            interrupted |= Thread.interrupted();
+          }
         }
-        breakdown.sleep(() -> Carriers.park(this));
-        interrupted |= Thread.interrupted();
+        if (sleeper.wasFinished()) {
+          return;
+        }
       }
-      return result;
     } catch (Throwable e) {
       breakdown.note(e);
       throw e;
@@ -234,16 +275,23 @@ final class CoreRunner {
     StackRoom.forLock();
     breakdown.refuseCall();
     long start = System.nanoTime();
+    Runnable withdraw =
+        () -> {
+          sleepers.remove(Thread.currentThread());
+          cancel.run();
+        };
     try {
-      while (!inMutex(attempt::getAsBoolean, false)) {
+      for (Sleeper sleeper; (sleeper = tryOnce(attempt, false)) != null; ) {
         long leftNanos = limitNanos - (System.nanoTime() - start);
         if (leftNanos <= 0) {
-          run(cancel);
+          run(withdraw);
           return false;
         }
-        breakdown.sleep(() -> Carriers.parkNanos(this, leftNanos));
+        if (!sleepers.sleep(sleeper, () -> Carriers.parkNanos(this, leftNanos))) {
+          run(() -> sleepers.remove(Thread.currentThread()));
+        }
         if (Thread.interrupted()) {
-          run(cancel);
+          run(withdraw);
           throw new InterruptedException();
         }
       }
@@ -254,19 +302,22 @@ final class CoreRunner {
     }
   }
 
-  private <T extends @Nullable Object> T inMutex(Supplier<T> action, boolean sleepsOnNull) {
-    boolean sleeps = false;
+  /** Returns null if the call is done, or else its wait for the next wake-up. */
+  private @Nullable Sleeper tryOnce(BooleanSupplier attempt, boolean byAnyThread) {
+    Sleeper sleeper = null;
     lock();
     try {
       breakdown.endCall();
-      T result = action.get();
-      sleeps = sleepsOnNull && result == null;
-      return result;
+      if (!attempt.getAsBoolean()) {
+        sleeper = new Sleeper(byAnyThread ? attempt : null);
+        sleepers.add(sleeper);
+      }
+      return sleeper;
     } catch (Throwable e) {
       breakdown.note(e); // Before another thread gets in.
       throw e;
     } finally {
-      unlock(sleeps);
+      unlock(sleeper != null);
     }
   }
 
@@ -282,35 +333,61 @@ final class CoreRunner {
     return true;
   }
 
-  /**
-   * Wakes threads only after letting go, since the first thing that each does is take the mutex.
-   */
+  /** Wakes threads and writes only after letting go, since both take microseconds. */
   private void unlock(boolean sleeps) {
-    boolean schedule;
-    boolean scheduleLate;
-    boolean here;
-    List<Thread> threads;
+    boolean wakes = false;
+    boolean here = false;
+    boolean schedule = false;
+    boolean scheduleLate = false;
     try {
-      boolean due = !flushScheduled && core.isUnflushed() && !core.isStopped();
-      schedule = due && !core.isGathering();
-      scheduleLate = due && !schedule && !lateFlushScheduled;
-      flushScheduled |= schedule;
-      lateFlushScheduled |= scheduleLate;
-      here = schedule && sleeps && System.nanoTime() - sentAtNanos > QUIET_NANOS;
-      threads = takeWoken();
+      if (breakdown.hasHappened()) {
+        return;
+      }
+      takePosted();
+      wakes = sleepers.endWaits();
+      if (!flushScheduled && core.isUnflushed() && !core.isStopped()) {
+        long idle = System.nanoTime() - sentAtNanos;
+        boolean paced = Spike.pace > 0 && sleepers.saving() >= Spike.crowd;
+        boolean late = core.isGathering() || (paced && idle < Spike.pace * 1000L);
+        scheduleLate = late && !lateFlushScheduled;
+        lateFlushScheduled |= scheduleLate;
+        here = !late && sleeps && (paced || idle > QUIET_NANOS);
+        schedule = !late && !here;
+        flushScheduled = schedule;
+        if (here) {
+          core.flush();
+          wakes |= sleepers.endWaits();
+        }
+      }
+    } catch (Throwable e) {
+      breakdown.cause(e); // Before another thread gets in.
     } finally {
       mutex.unlock();
     }
     if (here) {
-      flush();
-      // That may have parked for the mutex, and used up a wake-up. So the caller looks again.
-      Carriers.unpark(Thread.currentThread());
+      send();
     } else if (schedule) {
       sockets.loop().execute(this::flush);
     }
-    threads.forEach(Carriers::unpark);
+    if (wakes) {
+      sleepers.wakeSome();
+    }
     if (scheduleLate) {
       flushLate();
+    }
+    afterUnlock();
+  }
+
+  private void afterUnlock() {
+    if (!posted.isEmpty() && mutex.tryLock()) {
+      unlock(false);
+    }
+  }
+
+  private void takePosted() {
+    for (Sleeper s; (s = posted.poll()) != null; ) {
+      sleepers.add(s);
+      sleepers.name(s.thread);
     }
   }
 
@@ -329,13 +406,15 @@ final class CoreRunner {
   /** Nothing is thrown on purpose here, so whatever is thrown is a breakdown. */
   private void onLoop(Runnable event) {
     try {
-      List<Thread> threads = List.of();
+      boolean wakes = false;
       lock();
       try {
         if (!breakdown.hasHappened()) {
           event.run();
+          takePosted();
+          wakes = sleepers.endWaits();
           core.flush();
-          threads = takeWoken();
+          wakes |= sleepers.endWaits();
         }
       } catch (Throwable e) {
         breakdown.cause(e); // Before another thread gets in.
@@ -343,7 +422,10 @@ final class CoreRunner {
         mutex.unlock();
       }
       send();
-      threads.forEach(Carriers::unpark);
+      if (wakes) {
+        sleepers.wakeSome();
+      }
+      afterUnlock();
     } catch (Throwable e) {
       breakdown.cause(e);
     }
@@ -370,25 +452,16 @@ final class CoreRunner {
    * mostly means that its holder has no processor.
    */
   private void lock() {
-    for (int spins = 0; spins < SPINS + YIELDS; spins++) {
+    for (int spins = 0; spins < Spike.spins + Spike.yields; spins++) {
       if (!mutex.isLocked() && mutex.tryLock()) {
         return;
-      } else if (spins < SPINS) {
+      } else if (spins < Spike.spins) {
         Thread.onSpinWait();
       } else {
         Carriers.giveWay();
       }
     }
     Carriers.lock(mutex);
-  }
-
-  private List<Thread> takeWoken() {
-    if (woken.isEmpty()) {
-      return List.of();
-    }
-    List<Thread> threads = woken;
-    woken = new ArrayList<>();
-    return threads;
   }
 
   /** A socket as the core sees it. Its writes wait until the mutex is free. */
@@ -419,6 +492,7 @@ final class CoreRunner {
 
     @Override
     public void send(byte[] frame) {
+      Spike.writes++;
       sentAtNanos = System.nanoTime();
       sends.add(() -> real.send(frame));
     }

@@ -440,7 +440,7 @@ public final class Node implements AutoCloseable {
   public void release(Strand strand, Handle handle) {
     try {
       PartlySaved.locate(strand, handle);
-      runner.leave(() -> core.release(strand, handle));
+      runner.leave(() -> core.release(strand, handle), strand.wouldPublish(handle));
     } catch (Error e) {
       throw breakDown(e);
     }
