@@ -456,7 +456,7 @@ final class CoreRunner {
       if (!mutex.isLocked() && mutex.tryLock()) {
         return;
       } else if (spins < Spike.spins) {
-        Thread.onSpinWait();
+        for (int i = Spike.back; i > 0; i--) Thread.onSpinWait();
       } else {
         Carriers.giveWay();
       }

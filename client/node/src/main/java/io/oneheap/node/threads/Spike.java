@@ -4,10 +4,10 @@ import java.nio.file.*;
 import java.util.*;
 
 final class Spike {
-  static volatile int fan = 2, finish = 1, combine, pace, spins = 200, yields = 20, crowd = 4;
+  static volatile int fan = 2, finish = 1, combine, pace, spins = 200, yields = 20, crowd = 4, back = 1;
   static long writes;
   static void set(String v) {
-    fan = 2; finish = 1; combine = 0; pace = 0; spins = 200; yields = 20; crowd = 4;
+    fan = 2; finish = 1; combine = 0; pace = 0; spins = 200; yields = 20; crowd = 4; back = 1;
     for (String p : v.split("[+]")) {
       try { Spike.class.getDeclaredField(p.replaceAll("[0-9]", "")).setInt(null, Integer.parseInt(p.replaceAll("[a-z]", ""))); } catch (Exception e) { throw new Error(e); }
     }
