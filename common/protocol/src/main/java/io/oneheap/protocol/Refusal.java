@@ -11,7 +11,9 @@ public enum Refusal {
   /** The batch stores or changes an object that was collected, or never was in this heap. */
   COLLECTED,
   /** The batch would overwrite another node's change, which its writer never saw. */
-  CONFLICT;
+  CONFLICT,
+  /** A part met another that is undecided, or another stripe gave up on it. Try again. */
+  ABORTED;
 
   private static final Refusal[] ALL = values();
 

@@ -113,6 +113,17 @@ final class ProtocolSamples {
         5,
         new Premises(List.of(6L), List.of(new Premises.Base(7, 8, Premises.Scope.ENTRIES, -9))),
         new Input(changes()));
+    to.part(
+        901,
+        6,
+        new Part(
+            List.of(new Participant(0, -7, 901), new Participant(3, 8, 9)),
+            List.of(ID),
+            List.of(-10L),
+            4),
+        Premises.NONE,
+        new Input(changes()));
+    to.outcome(901, 11);
     to.acquire(ID, Mode.READ, List.of(new Want(7, Want.NO_COPY), new Want(8, 9)));
     to.guess(ID);
     to.withdraw(ID);
@@ -149,6 +160,8 @@ final class ProtocolSamples {
     to.expired(ToNode.FORGOTTEN);
     to.renewed(-4);
     to.saved(5, 6);
+    to.prepared(6, 7);
+    to.decided(6, 8);
     for (Refusal reason : Refusal.values()) {
       to.refused(7, reason);
     }

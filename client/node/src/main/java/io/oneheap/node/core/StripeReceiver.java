@@ -4,6 +4,7 @@ import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.StripeLink;
 import io.oneheap.node.locks.Occupants;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Shipment;
@@ -101,6 +102,16 @@ final class StripeReceiver implements ToNode {
   public void refused(long number, Refusal reason) {
     link.expectActive();
     node.batches.onRefused(number, reason, membership.isWelcomed());
+  }
+
+  @Override
+  public void prepared(long number, long vote) {
+    throw new MalformedException("a vote on no part");
+  }
+
+  @Override
+  public void decided(long number, long stamp) {
+    throw new MalformedException("an outcome of no part");
   }
 
   @Override

@@ -78,6 +78,9 @@ public final class Failures {
               "The thread may have seen another thread's changes, which were then refused. Take the"
                   + " lock again and repeat the work.";
           case CONFLICT -> "It would overwrite a change that this thread never saw." + ONE_LOCK;
+          case ABORTED ->
+              "One of the stripes that it spans gave up on it. Take the lock again and repeat the"
+                  + " work.";
         });
   }
 

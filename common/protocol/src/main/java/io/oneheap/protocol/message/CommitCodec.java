@@ -1,6 +1,7 @@
 package io.oneheap.protocol.message;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
 
@@ -9,6 +10,10 @@ public final class CommitCodec {
   private static final int BATCH = Tags.COMMIT + 1;
   private static final int SAVED = Tags.COMMIT + 2;
   private static final int REFUSED = Tags.COMMIT + 3;
+  private static final int PART = Tags.COMMIT + 4;
+  private static final int OUTCOME = Tags.COMMIT + 5;
+  private static final int PREPARED = Tags.COMMIT + 6;
+  private static final int DECIDED = Tags.COMMIT + 7;
 
   private CommitCodec() {}
 
@@ -20,6 +25,18 @@ public final class CommitCodec {
           .write(begin(BATCH).writeVar(number).writeVar(number - confirmed))
           .writeSized(changes);
     }
+
+    @Override
+    default void part(long number, long confirmed, Part part, Premises premises, Input changes) {
+      premises
+          .write(part.write(begin(PART).writeVar(number).writeVar(number - confirmed)))
+          .writeSized(changes);
+    }
+
+    @Override
+    default void outcome(long number, long stamp) {
+      begin(OUTCOME).writeVar(number).writeVar(stamp);
+    }
   }
 
   static void readToStripe(int tag, Input in, CommitMessages.ToStripe to) {
@@ -28,6 +45,11 @@ public final class CommitCodec {
         long number = in.readVar();
         to.batch(number, number - in.readVar(), Premises.read(in), in.readSized());
       }
+      case PART -> {
+        long number = in.readVar();
+        to.part(number, number - in.readVar(), Part.read(in), Premises.read(in), in.readSized());
+      }
+      case OUTCOME -> to.outcome(in.readVar(), in.readVar());
       default -> throw Tags.unknown(tag);
     }
   }
@@ -43,12 +65,24 @@ public final class CommitCodec {
     default void refused(long number, Refusal reason) {
       begin(REFUSED).writeVar(number).writeChoice(reason);
     }
+
+    @Override
+    default void prepared(long number, long vote) {
+      begin(PREPARED).writeVar(number).writeVar(vote);
+    }
+
+    @Override
+    default void decided(long number, long stamp) {
+      begin(DECIDED).writeVar(number).writeVar(stamp);
+    }
   }
 
   static void readToNode(int tag, Input in, CommitMessages.ToNode to) {
     switch (tag) {
       case SAVED -> to.saved(in.readVar(), in.readVar());
       case REFUSED -> to.refused(in.readVar(), Refusal.read(in));
+      case PREPARED -> to.prepared(in.readVar(), in.readVar());
+      case DECIDED -> to.decided(in.readVar(), in.readVar());
       default -> throw Tags.unknown(tag);
     }
   }

@@ -1,6 +1,7 @@
 package io.oneheap.protocol.message;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
 
@@ -19,6 +20,20 @@ public final class CommitMessages {
      * @param changes as {@code Changes} defines them
      */
     void batch(long number, long confirmed, Premises premises, Input changes);
+
+    /**
+     * Publishes this stripe's part of a batch over several stripes. It is numbered and resent as a
+     * {@link #batch} is. The batch is saved exactly when all its parts are prepared.
+     */
+    void part(long number, long confirmed, Part part, Premises premises, Input changes);
+
+    /**
+     * Says what became of a part's batch. A check-in repeats this, ahead of its resends, until the
+     * stripe has {@linkplain ToNode#decided decided} or refused the part.
+     *
+     * @param stamp the highest vote of all its parts, or {@link Part#ABORTED}
+     */
+    void outcome(long number, long stamp);
   }
 
   /** From a server to a node. */
@@ -29,6 +44,18 @@ public final class CommitMessages {
      */
     void saved(long number, long stamp);
 
+    /** A batch or a part never takes effect, and that is saved. */
     void refused(long number, Refusal reason);
+
+    /** A part is saved, and awaits its outcome. The batch's stamp will be {@code vote} or more. */
+    void prepared(long number, long vote);
+
+    /**
+     * A part's outcome is saved. This comes before any copy that shows it, and what {@link #saved}
+     * says of copies holds here too. It implies no {@code through}.
+     *
+     * @param stamp the batch's, or {@link Part#ABORTED}
+     */
+    void decided(long number, long stamp);
   }
 }

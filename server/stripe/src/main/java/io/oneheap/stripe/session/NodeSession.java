@@ -5,6 +5,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Want;
@@ -212,6 +213,16 @@ public final class NodeSession implements ToStripe {
     active()
         .batches
         .batch(sender.member.incarnation, sender.batches, number, confirmed, premises, changes);
+  }
+
+  @Override
+  public void part(long number, long confirmed, Part part, Premises premises, Input changes) {
+    expect(false, "a part");
+  }
+
+  @Override
+  public void outcome(long number, long stamp) {
+    expect(false, "an outcome");
   }
 
   @Override

@@ -224,6 +224,16 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
+  public void prepared(long number, long vote) {
+    heard.add("prepared " + number + " vote " + vote);
+  }
+
+  @Override
+  public void decided(long number, long stamp) {
+    heard.add("decided " + number + " at " + stamp);
+  }
+
+  @Override
   public void grant(long lock, Mode mode, long token) {
     tokens.put(lock, token);
     heard.add("grant " + name(lock) + " " + mode);
