@@ -9,9 +9,6 @@
     <disallow pkg="io.oneheap.protocol.message"/>
     <disallow pkg="io.oneheap.protocol.net"/>
     <disallow pkg="io.oneheap.protocol.operator"/>
-    <subpackage name="net">
-      <disallow pkg="io.oneheap.protocol"/>
-    </subpackage>
     <subpackage name="operator">
       <allow pkg="io.oneheap.protocol"/>
     </subpackage>

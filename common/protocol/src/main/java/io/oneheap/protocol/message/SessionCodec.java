@@ -1,11 +1,8 @@
 package io.oneheap.protocol.message;
 
 import io.oneheap.protocol.Input;
-import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
-import io.oneheap.protocol.net.Address;
-import java.util.ArrayList;
-import java.util.List;
+import io.oneheap.protocol.net.Topology;
 
 /** Writes and reads {@link SessionMessages}. */
 public final class SessionCodec {
@@ -21,7 +18,6 @@ public final class SessionCodec {
   private static final int EXPIRED = Tags.SESSION + 10;
   private static final int RENEWED = Tags.SESSION + 11;
   private static final int INSPECT = Tags.SESSION + 12;
-  private static final int MAX_SERVERS = 3;
 
   private SessionCodec() {}
 
@@ -89,9 +85,8 @@ public final class SessionCodec {
     @Override
     default void role(Role role) {
       Output out = begin(ROLE).writeFixed(role.heap()).writeVar(role.view());
-      out.writeBoolean(role.active()).writeVar(role.servers().size());
-      role.servers().forEach(server -> out.writeText(server.toString()));
-      out.writeVar(role.self());
+      role.topology().write(out.writeBoolean(role.active()));
+      out.writeVar(role.stripe()).writeVar(role.self());
     }
 
     @Override
@@ -136,14 +131,9 @@ public final class SessionCodec {
     long heap = in.readFixed();
     long view = in.readVar();
     boolean active = in.readBoolean();
-    List<Address> servers = new ArrayList<>();
-    for (int count = in.readInt(MAX_SERVERS); count > 0; count--) {
-      try {
-        servers.add(Address.parse(in.readText()));
-      } catch (IllegalArgumentException e) {
-        throw new MalformedException("a server's address is malformed");
-      }
-    }
-    return new Role(heap, view, active, in.readInt(servers.size() - 1), servers);
+    Topology topology = Topology.read(in);
+    int stripe = in.readInt(topology.count() - 1);
+    int self = in.readInt(topology.servers(stripe).size() - 1);
+    return new Role(heap, view, active, stripe, self, topology);
   }
 }

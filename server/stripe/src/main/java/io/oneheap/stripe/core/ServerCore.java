@@ -99,7 +99,13 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             settings.replica(),
             new Machine());
     this.role =
-        new Role(replica.heap(), replica.view(), false, settings.self(), settings.servers());
+        new Role(
+            replica.heap(),
+            replica.view(),
+            false,
+            settings.stripe(),
+            settings.self(),
+            settings.topology());
     this.tickedAtNanos = host.clockNanos().getAsLong();
   }
 
@@ -296,7 +302,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     if (role.heap() == replica.heap() && role.view() == view && role.active() == isActive) {
       return;
     }
-    role = new Role(replica.heap(), view, isActive, role.self(), role.servers());
+    role = new Role(replica.heap(), view, isActive, role.stripe(), role.self(), role.topology());
     for (Caller caller : callers.values()) {
       if (caller.node != null) {
         caller.node.roleChanged(role);

@@ -1,6 +1,7 @@
 package io.oneheap.stripe.settings;
 
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.base.ReplicaSettings;
 import java.util.List;
 import java.util.Set;
@@ -8,15 +9,16 @@ import java.util.Set;
 /**
  * How one server is set up.
  *
- * @param servers the stripe's three servers as nodes reach them, in the same order on each; or one,
- *     for development
- * @param self this server's index in {@code servers}
+ * @param topology has three servers in each stripe; or one, for development
+ * @param stripe the index of this server's stripe
+ * @param self this server's index in {@link #servers}
  * @param capacityBytes while this server is active and its store is this large, batches that would
  *     grow the store are refused
  * @param maxObjects the same, for the number of objects
  */
 public record ServerSettings(
-    List<Address> servers,
+    Topology topology,
+    int stripe,
     int self,
     long capacityBytes,
     long maxObjects,
@@ -37,7 +39,11 @@ public record ServerSettings(
   private static final long MAX_PAST_BYTES = 128 << 20;
 
   public ServerSettings {
-    servers = List.copyOf(servers);
+    if (stripe < 0 || stripe >= topology.count()) {
+      throw new IllegalArgumentException(
+          "The stripe must be from 0 to " + (topology.count() - 1) + ", not " + stripe + ".");
+    }
+    List<Address> servers = topology.servers(stripe);
     if (servers.size() != 1 && servers.size() != 3) {
       throw new IllegalArgumentException(
           "A stripe has three servers, or one for development, not " + servers.size() + ".");
@@ -57,7 +63,27 @@ public record ServerSettings(
     }
   }
 
-  /** With the default lease, and no limit on the number of objects. */
+  /** In a heap of one stripe. */
+  public ServerSettings(
+      List<Address> servers,
+      int self,
+      long capacityBytes,
+      long maxObjects,
+      long leaseNanos,
+      ReplicaSettings replica,
+      GarbageSettings garbage) {
+    this(
+        Topology.oneStripe(servers),
+        0,
+        self,
+        capacityBytes,
+        maxObjects,
+        leaseNanos,
+        replica,
+        garbage);
+  }
+
+  /** Also with the default lease, and no limit on the number of objects. */
   public ServerSettings(
       List<Address> servers,
       int self,
@@ -65,6 +91,16 @@ public record ServerSettings(
       ReplicaSettings replica,
       GarbageSettings garbage) {
     this(servers, self, capacityBytes, Long.MAX_VALUE, LEASE_NANOS, replica, garbage);
+  }
+
+  /** Returns the servers of this server's stripe. */
+  public List<Address> servers() {
+    return topology.servers(stripe);
+  }
+
+  /** Returns whether this server's stripe owns an object or a lock. */
+  public boolean owns(long id) {
+    return topology.stripeOf(id) == stripe;
   }
 
   /** Returns the room for what recent batches replaced, from which moments are read. */

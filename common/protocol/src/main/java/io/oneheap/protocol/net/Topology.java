@@ -1,0 +1,74 @@
+package io.oneheap.protocol.net;
+
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Output;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * A heap's stripes, and which of them owns each object and lock.
+ *
+ * @param stripes each stripe's servers as nodes reach them, in the same order everywhere
+ */
+public record Topology(List<List<Address>> stripes) {
+  /** So many that a set of stripes still fits in the bits of a {@code long}. */
+  public static final int MAX_STRIPES = Long.SIZE;
+
+  private static final int MAX_SERVERS = 3;
+
+  public Topology {
+    stripes = stripes.stream().map(List::copyOf).toList();
+    if (stripes.isEmpty() || stripes.size() > MAX_STRIPES) {
+      throw new IllegalArgumentException(
+          "A heap has from 1 to " + MAX_STRIPES + " stripes, not " + stripes.size() + ".");
+    }
+  }
+
+  public static Topology oneStripe(List<Address> servers) {
+    return new Topology(List.of(servers));
+  }
+
+  public int count() {
+    return stripes.size();
+  }
+
+  public List<Address> servers(int stripe) {
+    return stripes.get(stripe);
+  }
+
+  public int stripeOf(long id) {
+    return stripeOf(id, count());
+  }
+
+  /** Returns which of {@code count} stripes owns an object or a lock. */
+  public static int stripeOf(long id, int count) {
+    return count == 1 ? 0 : Ids.partition(id) % count;
+  }
+
+  public Output write(Output out) {
+    out.writeVar(count());
+    for (List<Address> servers : stripes) {
+      out.writeVar(servers.size());
+      servers.forEach(server -> out.writeText(server.toString()));
+    }
+    return out;
+  }
+
+  public static Topology read(Input in) {
+    try {
+      List<List<Address>> stripes = new ArrayList<>();
+      for (int left = in.readInt(MAX_STRIPES); left > 0; left--) {
+        List<Address> servers = new ArrayList<>();
+        for (int count = in.readInt(MAX_SERVERS); count > 0; count--) {
+          servers.add(Address.parse(in.readText()));
+        }
+        stripes.add(servers);
+      }
+      return new Topology(stripes);
+    } catch (IllegalArgumentException e) {
+      throw new MalformedException("the list of servers is malformed");
+    }
+  }
+}
