@@ -115,7 +115,7 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
-  public void grant(long lock, Mode mode, long token) {
+  public void grant(long lock, Mode mode, long token, long stamp) {
     link.expectActive();
     node.locks.onGrant(lock, mode, token);
     if (mode == Mode.WRITE) {

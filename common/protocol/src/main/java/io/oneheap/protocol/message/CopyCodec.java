@@ -19,11 +19,23 @@ public final class CopyCodec {
   private static final int PATCH = Tags.COPY + 9;
   private static final int INVALIDATE = Tags.COPY + 10;
   private static final int PAGE = Tags.COPY + 11;
+  private static final int SEEN = Tags.COPY + 12;
+  private static final int REACH = Tags.COPY + 13;
 
   private CopyCodec() {}
 
   /** Writes what a node sends. */
   public interface ToStripeWriter extends CopyMessages.ToStripe, MessageSink {
+    @Override
+    default void seen(long stamp) {
+      begin(SEEN).writeVar(stamp);
+    }
+
+    @Override
+    default void reach(long stamp) {
+      begin(REACH).writeVar(stamp);
+    }
+
     @Override
     default void fetch(List<Want> wants) {
       Want.writeAll(begin(FETCH), wants);
@@ -52,6 +64,8 @@ public final class CopyCodec {
 
   static void readToStripe(int tag, Input in, CopyMessages.ToStripe to) {
     switch (tag) {
+      case SEEN -> to.seen(in.readVar());
+      case REACH -> to.reach(in.readVar());
       case FETCH -> to.fetch(Want.readAll(in));
       case SUBSCRIBE -> to.subscribe(Ids.read(in), in.readInt(Limits.PUSHES));
       case AWAIT -> to.await(Ids.read(in));

@@ -10,6 +10,12 @@ public final class CopyMessages {
 
   /** From a node to a server. */
   public interface ToStripe {
+    /** Shows a stamp from another stripe. All that this one stamps from now on is above it. */
+    void seen(long stamp);
+
+    /** Shows a stamp, and asks to be told {@link ToNode#through} as soon as it is that high. */
+    void reach(long stamp);
+
     /** Asks for copies. The stripe answers and follows every one. */
     void fetch(List<Want> wants);
 

@@ -57,8 +57,13 @@ public final class LockCodec {
     }
 
     @Override
-    default void giveBack(long lock, long token, Mode keep, long afterBatch) {
-      begin(GIVE_BACK).writeVar(lock).writeVar(token).writeChoice(keep).writeVar(afterBatch);
+    default void giveBack(long lock, long token, Mode keep, long afterBatch, long stamp) {
+      begin(GIVE_BACK)
+          .writeVar(lock)
+          .writeVar(token)
+          .writeChoice(keep)
+          .writeVar(afterBatch)
+          .writeVar(stamp);
     }
 
     @Override
@@ -80,7 +85,8 @@ public final class LockCodec {
       case PARTLY_SAVED -> to.partlySaved(Ids.read(in), in.readText());
       case WITHDRAW -> to.withdraw(Ids.read(in));
       case LEND -> to.lend(Ids.read(in), Want.readAll(in));
-      case GIVE_BACK -> to.giveBack(Ids.read(in), in.readVar(), Mode.read(in), in.readVar());
+      case GIVE_BACK ->
+          to.giveBack(Ids.read(in), in.readVar(), Mode.read(in), in.readVar(), in.readVar());
       case PROBE -> to.probe(Ids.read(in), in.readInt(Integer.MAX_VALUE));
       case BUSY -> to.busy(Ids.read(in), in.readVar());
       default -> throw Tags.unknown(tag);
@@ -90,8 +96,8 @@ public final class LockCodec {
   /** Writes what a server sends. */
   public interface ToNodeWriter extends LockMessages.ToNode, MessageSink {
     @Override
-    default void grant(long lock, Mode mode, long token) {
-      begin(GRANT).writeVar(lock).writeChoice(mode).writeVar(token);
+    default void grant(long lock, Mode mode, long token, long stamp) {
+      begin(GRANT).writeVar(lock).writeChoice(mode).writeVar(token).writeVar(stamp);
     }
 
     @Override
@@ -122,7 +128,7 @@ public final class LockCodec {
 
   static void readToNode(int tag, Input in, LockMessages.ToNode to) {
     switch (tag) {
-      case GRANT -> to.grant(Ids.read(in), Mode.read(in), in.readVar());
+      case GRANT -> to.grant(Ids.read(in), Mode.read(in), in.readVar(), in.readVar());
       case RECALL -> to.recall(Ids.read(in), Mode.read(in));
       case RECALL_IF_IDLE -> to.recallIfIdle(Ids.read(in));
       case LENT -> to.lent(Ids.read(in));

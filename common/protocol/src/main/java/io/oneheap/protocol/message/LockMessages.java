@@ -48,8 +48,14 @@ public final class LockMessages {
      * Gives up a grant down to {@code keep}, unless the stripe has since granted another token.
      *
      * @param afterBatch the lock passes on only once this batch's result is saved; 0 for none
+     * @param stamp the highest that the lock's holders have seen or written, apart from that batch
      */
-    void giveBack(long lock, long token, Mode keep, long afterBatch);
+    void giveBack(long lock, long token, Mode keep, long afterBatch, long stamp);
+
+    /** Gives up a grant whose holders have seen nothing of another stripe. */
+    default void giveBack(long lock, long token, Mode keep, long afterBatch) {
+      giveBack(lock, token, keep, afterBatch, 0);
+    }
 
     /**
      * Asks whether a thread is using a lock that this node is queued for. The answer is the grant
@@ -63,8 +69,12 @@ public final class LockMessages {
 
   /** From a server to a node. */
   public interface ToNode {
-    /** The token rises with every grant, across views too. */
-    void grant(long lock, Mode mode, long token);
+    /**
+     * The token rises with every grant, across views too.
+     *
+     * @param stamp a thread that takes the lock must read nothing older, on any stripe
+     */
+    void grant(long lock, Mode mode, long token, long stamp);
 
     /** Asks for a grant back, down to {@code keep}. With WRITE it calls off earlier recalls. */
     void recall(long lock, Mode keep);

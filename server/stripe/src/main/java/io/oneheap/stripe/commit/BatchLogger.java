@@ -15,21 +15,20 @@ public final class BatchLogger {
   private final Appender log;
   private final ServerSettings settings;
   private final Consumer<Input> beforeLogging;
-  private long lastStamp;
+  private final Clock clock;
 
   /** {@code beforeLogging} sees each new batch's changes, and may throw if they are malformed. */
   public BatchLogger(
-      SavedState saved, Appender log, ServerSettings settings, Consumer<Input> beforeLogging) {
+      SavedState saved,
+      Clock clock,
+      Appender log,
+      ServerSettings settings,
+      Consumer<Input> beforeLogging) {
     this.saved = saved;
     this.log = log;
     this.settings = settings;
     this.beforeLogging = beforeLogging;
-    this.lastStamp = saved.lastStamp();
-  }
-
-  /** Returns the stamp of the last batch that was logged. */
-  public long lastStamp() {
-    return lastStamp;
+    this.clock = clock;
   }
 
   public void batch(
@@ -51,7 +50,7 @@ public final class BatchLogger {
             ? premises
             : premises.withUnseen(saved.lockHistory().underOtherLocks(premises.unseen()));
     var batch =
-        new Records.Batch(incarnation, number, confirmed, judged, ++lastStamp, full, changes);
+        new Records.Batch(incarnation, number, confirmed, judged, clock.next(), full, changes);
     log.append(out -> Records.batch(out, batch));
   }
 }

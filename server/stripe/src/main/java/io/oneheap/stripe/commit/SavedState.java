@@ -63,6 +63,7 @@ public final class SavedState implements Records.Visitor {
   private Roster roster = new Roster();
   private SavedAnswers answers = new SavedAnswers(roster);
   private long lastStamp;
+  private long ceiling;
   private long tokenEra;
   private long graceNanos;
   private long leaseNanos = ServerSettings.LEASE_NANOS;
@@ -91,6 +92,11 @@ public final class SavedState implements Records.Visitor {
 
   public long lastStamp() {
     return lastStamp;
+  }
+
+  /** Returns a stamp that no view's {@link Clock#through} has passed. */
+  public long stampBound() {
+    return Math.max(lastStamp, ceiling);
   }
 
   public long tokenEra() {
@@ -232,11 +238,16 @@ public final class SavedState implements Records.Visitor {
     leaseNanos = nanos;
   }
 
+  @Override
+  public void ceiling(long stamp) {
+    ceiling = stamp;
+  }
+
   /** Copies all but the objects at once, which is little. The store keeps its own part exact. */
   public StateMachine.Snapshot snapshot() {
     ArrayDeque<Output> copied = new ArrayDeque<>();
     copied.add(Records.begin(new Output(), CLOCKS_CHUNK).writeVar(lastStamp).writeVar(tokenEra));
-    copied.getLast().writeVar(graceNanos).writeVar(leaseNanos);
+    copied.getLast().writeVar(graceNanos).writeVar(leaseNanos).writeVar(ceiling);
     roster.write(chunksOf(ROSTER_CHUNK, copied));
     answers.write(chunksOf(ANSWERS_CHUNK, copied));
     Supplier<Output> trailsChunk = chunksOf(TRAILS_CHUNK, copied);
@@ -282,6 +293,7 @@ public final class SavedState implements Records.Visitor {
     roster = new Roster();
     answers = new SavedAnswers(roster);
     lastStamp = 0;
+    ceiling = 0;
     lockHistory.startAfter(0);
     tokenEra = 0;
     graceNanos = 0;
@@ -297,6 +309,7 @@ public final class SavedState implements Records.Visitor {
         tokenEra = chunk.readVar();
         graceNanos = chunk.hasRemaining() ? chunk.readVar() : 0;
         leaseNanos = chunk.hasRemaining() ? chunk.readVar() : ServerSettings.LEASE_NANOS;
+        ceiling = chunk.hasRemaining() ? chunk.readVar() : 0;
       }
       case ROSTER_CHUNK -> roster.restore(chunk);
       case ANSWERS_CHUNK -> calls(chunk);

@@ -4,6 +4,7 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Want;
 import io.oneheap.stripe.commit.BatchWindow;
+import io.oneheap.stripe.commit.Clock;
 import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.locks.LockRequest.Kind;
 import io.oneheap.stripe.locks.NodeLocks.RidingReturn;
@@ -49,6 +50,8 @@ public final class LockTable {
   private record ExpiredGrants(NodeLocks node, LongIterator locks) {}
 
   private final LongSupplier tokens;
+  private final Clock clock;
+  private final LockStamps stamps = new LockStamps();
   private final CopyTracker copies;
   private final Counters counters;
   private final Meters meters;
@@ -65,8 +68,11 @@ public final class LockTable {
    */
   private @Nullable LongSet vouchedFor = new LongOpenHashSet();
 
-  public LockTable(LongSupplier tokens, CopyTracker copies, Counters counters, Meters meters) {
+  public LockTable(
+      LongSupplier tokens, Clock clock, CopyTracker copies, Counters counters, Meters meters) {
     this.tokens = tokens;
+    this.clock = clock;
+    stamps.raiseAll(clock.highestKnown());
     this.copies = copies;
     this.counters = counters;
     this.meters = meters;
@@ -89,6 +95,7 @@ public final class LockTable {
   /** Every node of the earlier views has checked in or expired, so no grant is unknown. */
   public void allCheckedIn() {
     vouchedFor = null;
+    stamps.raiseAll(clock.highestKnown());
     for (long lock : queues.keySet().toLongArray()) {
       serve(lock);
     }
@@ -189,10 +196,13 @@ public final class LockTable {
     }
   }
 
-  public void giveBack(NodeLocks node, long lock, long token, Mode keep, long afterBatch) {
+  public void giveBack(
+      NodeLocks node, long lock, long token, Mode keep, long afterBatch, long stamp) {
     if (!node.batches.hasLogged(afterBatch)) {
       throw new MalformedException("a return rides behind batch " + afterBatch + ", never sent");
     }
+    clock.seen(stamp);
+    stamps.raise(lock, afterBatch == 0 ? stamp : Math.max(stamp, node.lastSavedStamp));
     long grant = node.grants.get(lock);
     if (Grant.token(grant) != token || keep.covers(Grant.mode(grant))) {
       return;
@@ -203,6 +213,11 @@ public final class LockTable {
     }
     lower(node, lock, keep);
     serve(lock);
+  }
+
+  /** Makes the lock's later holders read nothing older than a stamp. */
+  public void raiseStamp(long lock, long stamp) {
+    stamps.raise(lock, stamp);
   }
 
   public void probe(NodeLocks node, long lock, int number) {
@@ -237,10 +252,12 @@ public final class LockTable {
   }
 
   /** Passes on the locks whose returns rode behind batches that now have saved results. */
-  public void batchSaved(NodeLocks node) {
+  public void batchSaved(NodeLocks node, long stamp) {
+    node.lastSavedStamp = Math.max(node.lastSavedStamp, stamp);
     ArrayDeque<RidingReturn> returns = node.ridingReturns;
     while (!returns.isEmpty() && node.batches.hasSaved(returns.getFirst().afterBatch())) {
       long lock = returns.removeFirst().lock();
+      stamps.raise(lock, node.lastSavedStamp);
       if (ridingReturns.addTo(lock, -1) == 1) {
         ridingReturns.remove(lock);
         serve(lock);
@@ -301,7 +318,7 @@ public final class LockTable {
   public void claimNew(NodeLocks node, long lock) {
     for (int number : holders.numbers(lock)) {
       if (holder(number).member.hasExpired()) {
-        lower(holder(number), lock, Mode.NONE);
+        takeBack(holder(number), lock, Mode.NONE);
       }
     }
     if (isHeldAgainst(node, lock, Mode.WRITE)) {
@@ -321,7 +338,7 @@ public final class LockTable {
       }
     }
     for (long lock : unclaimed.toLongArray()) {
-      lower(node, lock, Grant.keep(node.grants.get(lock)));
+      takeBack(node, lock, Grant.keep(node.grants.get(lock)));
       serve(lock);
     }
     reconsiderHeldBy(node);
@@ -342,7 +359,7 @@ public final class LockTable {
       ExpiredGrants expired = toReclaim.getFirst();
       if (expired.locks().hasNext()) {
         long lock = expired.locks().nextLong();
-        lower(expired.node(), lock, Mode.NONE);
+        takeBack(expired.node(), lock, Mode.NONE);
         serve(lock);
       } else {
         nodes.remove(toReclaim.removeFirst().node().number());
@@ -432,7 +449,7 @@ public final class LockTable {
     holders.add(lock, node.number());
     counters.grants++;
     copies.fetchUnlessFollowed(node.stream(), wants);
-    node.sendGrant(lock, mode, token);
+    node.sendGrant(lock, mode, token, stamps.get(lock));
   }
 
   private void recallFromOthers(NodeLocks waiter, long lock, Mode keep) {
@@ -440,7 +457,7 @@ public final class LockTable {
       NodeLocks holder = holder(number);
       long grant = holder.grants.get(lock);
       if (holder.member.hasExpired()) {
-        lower(holder, lock, Mode.NONE);
+        takeBack(holder, lock, Mode.NONE);
       } else if (number != waiter.number()
           && holder.isConnected()
           && !keep.covers(Grant.keep(grant))) {
@@ -449,6 +466,12 @@ public final class LockTable {
         holder.sendRecall(lock, keep);
       }
     }
+  }
+
+  /** Its holder has not said what it saw under the lock, so that may be anything. */
+  private void takeBack(NodeLocks node, long lock, Mode mode) {
+    stamps.raise(lock, clock.highestKnown());
+    lower(node, lock, mode);
   }
 
   private void lower(NodeLocks node, long lock, Mode mode) {

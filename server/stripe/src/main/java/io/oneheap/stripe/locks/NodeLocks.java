@@ -23,6 +23,9 @@ public final class NodeLocks {
   final Long2ObjectOpenHashMap<LockRequest> requests = new Long2ObjectOpenHashMap<>();
   final ArrayDeque<RidingReturn> ridingReturns = new ArrayDeque<>();
 
+  /** The stamp of its last batch that was saved in this view. */
+  long lastSavedStamp;
+
   NodeLocks(MemberNode member, BatchWindow batches) {
     this.member = member;
     this.batches = batches;
@@ -58,9 +61,9 @@ public final class NodeLocks {
     return Objects.requireNonNull(member.stream());
   }
 
-  void sendGrant(long lock, Mode mode, long token) {
+  void sendGrant(long lock, Mode mode, long token, long stamp) {
     NodeStream stream = stream();
-    stream.submit(() -> stream.outbox.now().grant(lock, mode, token));
+    stream.submit(() -> stream.outbox.now().grant(lock, mode, token, stamp));
   }
 
   void sendRecall(long lock, Mode keep) {

@@ -15,7 +15,7 @@ public final class Records {
 
   /**
    * Later formats only added to it. Format 2 added the grace and the answers to delegated calls,
-   * and format 3 the lease's length and the premises of batches.
+   * and format 3 the lease's length, the clock's ceiling and the premises of batches.
    */
   private static final int OLDEST_VERSION = 1;
 
@@ -29,6 +29,7 @@ public final class Records {
   private static final int FREE = 7;
   private static final int GRACE = 8;
   private static final int LEASE = 9;
+  private static final int CEILING = 10;
   private static final int CALLS = 20;
   private static final int BATCH = 21;
 
@@ -82,6 +83,8 @@ public final class Records {
 
     void lease(long nanos);
 
+    void ceiling(long stamp);
+
     void calls(Input record);
   }
 
@@ -134,6 +137,10 @@ public final class Records {
     begin(out, LEASE).writeVar(nanos);
   }
 
+  public static void ceiling(Output out, long stamp) {
+    begin(out, CEILING).writeVar(stamp);
+  }
+
   /** Starts a record that {@code SavedAnswers} writes and reads. */
   public static Output calls(Output out) {
     return begin(out, CALLS);
@@ -152,6 +159,7 @@ public final class Records {
       case FREE -> to.free(Ids.readAll(in));
       case GRACE -> to.grace(in.readVar());
       case LEASE -> to.lease(in.readVar());
+      case CEILING -> to.ceiling(in.readVar());
       case CALLS -> to.calls(in);
       default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
     }

@@ -4,6 +4,8 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.stripe.member.Outboxes.Outbox;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 
 /**
  * The ordered messages to one welcomed connection.
@@ -16,6 +18,8 @@ import java.util.ArrayDeque;
 public final class NodeStream {
   public static final int MAX_BACKLOG = 1 << 20;
 
+  private record Early(long stamp, Runnable answer) {}
+
   /** Stands for this connection in tables. Not reused within a view. */
   public final int number;
 
@@ -27,18 +31,24 @@ public final class NodeStream {
   /** The stamp up to which the node knows that it has had every invalidation and result. */
   private long through;
 
+  /** The highest stamp that the node has asked to be told of. */
+  private long wanted;
+
+  /** The answers that cannot be made before the stream has reached a stamp. */
+  private final List<Early> early = new ArrayList<>();
+
   private boolean tellsThroughAfterPass;
 
   NodeStream(int number, Outbox outbox, NodeStreams all) {
     this.number = number;
     this.outbox = outbox;
     this.all = all;
-    this.through = all.savedStamp(); // The welcome has said so.
+    this.through = all.through(); // The welcome has said so.
   }
 
   /** Throws if the node asks for more while it is too far behind in reading. */
   public void checkBacklog() {
-    if (backlog.size() > MAX_BACKLOG) {
+    if (backlog.size() + early.size() > MAX_BACKLOG) {
       throw new MalformedException("it has more than " + MAX_BACKLOG + " answers to read");
     }
   }
@@ -69,6 +79,33 @@ public final class NodeStream {
     backlog.add(answer);
   }
 
+  /** Submits an answer once the stream has reached a stamp, which the clock must have seen. */
+  public void submitAt(long stamp, Runnable answer) {
+    if (stamp <= all.through()) {
+      submit(answer);
+    } else {
+      early.add(new Early(stamp, answer));
+      reach(stamp);
+    }
+  }
+
+  /** Tells the node of each advance at once, until the stream has reached a stamp. */
+  public void reach(long stamp) {
+    wanted = Math.max(wanted, stamp);
+    all.awaitAdvance(this);
+  }
+
+  /** Passes on any advance that the node has asked for. Returns whether it has had all of it. */
+  boolean advance() {
+    afterThrough();
+    if (!early.isEmpty()) {
+      List<Early> due = early.stream().filter(each -> each.stamp() <= through).toList();
+      early.removeIf(each -> each.stamp() <= through);
+      due.forEach(each -> submit(each.answer()));
+    }
+    return wanted <= through;
+  }
+
   /** Takes a message after which the node's next moment must be as late as the saved state. */
   public ToNode afterThrough() {
     tellThrough();
@@ -77,14 +114,15 @@ public final class NodeStream {
 
   /** Tells the node that its batch is saved, and so that it has heard of all before that stamp. */
   public void tellSaved(long batch, long stamp) {
-    through = stamp;
+    through = Math.max(through, stamp);
     outbox.now().saved(batch, stamp);
   }
 
   /** Says how far the stream is complete, if that is news. It rides on the next frame. */
   public void tellThrough() {
-    if (through < all.savedStamp()) {
-      through = all.savedStamp();
+    long reached = all.through();
+    if (through < reached) {
+      through = reached;
       outbox.soon().through(through);
     }
   }

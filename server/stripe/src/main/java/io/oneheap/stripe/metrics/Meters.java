@@ -20,7 +20,7 @@ public final class Meters {
   /** For each pass with unsaved batches: its last stamp, how many it logged, and when. */
   private final LongArrayFIFOQueue passes = new LongArrayFIFOQueue(3 * 256);
 
-  private long timedStamp;
+  private long timedBatches;
   private long activations;
 
   public Meters(LongSupplier clock) {
@@ -32,18 +32,19 @@ public final class Meters {
     return clock.getAsLong();
   }
 
-  public void activated(long lastStamp) {
+  public void activated() {
     activations++;
     passes.clear();
-    timedStamp = lastStamp;
+    timedBatches = 0;
   }
 
-  public void loggedThrough(long stamp) {
-    if (stamp > timedStamp) {
+  /** Notes the last stamp that was logged, and how many batches this view has logged. */
+  public void loggedThrough(long stamp, long batches) {
+    if (batches > timedBatches) {
       passes.enqueue(stamp);
-      passes.enqueue(stamp - timedStamp);
+      passes.enqueue(batches - timedBatches);
       passes.enqueue(nowNanos());
-      timedStamp = stamp;
+      timedBatches = batches;
     }
   }
 

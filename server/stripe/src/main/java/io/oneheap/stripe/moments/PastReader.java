@@ -5,6 +5,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Want;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.StoredVersion;
+import io.oneheap.stripe.commit.Clock;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.copies.NodeCopies;
@@ -22,26 +23,29 @@ import org.jspecify.annotations.Nullable;
  */
 public final class PastReader {
   private final SavedState saved;
+  private final Clock clock;
   private final ObjectStore store;
   private final CopyTracker copies;
   private final OpenSnapshots snapshots;
 
-  public PastReader(SavedState saved, CopyTracker copies, OpenSnapshots snapshots) {
+  public PastReader(SavedState saved, Clock clock, CopyTracker copies, OpenSnapshots snapshots) {
     this.snapshots = snapshots;
     this.saved = saved;
+    this.clock = clock;
     this.store = saved.store();
     this.copies = copies;
   }
 
   public void openSnapshot(NodeStream stream, long moment) {
-    snapshots.open(stream, moment, saved.lastStamp());
+    snapshots.open(stream, moment, clock.through());
     stream.afterThrough().momentOpened(moment);
   }
 
   public void fetchAt(NodeStream stream, long moment, long stamp, long[] ids) {
     NodeCopies node = copies.of(stream);
+    clock.seen(stamp);
     for (long id : ids) {
-      stream.submit(() -> answer(node, moment, stamp, id));
+      stream.submitAt(stamp, () -> answer(node, moment, stamp, id));
     }
   }
 
@@ -54,7 +58,8 @@ public final class PastReader {
       long afterBucket,
       int limit) {
     NodeCopies node = copies.of(stream);
-    stream.submit(() -> page(node, moment, stamp, request, map, afterBucket, limit));
+    clock.seen(stamp);
+    stream.submitAt(stamp, () -> page(node, moment, stamp, request, map, afterBucket, limit));
   }
 
   private void answer(NodeCopies node, long moment, long stamp, long id) {

@@ -5,6 +5,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.commit.BatchLogger;
+import io.oneheap.stripe.commit.Clock;
 import io.oneheap.stripe.commit.Incarnation;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.copies.CopyTracker;
@@ -37,6 +38,7 @@ public final class ActiveView implements SavedState.Observer {
   final Appender log;
   final ThrottledLog notices;
   final Meters meters;
+  final Clock clock;
   final NodeStreams streams;
   final BatchLogger batches;
   final CopyTracker copies;
@@ -70,12 +72,13 @@ public final class ActiveView implements SavedState.Observer {
     this.tokens =
         new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), now, saved.tokenEra());
     LeaseLength lease = new LeaseLength(log, settings.leaseNanos(), saved.leaseNanos());
-    this.streams = new NodeStreams(saved::lastStamp);
-    this.batches = new BatchLogger(saved, log, settings, this::beforeLogging);
+    this.clock = new Clock(saved, log);
+    this.streams = new NodeStreams(clock::through);
+    this.batches = new BatchLogger(saved, clock, log, settings, this::beforeLogging);
     this.copies = new CopyTracker(saved.store());
-    this.locks = new LockTable(tokens::next, copies, counters, meters);
+    this.locks = new LockTable(tokens::next, clock, copies, counters, meters);
     this.snapshots = new OpenSnapshots(saved.store());
-    this.moments = new PastReader(saved, copies, snapshots);
+    this.moments = new PastReader(saved, clock, copies, snapshots);
     this.collector =
         new GarbageCollector(
             saved,
@@ -88,7 +91,7 @@ public final class ActiveView implements SavedState.Observer {
         new CallRouter(saved, log, locks, copies, members, settings.garbage().graceNanos());
     this.admissions = new Admissions(this, saved, lease, members);
     this.survey = new NodeSurvey(view, admissions.all(), locks);
-    meters.activated(saved.lastStamp());
+    meters.activated();
   }
 
   public long view() {
@@ -115,7 +118,7 @@ public final class ActiveView implements SavedState.Observer {
 
   /** The pass has read all its events, and the log is about to be flushed. */
   public void beforeFlush() {
-    meters.loggedThrough(batches.lastStamp());
+    meters.loggedThrough(clock.lastGiven(), clock.given());
     collector.proceed();
   }
 
@@ -172,7 +175,7 @@ public final class ActiveView implements SavedState.Observer {
       }
     }
     writer.batches.saved(batch.number(), batch.changes().remaining());
-    locks.batchSaved(writer.locks);
+    locks.batchSaved(writer.locks, batch.stamp());
     calls.batchSaved(writer.member, batch.number(), refusal == null);
   }
 

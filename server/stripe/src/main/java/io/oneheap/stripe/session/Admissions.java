@@ -64,7 +64,7 @@ final class Admissions {
   /** Begins a check-in. Returns null, and arranges the session's end, if it cannot go on. */
   @Nullable AdmittedNode checkIn(NodeSession session, CheckIn checkIn) {
     AdmittedNode node = nodes.get(checkIn.incarnation());
-    if (checkIn.highestStamp() > saved.lastStamp()) {
+    if (checkIn.highestStamp() > saved.stampBound()) {
       rejectAsAhead(session, checkIn);
       return null;
     }
@@ -101,7 +101,7 @@ final class Admissions {
     String reason =
         ("The stripe has lost saved changes: it is at stamp %d, and this node has seen stamp %d."
                 + " Put back the servers' latest data, or restart the node to accept the loss.")
-            .formatted(saved.lastStamp(), checkIn.highestStamp());
+            .formatted(saved.stampBound(), checkIn.highestStamp());
     session.ignore();
     active.log.afterConfirmation(
         () -> {
@@ -147,7 +147,7 @@ final class Admissions {
     Incarnation incarnation = saved.roster().live(node.member.incarnation);
     ToNode to = session.outbox().now();
     incarnation.tellRefusals(to);
-    to.welcome(incarnation.lastBatch(), lease.nanos, saved.lastStamp());
+    to.welcome(incarnation.lastBatch(), lease.nanos, active.clock.through());
     NodeStream stream = active.streams.open(session.outbox());
     node.member.setStream(stream);
     active.copies.open(stream);

@@ -261,9 +261,9 @@ public final class NodeSession implements ToStripe {
   }
 
   @Override
-  public void giveBack(long lock, long token, Mode keep, long afterBatch) {
+  public void giveBack(long lock, long token, Mode keep, long afterBatch, long stamp) {
     NodeLocks holder = welcomedNode().locks;
-    active().locks.giveBack(holder, lock, token, keep, afterBatch);
+    active().locks.giveBack(holder, lock, token, keep, afterBatch, stamp);
   }
 
   @Override
@@ -303,6 +303,18 @@ public final class NodeSession implements ToStripe {
   public void confirmCalls(long through, long[] open) {
     MemberNode caller = welcomedNode().member;
     active().calls.confirm(caller, through, open);
+  }
+
+  @Override
+  public void seen(long stamp) {
+    checkedInNode();
+    active().clock.seen(stamp);
+  }
+
+  @Override
+  public void reach(long stamp) {
+    seen(stamp);
+    stream().reach(stamp);
   }
 
   @Override

@@ -192,7 +192,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
 
   private void giveBack(long lock) {
     long afterBatch = lastBatch > confirmed && random.nextBoolean() ? lastBatch : 0;
-    stripe().giveBack(lock, tokens.remove(lock), Mode.NONE, afterBatch);
+    stripe().giveBack(lock, tokens.remove(lock), Mode.NONE, afterBatch, through);
   }
 
   private ToStripeCodec stripe() {
@@ -268,10 +268,10 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   }
 
   @Override
-  public void grant(long lock, Mode mode, long token) {
+  public void grant(long lock, Mode mode, long token, long stamp) {
     if (mode == Mode.READ) {
       if (random.nextBoolean()) {
-        stripe().giveBack(lock, token, Mode.NONE, 0);
+        stripe().giveBack(lock, token, Mode.NONE, 0, stamp);
       }
       return;
     }

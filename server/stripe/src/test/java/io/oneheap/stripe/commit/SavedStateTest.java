@@ -50,6 +50,7 @@ class SavedStateTest {
     apply(state, out -> Records.join(out, 7, "n"));
     apply(state, out -> Records.tokenEra(out, 3));
     apply(state, out -> Records.grace(out, 5));
+    apply(state, out -> Records.ceiling(out, 40));
     var first = new Records.Batch(7, 1, 0, Premises.NONE, 10, false, edits().create(1, 0).build());
     apply(state, out -> Records.batch(out, first));
 
@@ -63,6 +64,7 @@ class SavedStateTest {
     assertThat(copy.lastStamp()).isEqualTo(10);
     assertThat(copy.tokenEra()).isEqualTo(3);
     assertThat(copy.graceNanos()).isEqualTo(5);
+    assertThat(copy.stampBound()).isEqualTo(40);
     assertThat(copy.store().stamp(id(1))).isEqualTo(10);
     assertThat(copy.roster().live(7).lastBatch()).isEqualTo(1);
   }

@@ -49,6 +49,7 @@ final class TestNode implements Connection.Listener, ToNode {
   long connections;
   long highestStamp;
   long through;
+  long lockStamp;
   long lastBatch;
   long lastTicket;
   int frames;
@@ -137,7 +138,7 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   void giveBack(int lock, Mode keep) {
-    say(s -> s.giveBack(id(lock), token(lock), keep, lastBatch));
+    say(s -> s.giveBack(id(lock), token(lock), keep, lastBatch, 0));
   }
 
   void fetch(long id, long stamp) {
@@ -234,7 +235,8 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
-  public void grant(long lock, Mode mode, long token) {
+  public void grant(long lock, Mode mode, long token, long stamp) {
+    lockStamp = stamp;
     tokens.put(lock, token);
     heard.add("grant " + name(lock) + " " + mode);
   }

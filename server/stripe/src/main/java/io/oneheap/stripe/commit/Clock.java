@@ -1,0 +1,95 @@
+package io.oneheap.stripe.commit;
+
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.stripe.log.Appender;
+import io.oneheap.stripe.log.Records;
+import java.util.ArrayDeque;
+
+/**
+ * Gives out the stripe's stamps during one view, and says through which stamp it has saved all that
+ * it will ever stamp.
+ *
+ * <p>It counts records, and jumps forward to other stripes' stamps when it is shown them. A jump is
+ * not logged. Instead a <i>ceiling</i> is kept ahead of it, where the next active starts. A heap of
+ * one stripe never jumps, and has no ceiling.
+ */
+public final class Clock {
+  /** How far ahead a ceiling is put. The next is logged half way, so that readers seldom wait. */
+  static final long HEADROOM = 1 << 16;
+
+  /** No heap makes this many stamps, and a few such jumps would overflow the clock. */
+  private static final long LONGEST_JUMP = 1L << 52;
+
+  /** No record has a stamp above {@code after} and up to {@code upTo}. */
+  private record Gap(long after, long upTo) {}
+
+  private final SavedState saved;
+  private final Appender log;
+  private final ArrayDeque<Gap> gaps = new ArrayDeque<>();
+  private long lastGiven;
+  private long given;
+  private long highestShown;
+  private long loggedCeiling;
+
+  /** The end of the last gap that has no unsaved record before it. */
+  private long passed;
+
+  public Clock(SavedState saved, Appender log) {
+    this.saved = saved;
+    this.log = log;
+    this.lastGiven = saved.lastStamp();
+    this.highestShown = saved.stampBound();
+    this.loggedCeiling = saved.stampBound();
+  }
+
+  /** Returns a stamp for the next record. Applying that must make it the last saved stamp. */
+  public long next() {
+    if (highestShown > lastGiven) {
+      gaps.add(new Gap(lastGiven, highestShown));
+      lastGiven = highestShown;
+    }
+    given++;
+    return ++lastGiven;
+  }
+
+  /** Puts every later stamp above this one. It may append a record. */
+  public void seen(long stamp) {
+    if (stamp <= highestKnown()) {
+      return;
+    } else if (stamp - highestKnown() > LONGEST_JUMP) {
+      throw new MalformedException("it shows stamp " + stamp + ", which no stripe can have given");
+    }
+    highestShown = stamp;
+    if (stamp > loggedCeiling - HEADROOM / 2) {
+      loggedCeiling = stamp + HEADROOM;
+      log.append(out -> Records.ceiling(out, stamp + HEADROOM));
+    }
+  }
+
+  /** Returns the highest stamp that is saved or was shown, so none that a node has is above it. */
+  public long highestKnown() {
+    return Math.max(highestShown, saved.lastStamp());
+  }
+
+  /**
+   * Returns a stamp up to which no record is unsaved or yet to come, in this view or a later one.
+   */
+  public long through() {
+    long lastSaved = saved.lastStamp();
+    while (!gaps.isEmpty() && gaps.getFirst().after() <= lastSaved) {
+      passed = gaps.removeFirst().upTo();
+    }
+    long complete = lastGiven <= lastSaved ? highestKnown() : Math.max(passed, lastSaved);
+    return Math.min(complete, saved.stampBound());
+  }
+
+  /** Returns the stamp of the last record that was logged with one. */
+  public long lastGiven() {
+    return lastGiven;
+  }
+
+  /** Returns how many stamps this view has given. */
+  public long given() {
+    return given;
+  }
+}

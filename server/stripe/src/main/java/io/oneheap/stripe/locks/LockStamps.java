@@ -1,0 +1,31 @@
+package io.oneheap.stripe.locks;
+
+import it.unimi.dsi.fastutil.HashCommon;
+
+/**
+ * For each lock, a stamp at or above everything that its earlier holders have seen or written.
+ * Locks with the same hash share the highest of theirs, so a returned lock still costs no memory.
+ */
+final class LockStamps {
+  private static final int SLOTS = 1 << 16;
+
+  private final long[] highest = new long[SLOTS];
+  private long lowest;
+
+  long get(long lock) {
+    return Math.max(lowest, highest[slotOf(lock)]);
+  }
+
+  void raise(long lock, long stamp) {
+    int slot = slotOf(lock);
+    highest[slot] = Math.max(highest[slot], stamp);
+  }
+
+  void raiseAll(long stamp) {
+    lowest = Math.max(lowest, stamp);
+  }
+
+  private static int slotOf(long lock) {
+    return (int) HashCommon.mix(lock) & (SLOTS - 1);
+  }
+}
