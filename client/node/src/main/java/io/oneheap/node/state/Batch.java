@@ -8,10 +8,20 @@ import org.jspecify.annotations.Nullable;
 
 /** A published batch's fate, which the threads that wrote it or depend on it wait for. */
 public final class Batch {
+  /** Stands for the stripe of a batch that has a part on each of several. */
+  public static final int SEVERAL = -1;
+
   /** Orders all of a node's batches. Unlike the number, it does not restart at a new join. */
   final long order;
 
+  /** The stripe that the batch lies wholly on, or {@link #SEVERAL}. */
+  public final int stripe;
+
+  /** Its number on that stripe. */
   public final long number;
+
+  /** Once it is known to be saved: its stamp, or a later one if that was lost with a connection. */
+  public long stamp;
 
   /** Stands for its strand, which sees it whatever it has read. */
   public @Nullable Object author;
@@ -37,7 +47,12 @@ public final class Batch {
   private @Nullable Supplier<HeapException> failure;
 
   public Batch(long order, long number) {
+    this(order, 0, number);
+  }
+
+  public Batch(long order, int stripe, long number) {
     this.order = order;
+    this.stripe = stripe;
     this.number = number;
   }
 
@@ -79,9 +94,12 @@ public final class Batch {
     failure = cause;
     dependencies = Dependencies.NONE;
     for (Lock lock : leftLocks) {
-      if (lock.dependencies().newestUnsettled() == null) {
+      Batch awaited = lock.dependencies().newestUnsettled();
+      if (awaited == null) {
         lock.handedOnAt = Math.max(lock.handedOnAt, settledAt);
         lock.dependencies(Dependencies.NONE);
+      } else if (awaited.order < order) { // Another stripe is slower.
+        awaited.leftBehind(lock);
       }
     }
     leftLocks.clear();

@@ -9,44 +9,52 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * An immutable set of this node's batches, oldest first: those that a thread is ordered after by
- * shared locks, or that a lock's next holder will be. It is closed under dependency. Batches settle
- * in order, so the unsettled ones are always a suffix.
+ * shared locks, or that a lock's next holder will be. It is closed under dependency. Batches on
+ * different stripes settle in any order.
  */
 public final class Dependencies {
-  public static final Dependencies NONE = new Dependencies(new Batch[0]);
+  public static final Dependencies NONE = new Dependencies(new Batch[0], 0);
 
   private final Batch[] batches;
 
-  private Dependencies(Batch[] batches) {
+  /** The highest stamp of the saved batches that are no longer listed. */
+  private final long forgottenStamp;
+
+  private Dependencies(Batch[] batches, long forgottenStamp) {
     this.batches = batches;
+    this.forgottenStamp = forgottenStamp;
   }
 
   public static Dependencies on(Batch batch) {
-    return new Dependencies(new Batch[] {batch});
+    return new Dependencies(new Batch[] {batch}, 0);
   }
 
-  /** Adds the unsettled batches of {@code more}. Forgets saved batches, but never failed ones. */
+  /**
+   * Adds the unsettled batches of {@code more}, and its {@link #stamp}. Forgets saved batches, but
+   * never failed ones.
+   */
   public Dependencies plus(Dependencies more) {
-    if (more.newestUnsettled() == null) {
+    if (more.newestUnsettled() == null && more.stamp() <= stamp()) {
       return this;
     }
     Batch[] merged = new Batch[batches.length + more.batches.length];
+    long stamp = Math.max(forgottenStamp, more.forgottenStamp);
     int size = 0;
-    int theirs = more.firstUnsettled();
-    for (Batch mine : batches) {
-      for (; theirs < more.batches.length && more.batches[theirs].order <= mine.order; theirs++) {
-        if (more.batches[theirs] != mine) {
-          merged[size++] = more.batches[theirs];
-        }
-      }
-      if (!mine.isSettled() || mine.failure() != null) {
-        merged[size++] = mine;
+    int mine = 0;
+    int theirs = 0;
+    while (mine < batches.length || theirs < more.batches.length) {
+      boolean isMine =
+          theirs == more.batches.length
+              || (mine < batches.length && batches[mine].order <= more.batches[theirs].order);
+      Batch batch = isMine ? batches[mine++] : more.batches[theirs];
+      theirs += more.isAt(theirs, batch) ? 1 : 0;
+      if (!batch.isSettled() || (isMine && batch.failure() != null)) {
+        merged[size++] = batch;
+      } else {
+        stamp = Math.max(stamp, batch.stamp);
       }
     }
-    while (theirs < more.batches.length) {
-      merged[size++] = more.batches[theirs++];
-    }
-    return new Dependencies(size == merged.length ? merged : Arrays.copyOf(merged, size));
+    return new Dependencies(size == merged.length ? merged : Arrays.copyOf(merged, size), stamp);
   }
 
   public boolean contains(Batch batch) {
@@ -67,25 +75,42 @@ public final class Dependencies {
   }
 
   public @Nullable Batch newestUnsettled() {
-    int last = batches.length - 1;
-    return last >= 0 && !batches[last].isSettled() ? batches[last] : null;
+    for (int i = batches.length - 1; i >= 0; i--) {
+      if (!batches[i].isSettled()) {
+        return batches[i];
+      }
+    }
+    return null;
+  }
+
+  /**
+   * Returns the newest unsettled batch that does not lie wholly on a stripe. Nothing can be sent
+   * there behind these batches until there is none. For {@link Batch#SEVERAL}, any batch counts.
+   */
+  public @Nullable Batch unsettledBeyond(int stripe) {
+    for (int i = batches.length - 1; i >= 0; i--) {
+      if ((batches[i].stripe != stripe || stripe == Batch.SEVERAL) && !batches[i].isSettled()) {
+        return batches[i];
+      }
+    }
+    return null;
   }
 
   /**
    * Returns the numbers of enough unsettled batches that one of them is refused if any is. The rest
-   * are those that they depend on in turn.
+   * are those that they depend on in turn. They must all lie on one stripe.
    */
   public List<Long> frontier() {
-    if (newestUnsettled() == null) {
+    Batch newest = newestUnsettled();
+    if (newest == null) {
       return List.of();
     }
-    Batch newest = batches[batches.length - 1];
     List<Long> numbers = new ArrayList<>(1);
     int from = 0;
-    for (int i = firstUnsettled(); i < batches.length; i++) {
-      from = newest.dependencies.skipTo(batches[i], from);
-      if (!newest.dependencies.isAt(from, batches[i])) {
-        numbers.add(batches[i].number);
+    for (Batch batch : batches) {
+      from = newest.dependencies.skipTo(batch, from);
+      if (!batch.isSettled() && !newest.dependencies.isAt(from, batch)) {
+        numbers.add(batch.number);
       }
     }
     return numbers;
@@ -93,8 +118,20 @@ public final class Dependencies {
 
   /** Returns when the last result came, or 0 if none has. */
   public long settledAt() {
-    int settled = firstUnsettled();
-    return settled == 0 ? 0 : batches[settled - 1].settledAt;
+    long last = 0;
+    for (Batch batch : batches) {
+      last = Math.max(last, batch.settledAt);
+    }
+    return last;
+  }
+
+  /** Returns the highest stamp of the batches that are saved, forgotten ones too. */
+  public long stamp() {
+    long highest = forgottenStamp;
+    for (Batch batch : batches) {
+      highest = Math.max(highest, batch.stamp);
+    }
+    return highest;
   }
 
   /** Returns the failure of the newest batch that has one: the thread's own, if it wrote one. */
@@ -105,13 +142,5 @@ public final class Dependencies {
       }
     }
     return null;
-  }
-
-  private int firstUnsettled() {
-    int index = 0;
-    while (index < batches.length && batches[index].isSettled()) {
-      index++;
-    }
-    return index;
   }
 }
