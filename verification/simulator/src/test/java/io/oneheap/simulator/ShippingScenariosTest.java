@@ -1,5 +1,7 @@
 package io.oneheap.simulator;
 
+import static org.assertj.core.api.Assertions.tuple;
+import io.oneheap.protocol.NodeReport.Use;
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -80,8 +82,9 @@ class ShippingScenariosTest extends Story {
   private Payer payerOfAHotLock() {
     new Cashier(sim, b, sim.tills, sim.transfers, sim.garden).start();
     for (int i = 0; i < 2; i++) { // The first write to a bucket leaves only a read grant.
-      pay(sim.transfers.payer(b), sim.transfers.newTransfer(0, HOT, 0));
+      pay(sim.transfers.payer(a), sim.transfers.newTransfer(0, HOT, 0));
     }
+    pay(sim.transfers.payer(b), sim.transfers.newTransfer(0, HOT, 0));
     return sim.transfers.payer(a);
   }
 
@@ -194,11 +197,42 @@ class ShippingScenariosTest extends Story {
         () -> reader.read(reader.strand, HOT, seats -> assertThat(seats.get(0)).isEqualTo(5)));
   }
 
+  @Test
+  void aCallerIsSeenToAwaitTheLockWhileItsSectionIsAway_andAfterItIsDeclined() {
+    Booker booker = bookerOfAHotLock();
+    Handle session = booker.newSession();
+    Booker keeper = new Booker(b);
+    keeper.timed(
+        () -> keeper.steps.add(() -> keeper.core.acquire(keeper.strand, b.handle(HOT), Mode.WRITE)));
+    long shipped = sim.trace.count("serveShipped");
+    booker.takeSeat(session);
+    sim.await("the offer", () -> sim.trace.count("serveShipped") > shipped);
+
+    for (long waited = 0; waited < 8 * SECOND; waited += MILLISECOND) {
+      List<Use> uses = a.core.occupants().sightings().get(0).uses();
+      assertThat(uses)
+          .extracting(Use::lock, Use::held)
+          .containsExactly(tuple(session.id(), true), tuple(HOT, false));
+      assertThat(uses.get(1).ageNanos()).isGreaterThanOrEqualTo(waited);
+      sim.world.runFor(MILLISECOND);
+    }
+    keeper.release(b.handle(HOT));
+    sim.await("the seat", booker.steps::isEmpty);
+    assertThat(a.core.occupants().sightings()).isEmpty();
+
+    booker.timed(() -> booker.offer("read", null));
+    assertThat(a.core.occupants().sightings()).isEmpty();
+  }
+
   private Booker bookerOfAHotLock() {
     sim.network.setDelay(ROUND_TRIP_NANOS / 2, ROUND_TRIP_NANOS / 2);
     sim.servers.forEach(server -> server.disk.setLatency(1, 1));
     Booker holder = new Booker(b);
     holder.timed(() -> holder.offer("read", null));
+    // An offer that finds the lock on another node warms it, and the next one is shipped.
+    Booker rival = new Booker(a);
+    rival.timed(() -> rival.offer("read", null));
+    holder.timed(() -> holder.body(holder.strand, "read", null));
     holder.serve(null);
     return new Booker(a);
   }

@@ -1,5 +1,6 @@
 package io.oneheap.node.delegation;
 
+import io.oneheap.node.locks.Occupants;
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.link.Membership;
@@ -44,6 +45,9 @@ public final class Calls {
     /** Whether the stripe has made an offer into a request for the lock. */
     boolean isQueued;
 
+    boolean isOffer;
+
+    private final Strand caller;
     private final Batch fate = new Batch(0, 0);
     private @Nullable Object[] answer = Parcels.DECLINED;
     private boolean outlivedConnection;
@@ -51,9 +55,15 @@ public final class Calls {
     /** The locks of a caller that has given up waiting. The call may yet write under them. */
     private List<Lock> pinned = List.of();
 
-    private Call(Handle lock, @Nullable Object[] arguments) {
+    private Call(Strand caller, Handle lock, @Nullable Object[] arguments) {
+      this.caller = caller;
       this.lock = lock;
       this.arguments = arguments;
+    }
+
+    /** An offer that is sent back has only its cause for an answer. */
+    private boolean hasRun() {
+      return answer.length > 0 && !(isOffer && answer[0] instanceof String);
     }
   }
 
@@ -68,6 +78,7 @@ public final class Calls {
   private final Cache cache;
   private final CallExecutors executors;
   private final Locks locks;
+  private final Occupants occupants;
   private final ChangeClock changes;
   private final Sections sections;
   private final LongSupplier clock;
@@ -87,6 +98,7 @@ public final class Calls {
       Sections sections,
       CallExecutors executors,
       Locks locks,
+      Occupants occupants,
       ChangeClock changes,
       LongSupplier clock) {
     this.membership = membership;
@@ -95,6 +107,7 @@ public final class Calls {
     this.cache = cache;
     this.executors = executors;
     this.locks = locks;
+    this.occupants = occupants;
     this.changes = changes;
     this.sections = sections;
     this.clock = clock;
@@ -161,7 +174,8 @@ public final class Calls {
   }
 
   Call send(Strand strand, Handle lock, @Nullable Object[] arguments, Message message) {
-    Call call = new Call(lock, arguments);
+    Call call = new Call(strand, lock, arguments);
+    occupants.calls(strand, lock);
     open.put(++lastNumber, call);
     byStrand.put(strand, call);
     membership.link.send(stripe -> message.write(stripe, lastNumber, scratch.toInput()));
@@ -219,6 +233,9 @@ public final class Calls {
 
   private void settle(Call call, @Nullable Supplier<HeapException> failure) {
     call.answeredAt = changes.now();
+    if (call.hasRun() && call.equals(of(call.caller))) {
+      call.caller.waiter.hasCalled = false;
+    }
     call.fate.settle(failure);
     for (Lock lock : call.pinned) {
       locks.unpin(lock);

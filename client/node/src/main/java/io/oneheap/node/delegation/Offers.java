@@ -90,6 +90,7 @@ public final class Offers {
       if (call == null) {
         return TOO_MUCH;
       }
+      call.isOffer = true;
     }
     @Nullable Object[] answer = calls.await(strand, call);
     if (answer == null) {

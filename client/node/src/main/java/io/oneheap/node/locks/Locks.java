@@ -100,6 +100,7 @@ public final class Locks {
       strand.waiter.roused = lock.isAboutToServe(strand.waiter);
       strand.waiter.standsBy = strand.waiter.roused;
     }
+    strand.waiter.hasCalled = false;
     advance(lock);
     if (strand.waiter.probes && strand.waiter.probeNumber == 0 && lock.requested() != Mode.NONE) {
       lastProbe = lastProbe % Integer.MAX_VALUE + 1;

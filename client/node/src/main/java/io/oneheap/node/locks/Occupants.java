@@ -52,10 +52,17 @@ public final class Occupants {
 
   /** Call this before the strand is queued. */
   void waits(Strand strand, Handle lock) {
-    if (strand.waiter.queuedFor == Mode.NONE) {
+    if (!strand.waiter.awaitsLock() || !lock.equals(strand.waiter.awaited)) {
       strand.waiter.awaited = lock;
       strand.waiter.awaitedSinceNanos = clock.getAsLong();
     }
+  }
+
+  /** A strand whose call has gone to a lock's holder waits for that lock, as its program sees it. */
+  public void calls(Strand strand, Handle lock) {
+    add(strand);
+    waits(strand, lock);
+    strand.waiter.hasCalled = true;
   }
 
   public void tick() {
@@ -64,7 +71,7 @@ public final class Occupants {
   }
 
   private static boolean leaves(Strand strand) {
-    if (strand.waiter.queuedFor == Mode.NONE) {
+    if (!strand.waiter.awaitsLock()) {
       strand.waiter.awaited = null; // It would keep the object from being collected.
       strand.holds.isListed = strand.holds.count() > 0;
     }
@@ -96,11 +103,11 @@ public final class Occupants {
       for (Hold hold : strand.holds.all()) {
         uses.add(use(hold.lock.handle, hold.mode, true, nowNanos - hold.sinceNanos));
       }
-      if (strand.waiter.awaited != null && strand.waiter.queuedFor != Mode.NONE) {
+      if (strand.waiter.awaited != null && strand.waiter.awaitsLock()) {
         uses.add(
             use(
                 strand.waiter.awaited,
-                strand.waiter.queuedFor,
+                strand.waiter.hasCalled ? Mode.WRITE : strand.waiter.queuedFor,
                 false,
                 nowNanos - strand.waiter.awaitedSinceNanos));
       }

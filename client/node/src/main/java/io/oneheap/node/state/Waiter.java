@@ -29,8 +29,18 @@ public final class Waiter {
 
   public long awaitedSinceNanos;
 
+  /**
+   * Set from when it sends a call to the holder of {@link #awaited} until the call takes effect or
+   * fails. After a decline it stays set until the strand asks for the lock itself.
+   */
+  public boolean hasCalled;
+
   public Waiter(Runnable wake) {
     this.wake = wake;
+  }
+
+  public boolean awaitsLock() {
+    return queuedFor != Mode.NONE || hasCalled;
   }
 
   public void endProbe() {

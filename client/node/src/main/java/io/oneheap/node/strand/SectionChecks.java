@@ -73,6 +73,7 @@ public final class SectionChecks {
    */
   public HeapException fail(Strand strand, Supplier<HeapException> failure) {
     stalls.done(strand);
+    strand.waiter.hasCalled = false;
     if (strand.holds.count() > 0) {
       strand.section.failure = failure;
     } else if (strand.dependencies.failure() != null) {

@@ -95,13 +95,19 @@ final class Inspector {
   private static List<Sighting> byThread(List<Sighting> strands) {
     Map<Object, Sighting> threads = new LinkedHashMap<>();
     for (Sighting strand : strands) {
-      threads.merge(
-          strand.thread() == null ? new Object() : strand.thread(),
-          strand,
-          (one, other) ->
-              new Sighting(
-                  one.thread(),
-                  Stream.concat(one.uses().stream(), other.uses().stream()).toList()));
+      if (strand.thread() != null) {
+        threads.merge(
+            strand.thread(),
+            strand,
+            (one, other) ->
+                new Sighting(
+                    one.thread(),
+                    Stream.concat(one.uses().stream(), other.uses().stream()).toList()));
+      } else if (strand.uses().stream().anyMatch(Use::held)) {
+        // An executor waits only for its callers, and their own nodes report them.
+        threads.put(
+            new Object(), new Sighting(null, strand.uses().stream().filter(Use::held).toList()));
+      }
     }
     return threads.values().stream().sorted(BY_INTEREST).toList();
   }

@@ -108,7 +108,7 @@ public final class CallRouter {
   public boolean isHot(MemberNode caller, long lock) {
     NodeStream holder = locks.lastWriter(lock);
     NodeStream own = requireNonNull(caller.stream());
-    if (holder != own) {
+    if (holder != null && holder != own) {
       heat.offered(lock, nowNanos);
     }
     return holder != null

@@ -18,7 +18,7 @@ final class LockHeat {
     return hot.containsKey(lock);
   }
 
-  /** Notes an offer from a node that does not have the lock. */
+  /** Notes an offer that has found the lock on another node. */
   void offered(long lock, long nowNanos) {
     boolean again = hot.containsKey(lock) || warm.containsKey(lock);
     (again ? hot : warm).putAndMoveToLast(lock, nowNanos);

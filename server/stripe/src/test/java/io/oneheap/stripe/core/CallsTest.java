@@ -133,6 +133,17 @@ class CallsTest {
   }
 
   @Test
+  void takingAFreeLockDoesNotWarmIt() {
+    holder.giveBack(LOCK, NONE);
+    Shipment nothing = new Shipment(0, 0, List.of(), List.of(), List.of(), new Input(new byte[0]));
+    holder.say(s -> s.offer(id(LOCK), 1, List.of(), nothing, parcel("input")));
+    holder.hears("queued 1", "grant #1 WRITE");
+
+    offer(1, 0);
+    holder.hears("recall #1 NONE");
+  }
+
+  @Test
   void aReplyAfterADeclineIsDropped() {
     warmTheLock();
     offer(2, 0);

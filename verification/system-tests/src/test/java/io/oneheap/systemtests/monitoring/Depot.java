@@ -1,5 +1,6 @@
 package io.oneheap.systemtests.monitoring;
 
+import io.oneheap.Delegated;
 import io.oneheap.Heap;
 import java.time.DayOfWeek;
 import java.time.LocalDate;
@@ -83,6 +84,11 @@ final class Depot {
       trips++;
       tripsFromHere++;
     }
+  }
+
+  @Delegated
+  synchronized void deliver() {
+    trips++;
   }
 
   synchronized long tripsMade() {

@@ -71,6 +71,27 @@ class LookingIT {
   }
 
   @Test
+  void aThreadWhoseCallIsAtTheHolderIsTheWaiter() {
+    Pending<Void> holding = a.start(heap -> Depot.named(heap, "shed").keep("keeper"));
+    operator.await(seen -> seen.out().contains("held"), "locks", "shed");
+    Pending<Void> calling =
+        b.start(
+            heap -> {
+              Thread.currentThread().setName("courier");
+              Depot.named(heap, "shed").deliver();
+            });
+    Outcome first = operator.await(seen -> seen.out().contains("awaited"), "locks", "shed");
+    assertThat(first.out())
+        .containsPattern("awaited .* by \"courier\" #\\d+ on beta .*\\R.*Depot.deliver")
+        .doesNotContain("delegated calls");
+
+    a.run(heap -> Depot.GO_ON.release());
+    holding.get();
+    calling.get();
+    assertThat(operator.run("locks", "shed").out()).doesNotContain("awaited");
+  }
+
+  @Test
   void aDeadlockAcrossNodesIsReported_andAFrozenNodeHangsNothing() throws IOException {
     TestNode doomed = CLUSTER.node("-Doneheap.node.name=doomed");
     Pending<Void> first =

@@ -175,7 +175,11 @@ class ShippingIT {
     node.run(heap -> plain = new Store());
     int offered = 0;
     int shipped = 0;
-    for (int round = 0; round < MAX_ROUNDS && offered < OFFERS; round++) {
+    for (int round = 0; round < MAX_ROUNDS; round++) {
+      // On a slow machine the lock can go cold between two offers.
+      if (offered >= OFFERS && (shipped > 0 || type != Sections.class || node != caller)) {
+        break;
+      }
       moveLocksToHolder(root);
       List<Boolean> call =
           node.call(heap -> callBoth(heap, heap.root(root, Store::new), type, name));
