@@ -52,6 +52,10 @@ that lacks a copy fetches it while other calls go on. Answers with no record wou
   85 to 510 ms, which fits a move to a node that had not compiled the section. A stall is now 50 ms in which the holder answers nothing. The rule's gain is not measured.
 - **That `chaos` shipped its new transfers.** Its count was above zero, but those were atomics: the transfer called a class outside the named packages, and trapped.
   A run of 25 s now ships 8,800 sections, where it shipped about 800.
+- **That every offer from afar shows contention.** One that found the lock on no node counted too. So a thread that took a free lock made
+  its first waiter's offer hot, if that came within a second. Only offers that find the lock on another node count now.
+- **That operators would see the executor's wait.** They saw "delegated calls" on the holder, with no stack, and no cycle through the caller's
+  locks. The caller now counts as waiting from its offer until the call has run, with no gap after a decline. An executor's waits are left out.
 - **That an answer ends the doubt.** A caller that expired while it fetched a result said so, but its outer release then threw that the work was dropped.
   The section's failure is now that first exception.
 

@@ -1,10 +1,9 @@
 package io.oneheap.simulator;
 
-import static org.assertj.core.api.Assertions.tuple;
-import io.oneheap.protocol.NodeReport.Use;
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.oneheap.HeapException;
 import io.oneheap.OutcomeUnknownException;
@@ -15,6 +14,7 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.NodeReport.Use;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.model.HeapLayout;
@@ -142,7 +142,7 @@ class ShippingScenariosTest extends Story {
 
   @Test
   void anOfferOnAColdLockCostsWhatARequestDoes() {
-    Booker booker = bookerOfAHotLock();
+    Booker booker = bookerOfAColdLock();
     sim.world.runFor(3 * SECOND);
     Booker holder = new Booker(b);
     holder.timed(() -> holder.body(holder.strand, "read", null));
@@ -203,7 +203,8 @@ class ShippingScenariosTest extends Story {
     Handle session = booker.newSession();
     Booker keeper = new Booker(b);
     keeper.timed(
-        () -> keeper.steps.add(() -> keeper.core.acquire(keeper.strand, b.handle(HOT), Mode.WRITE)));
+        () ->
+            keeper.steps.add(() -> keeper.core.acquire(keeper.strand, b.handle(HOT), Mode.WRITE)));
     long shipped = sim.trace.count("serveShipped");
     booker.takeSeat(session);
     sim.await("the offer", () -> sim.trace.count("serveShipped") > shipped);
@@ -224,15 +225,20 @@ class ShippingScenariosTest extends Story {
     assertThat(a.core.occupants().sightings()).isEmpty();
   }
 
+  /** An offer that finds the lock on another node warms it, so the next one is shipped. */
   private Booker bookerOfAHotLock() {
+    Booker booker = bookerOfAColdLock();
+    booker.timed(() -> booker.offer("read", null));
+    Booker holder = new Booker(b);
+    holder.timed(() -> holder.body(holder.strand, "read", null));
+    return new Booker(a);
+  }
+
+  private Booker bookerOfAColdLock() {
     sim.network.setDelay(ROUND_TRIP_NANOS / 2, ROUND_TRIP_NANOS / 2);
     sim.servers.forEach(server -> server.disk.setLatency(1, 1));
     Booker holder = new Booker(b);
     holder.timed(() -> holder.offer("read", null));
-    // An offer that finds the lock on another node warms it, and the next one is shipped.
-    Booker rival = new Booker(a);
-    rival.timed(() -> rival.offer("read", null));
-    holder.timed(() -> holder.body(holder.strand, "read", null));
     holder.serve(null);
     return new Booker(a);
   }

@@ -103,7 +103,17 @@ final class NodeAssembly {
         new CallExecutors(
             membership, checks, cache, locks, sections, runs, setAside, brought, clock);
     calls =
-        new Calls(membership, checks, stalls, cache, sections, executors, locks, occupants, changes, clock);
+        new Calls(
+            membership,
+            checks,
+            stalls,
+            cache,
+            sections,
+            executors,
+            locks,
+            occupants,
+            changes,
+            clock);
     offers = new Offers(membership, checks, conflicts, batches, sections, calls);
   }
 

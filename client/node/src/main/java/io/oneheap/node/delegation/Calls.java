@@ -1,10 +1,10 @@
 package io.oneheap.node.delegation;
 
-import io.oneheap.node.locks.Occupants;
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.locks.Locks;
+import io.oneheap.node.locks.Occupants;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Creation;

@@ -1,11 +1,14 @@
 package io.oneheap.node.locks;
 
+import static java.util.stream.Collectors.toUnmodifiableMap;
+
 import io.oneheap.node.state.Handle;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the locks that keep coming back to this node, and counts where the program takes them. The
@@ -38,6 +41,7 @@ public final class HotLocks {
   private long sampledAtNanos;
 
   private final Map<String, Long> samples = new TreeMap<>();
+  private final Map<String, String> causes = new HashMap<>();
   private final Map<String, Long> loggedAtNanos = new HashMap<>();
 
   public HotLocks(long startNanos) {
@@ -74,22 +78,33 @@ public final class HotLocks {
     return suspect == lock.id();
   }
 
-  /** Counts a hot lock's class and call site, and returns whether it is time to log them. */
-  public synchronized boolean found(String site) {
+  /**
+   * Counts a hot lock's class and call site. Returns them with the latest known cause, if it is
+   * time to log that, and otherwise null.
+   */
+  public synchronized @Nullable String found(String site, @Nullable String cause) {
     suspect = 0;
     if (samples.size() == MAX_SITES && !samples.containsKey(site)) {
-      return false;
+      return null;
     }
     samples.merge(site, 1L, Long::sum);
+    if (cause != null && causes.put(site, cause) == null) {
+      loggedAtNanos.remove(site);
+    }
     Long logged = loggedAtNanos.get(site);
     boolean due = logged == null || nowNanos - logged >= LOG_NANOS;
     if (due) {
       loggedAtNanos.put(site, nowNanos);
     }
-    return due;
+    return due ? withCause(site) : null;
   }
 
   public synchronized Map<String, Long> samples() {
-    return Map.copyOf(samples);
+    return samples.keySet().stream().collect(toUnmodifiableMap(this::withCause, samples::get));
+  }
+
+  private String withCause(String site) {
+    String cause = causes.get(site);
+    return cause == null ? site : site + " (it " + cause + ")";
   }
 }

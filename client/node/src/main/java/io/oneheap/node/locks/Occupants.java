@@ -58,7 +58,9 @@ public final class Occupants {
     }
   }
 
-  /** A strand whose call has gone to a lock's holder waits for that lock, as its program sees it. */
+  /**
+   * A strand whose call has gone to a lock's holder waits for that lock, as its program sees it.
+   */
   public void calls(Strand strand, Handle lock) {
     add(strand);
     waits(strand, lock);

@@ -2,42 +2,49 @@ package io.oneheap.runtime.monitors;
 
 import io.oneheap.Delegated;
 import io.oneheap.node.locks.HotLocks;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.Packages;
+import io.oneheap.runtime.sharing.HeldMonitors;
+import java.lang.StackWalker.StackFrame;
+import java.util.Arrays;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /** Tells the user which plain lock keeps moving between nodes, where it is taken, and why. */
 public final class HotLockAdvice {
   private static final System.Logger LOG = System.getLogger(Delegated.class.getName());
+  private static final StackWalker STACK =
+      StackWalker.getInstance(StackWalker.Option.RETAIN_CLASS_REFERENCE);
+
+  /** For each place in the program, why the section there was last sent back. */
+  private static final Map<String, String> CAUSES = new ConcurrentHashMap<>();
 
   private HotLockAdvice() {}
 
-  /** The current thread is about to take such a lock, for a section that it has not offered. */
-  static void give(Node node, Object locked) {
-    give(node, locked, null);
+  /**
+   * Notes why the current thread's section stays in place. The call that is later found to move the
+   * lock may make no offer, as when the lock is here at the time.
+   *
+   * @param cause follows the word "it"
+   */
+  public static void sentBack(String cause) {
+    caller().ifPresent(frame -> CAUSES.put(describe(frame), cause));
   }
 
-  /**
-   * The current thread is about to take such a lock.
-   *
-   * @param cause why its section is not shipped, if that is known. It follows the word "it"
-   */
-  public static void give(Node node, Object locked, @Nullable String cause) {
-    String site =
-        StackWalker.getInstance()
-            .walk(
-                frames ->
-                    frames
-                        .filter(f -> !f.getClassName().startsWith(Packages.RUNTIME_PREFIX))
-                        .findFirst())
-            .map(HotLockAdvice::describe)
-            .orElse("an unknown place");
+  /** The current thread is about to take such a lock. */
+  public static void give(Node node, Object locked) {
+    Optional<StackFrame> caller = caller();
+    String site = caller.map(HotLockAdvice::describe).orElse("an unknown place");
+    String cause = CAUSES.get(site);
     String lock =
-        locked.getClass().getName()
-            + HotLocks.AT
-            + site
-            + (cause == null ? "" : " (it " + cause + ")");
-    if (node.hotLocks().found(lock)) {
+        node.hotLocks()
+            .found(
+                locked.getClass().getName() + HotLocks.AT + site,
+                cause != null ? cause : whyNotOffered(node.strand(), caller.orElse(null)));
+    if (lock != null) {
       LOG.log(
           System.Logger.Level.INFO,
           "The lock of a {0} keeps moving between nodes. It would stay put if that section used only"
@@ -47,8 +54,42 @@ public final class HotLockAdvice {
     }
   }
 
+  private static @Nullable String whyNotOffered(Strand strand, @Nullable StackFrame caller) {
+    if (strand.isAtomic()) {
+      return "runs inside atomically";
+    } else if (HeldMonitors.current().any()) {
+      return "runs inside a synchronized block on an unshared object";
+    } else if (strand.isTask() || strand.asParent != null) {
+      return "runs in a task, or in a section that has handed one over";
+    }
+    return caller == null || mayHaveTwin(caller)
+        ? null
+        : "is outside the named packages, or has a shape that is not shipped";
+  }
+
+  /** An atomic's calls come from the JDK's code, and need no twin. */
+  private static boolean mayHaveTwin(StackFrame frame) {
+    try {
+      return frame.getDeclaringClass().getClassLoader() == null
+          || Arrays.stream(frame.getDeclaringClass().getDeclaredMethods())
+              .anyMatch(
+                  method ->
+                      method.isSynthetic()
+                          && method.getName().startsWith("oneheap$")
+                          && method.getName().contains("$" + frame.getMethodName() + "$"));
+    } catch (LinkageError e) { // A method names a class that is absent.
+      return true;
+    }
+  }
+
+  private static Optional<StackFrame> caller() {
+    return STACK.walk(
+        frames ->
+            frames.filter(f -> !f.getClassName().startsWith(Packages.RUNTIME_PREFIX)).findFirst());
+  }
+
   /** A synchronized method takes its lock before its first line. */
-  private static String describe(StackWalker.StackFrame frame) {
+  private static String describe(StackFrame frame) {
     String line = frame.getLineNumber() < 0 ? "" : ":" + frame.getLineNumber();
     return frame.getClassName() + "." + frame.getMethodName() + line;
   }

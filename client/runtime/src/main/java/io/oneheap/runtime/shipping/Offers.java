@@ -94,7 +94,7 @@ public final class Offers {
             case EXPLICIT -> inputs.values.get(inputs.values.size() - 1);
             default -> Shared.load(lock);
           };
-      HotLockAdvice.give(Shared.node(), requireNonNull(locked), site.cause());
+      HotLockAdvice.give(Shared.node(), requireNonNull(locked));
     }
     return outputs;
   }

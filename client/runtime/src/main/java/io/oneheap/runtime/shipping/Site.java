@@ -1,6 +1,7 @@
 package io.oneheap.runtime.shipping;
 
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.monitors.HotLockAdvice;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
@@ -81,7 +82,6 @@ public final class Site {
   // Threads race for these, which at worst costs or spares a few offers.
   private int penalty;
   private int skips;
-  private @Nullable String cause;
 
   Site(Class<?> owner, String twinName) {
     boolean isOperation = owner == Operations.class;
@@ -151,7 +151,7 @@ public final class Site {
 
   /** Each failure in a row doubles the calls to skip, from the third on. */
   void failed(String why) {
-    cause = why;
+    HotLockAdvice.sentBack(why);
     penalty = Math.min(4 * MAX_SKIPS, 2 * penalty + 1);
     skips = penalty / 4;
   }
@@ -160,10 +160,5 @@ public final class Site {
     if (penalty > 0) {
       penalty /= 2;
     }
-  }
-
-  /** Returns why the section last had to stay in place. */
-  @Nullable String cause() {
-    return cause;
   }
 }

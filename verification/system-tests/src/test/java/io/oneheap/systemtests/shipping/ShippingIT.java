@@ -12,6 +12,7 @@ import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
@@ -137,25 +138,51 @@ class ShippingIT {
 
   @Test
   void aSectionThatKeepsItsLockMovingIsReportedWithItsCause() {
-    String cause = "(it uses the static field " + Store.class.getName() + ".localCount)";
-    assertThat(
-            Await.within(
-                Duration.ofMinutes(1),
-                () -> {
-                  moveLocksToHolder("moving");
-                  return caller.call(
-                      heap -> {
-                        countLocally(heap.root("moving", Store::new));
-                        return heap.statistics().hotLocks().keySet().stream()
-                            .anyMatch(
-                                lock -> lock.contains("countLocally") && lock.endsWith(cause));
-                      });
-                }))
-        .isTrue();
+    assertReported(
+        "countLocally", "uses the static field " + Store.class.getName() + ".localCount");
+  }
+
+  @Test
+  void aSectionThatIsNeverOfferedIsReportedWithItsCause() {
+    assertReported("countInAMonitor", "runs inside a synchronized block on an unshared object");
+  }
+
+  /** Moves a lock to and fro, until the one entry for the section's call site has the cause. */
+  private static void assertReported(String section, String cause) {
+    List<String> reported = new ArrayList<>();
+    Await.within(
+        Duration.ofMinutes(1),
+        () -> {
+          moveLocksToHolder(section);
+          reported.clear();
+          reported.addAll(caller.<List<String>>call(heap -> callAndListHotLocks(heap, section)));
+          return reported.stream().anyMatch(lock -> lock.endsWith(")"));
+        });
+    assertThat(reported).singleElement().asString().endsWith("(it " + cause + ")");
+  }
+
+  /** The second call finds the lock here, and makes no offer. */
+  private static List<String> callAndListHotLocks(Heap heap, String section) throws Exception {
+    for (int call = 0; call < 2; call++) {
+      ShippingIT.class
+          .getDeclaredMethod(section, Store.class)
+          .invoke(null, heap.root(section, Store::new));
+    }
+    return heap.statistics().hotLocks().keySet().stream()
+        .filter(lock -> lock.contains(section))
+        .toList();
+  }
+
+  static void countInAMonitor(Store store) {
+    synchronized (ShippingIT.class) {
+      synchronized (store) {
+        store.nextId++;
+      }
+    }
   }
 
   /** No other test may use it, since a section that keeps trapping is offered less often. */
-  private static void countLocally(Store store) {
+  static void countLocally(Store store) {
     synchronized (store) {
       store.nextId++;
       Store.localCount++;
