@@ -9,6 +9,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -52,7 +53,7 @@ public final class Occupants {
 
   /** Call this before the strand is queued. */
   void waits(Strand strand, Handle lock) {
-    if (!strand.waiter.awaitsLock() || !lock.equals(strand.waiter.awaited)) {
+    if (!strand.waiter.awaitsLock() || !Objects.equals(lock, strand.waiter.awaited)) {
       strand.waiter.awaited = lock;
       strand.waiter.awaitedSinceNanos = clock.getAsLong();
     }
