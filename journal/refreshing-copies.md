@@ -49,6 +49,9 @@ Throughput does not tell them apart. Pushing halves a steady reader's wait at 10
 Pushing only while reads keep pace does that too, and sends nothing extra for an object that changes
 far more often than it is read.
 
+The pace was first judged by time alone. A reader that always came just ahead of the next change then looked like
+a rare one, and its pushes began by chance. Now they also begin when the fetched version's stamp shows that the reader skipped no change.
+
 None meets the aim of 10%: they lose 12 to 19%. The processors were full, and the phase adds 20,000
 reads and up to 10,000 writes a second to 19,000 requests. The ages are upper bounds, since they
 include the time for which the starved writer posted nothing.

@@ -152,7 +152,6 @@ class MovingLockScenariosTest extends Story {
       }
       use(a, one);
       sees(reader.read(one.field()), one.field(), change);
-      aWhile(); // Midway between changes. A read just ahead of one looks like a rare read.
     }
     assertThat(counted("fetch")).isLessThanOrEqualTo(2);
 

@@ -217,7 +217,7 @@ public final class Copies {
     if (handle != null && handle.followed) {
       unfollow(handle);
       handle.changes = true;
-      subscriptions.outdated(id);
+      subscriptions.outdated(handle, timeline);
       refresh(handle);
       wakeWatchers(handle);
     }

@@ -1,9 +1,12 @@
 package io.oneheap.node.cache;
 
 import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.link.Timeline;
+import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Limits;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.function.LongSupplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the objects that this node reads about as often as they change, and has their next few
@@ -19,6 +22,10 @@ public final class Subscriptions {
     long fetchedAtNanos;
     long outdatedAtNanos;
     int pushes;
+    Timeline.@Nullable NextStamp outdatedBy;
+
+    /** Whether the last version had only the change that outdated the one before. */
+    boolean skippedNone;
   }
 
   /** The objects that were last fetched again, latest last. */
@@ -32,9 +39,11 @@ public final class Subscriptions {
     this.clock = clock;
   }
 
-  void outdated(long id) {
-    Pace pace = paces.get(id);
+  void outdated(Handle handle, Timeline timeline) {
+    Pace pace = paces.get(handle.id());
     if (pace != null) {
+      pace.skippedNone = pace.outdatedBy != null && handle.stamp <= pace.outdatedBy.stamp;
+      pace.outdatedBy = timeline.nextStamp();
       pace.outdatedAtNanos = clock.getAsLong();
     }
   }
@@ -51,7 +60,10 @@ public final class Subscriptions {
       }
     } else {
       long nanosPerChange = (pace.outdatedAtNanos - pace.fetchedAtNanos) / (pace.pushes + 1);
-      boolean steady = now - pace.outdatedAtNanos < CHANGES_PER_READ * nanosPerChange;
+      // One change times nothing if the read came just ahead of it, so the stamps count too.
+      boolean steady =
+          now - pace.outdatedAtNanos < CHANGES_PER_READ * nanosPerChange
+              || (pace.pushes == 0 && pace.skippedNone);
       int pushes = steady ? Math.min(2 * pace.pushes + 1, Limits.PUSHES) : pace.pushes / 4;
       pace.pushes = pushes;
       if (pushes > 0) {

@@ -1,5 +1,7 @@
 package io.oneheap.node.link;
 
+import org.jspecify.annotations.Nullable;
+
 /**
  * How far the stripe's stream has come, and which followed objects changed on the way. A moment
  * that has shown none of those is as good as a new one, so it can move on to the latest stamp.
@@ -10,10 +12,16 @@ public final class Timeline {
     boolean has(long id, long stamp);
   }
 
+  /** Where the stream goes next, once it has. */
+  public static final class NextStamp {
+    public long stamp;
+  }
+
   private static final int KEPT_CHANGES = 1 << 12;
   private static final long GOLDEN_RATIO = 0x9E3779B97F4A7C15L;
 
   private volatile long through;
+  private @Nullable NextStamp awaited;
 
   // The latest changes. A place is twice the change's stamp or, if that is unknown, odd.
   private final long[] ids = new long[KEPT_CHANGES];
@@ -41,7 +49,19 @@ public final class Timeline {
   public void advance(long stamp) {
     if (stamp > through) {
       through = stamp;
+      if (awaited != null) {
+        awaited.stamp = stamp;
+        awaited = null;
+      }
     }
+  }
+
+  /** Returns what will bound the stamp of a change whose invalidation has just come. */
+  public NextStamp nextStamp() {
+    if (awaited == null) {
+      awaited = new NextStamp();
+    }
+    return awaited;
   }
 
   /** Notes that an object changed, or stopped being followed, some time after {@link #through}. */

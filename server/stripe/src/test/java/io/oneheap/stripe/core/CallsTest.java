@@ -197,7 +197,7 @@ class CallsTest {
     for (long first = 2; first < 14; first += 4) {
       LongStream.range(first, first + 4).forEach(call -> offer(call, 0));
       assertThat(holder.heard()).hasSize(4).allMatch(line -> line.startsWith("ship"));
-      stripe.pass(60);
+      stripe.pass(50);
       LongStream.range(first, first + 4).forEach(call -> run(call, 0, 0, edits().set(id(LOCK), 1)));
       holder.heard();
     }
