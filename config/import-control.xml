@@ -163,13 +163,16 @@
       <allow regex="true" pkg=".*\.stripe\.(memory|warmup)"/>
     </subpackage>
     <subpackage name="settings">
-      <disallow regex="true" pkg=".*\.stripe\.(metrics|log|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(metrics|log|link|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
     </subpackage>
     <subpackage name="metrics">
-      <disallow regex="true" pkg=".*\.stripe\.(settings|log|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(settings|log|link|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
     </subpackage>
     <subpackage name="log">
-      <disallow regex="true" pkg=".*\.stripe\.(settings|metrics|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(settings|metrics|link|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
+    </subpackage>
+    <subpackage name="link">
+      <disallow regex="true" pkg=".*\.stripe\.(member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
     </subpackage>
     <subpackage name="member">
       <disallow regex="true" pkg=".*\.stripe\.(commit|copies|locks|delegation|moments|garbage|session|core)"/>

@@ -9,7 +9,10 @@ import io.oneheap.protocol.net.Party;
 public enum Greeting {
   NODE,
   SERVER,
-  OPERATOR;
+  OPERATOR,
+
+  /** The active of another stripe. */
+  STRIPE;
 
   public static final int WIRE_VERSION = 3;
   private static final long MAGIC = 0x0A70_6165_4865_6E4FL; // "OneHeap\n"
@@ -22,7 +25,7 @@ public enum Greeting {
   public boolean isOpenTo(Party party) {
     return switch (this) {
       case NODE -> party == Party.APPLICATION;
-      case SERVER -> party == Party.SERVER;
+      case SERVER, STRIPE -> party == Party.SERVER;
       // A server's console asks the others as an operator. It has all their data anyway.
       case OPERATOR -> party == Party.OPERATOR || party == Party.SERVER;
     };

@@ -5,7 +5,9 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNodeCodec;
+import io.oneheap.protocol.message.ToPeer;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.protocol.operator.Vitals;
 import io.oneheap.replication.Replica;
@@ -13,6 +15,8 @@ import io.oneheap.replication.base.ReplicaStatus;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.link.AcceptedLinks;
+import io.oneheap.stripe.link.OtherStripes;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.SilenceTimer;
 import io.oneheap.stripe.member.Outboxes;
@@ -22,15 +26,18 @@ import io.oneheap.stripe.metrics.ThrottledLog;
 import io.oneheap.stripe.session.ActiveView;
 import io.oneheap.stripe.session.NodeSession;
 import io.oneheap.stripe.session.OperatorSession;
+import io.oneheap.stripe.session.PeerSession;
 import io.oneheap.stripe.settings.Capacity;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -55,12 +62,13 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private static final long HEARD_LATELY_NANOS = 1_500_000_000;
   private static final Logger LOG = LoggerFactory.getLogger(ServerCore.class);
 
-  /** The far end of an accepted connection. Once it has greeted, it is one of three things. */
+  /** The far end of an accepted connection. Once it has greeted, it is one of four things. */
   private static final class Caller {
     final SilenceTimer silence = new SilenceTimer();
     @Nullable NodeSession node;
     @Nullable PeerLink peer;
     @Nullable OperatorSession operator;
+    boolean isOtherStripe;
     boolean isDismissed;
   }
 
@@ -72,6 +80,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private final Meters meters;
   private final SavedState saved;
   private final Map<Connection, Caller> callers = new LinkedHashMap<>();
+  private final AcceptedLinks links = new AcceptedLinks(this::role, this::peerSession);
   private final Replica replica;
   private @Nullable ActiveView active;
   private Supplier<List<String>> otherWarnings = List::of;
@@ -107,6 +116,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             settings.self(),
             settings.topology());
     this.tickedAtNanos = host.clockNanos().getAsLong();
+    requireOwnStripe();
   }
 
   @Override
@@ -137,6 +147,8 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
       caller.peer.closed(connection);
     } else if (caller != null && caller.operator != null) {
       caller.operator.closed();
+    } else {
+      links.closed(connection);
     }
   }
 
@@ -224,6 +236,9 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     if (active != null && active.awaited() > 0) {
       warnings.add("Some locks wait for " + active.awaited() + " nodes to check in or expire.");
     }
+    if (active != null) {
+      warnings.addAll(active.linkWarnings());
+    }
     return List.copyOf(warnings);
   }
 
@@ -251,6 +266,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
         caller.node.roleChanged(role);
       }
       case SERVER -> caller.peer = PeerLink.accept(connection, replica, counters);
+      case STRIPE -> caller.isOtherStripe = true;
       case OPERATOR ->
           caller.operator =
               new OperatorSession(connection, replica, saved, this::vitals, () -> active);
@@ -258,12 +274,17 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   }
 
   private void greetOrAnswer(Connection connection, Caller caller, byte[] frame) {
-    if (caller.operator == null) {
+    if (caller.operator == null && !caller.isOtherStripe) {
       greet(connection, caller, frame);
       return;
     }
     try {
-      caller.operator.received(frame);
+      if (caller.operator != null) {
+        caller.operator.received(frame);
+      } else {
+        counters.peerBytesReceived += Connection.FRAME_HEADER_BYTES + frame.length;
+        links.received(connection, frame);
+      }
     } catch (MalformedException e) {
       dismiss(connection, caller, e.getMessage());
     }
@@ -296,13 +317,36 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     return nodesHeard;
   }
 
+  private Role role() {
+    return role;
+  }
+
+  private @Nullable ToPeer peerSession(int stripe) {
+    return active == null ? null : new PeerSession(active, stripe);
+  }
+
+  /** The id comes from the disk, or on an empty one from the stripe's other servers. */
+  private void requireOwnStripe() throws IOException {
+    Optional<String> problem =
+        StripeId.misplacement(replica.heap(), settings.stripe(), settings.topology().count());
+    if (replica.heap() != 0 && problem.isPresent()) {
+      throw new IOException(host.disk().directory() + " " + problem.get() + ".");
+    }
+  }
+
   private void announceRole() {
     boolean isActive = active != null;
     long view = active != null ? active.view() : replica.view();
     if (role.heap() == replica.heap() && role.view() == view && role.active() == isActive) {
       return;
     }
+    try {
+      requireOwnStripe();
+    } catch (IOException e) {
+      throw new UncheckedIOException(e.getMessage(), e);
+    }
     role = new Role(replica.heap(), view, isActive, role.stripe(), role.self(), role.topology());
+    links.roleChanged();
     for (Caller caller : callers.values()) {
       if (caller.node != null) {
         caller.node.roleChanged(role);
@@ -333,6 +377,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
               host.calendar().instant(),
               saved,
               new Appender(replica),
+              new OtherStripes(
+                  settings.topology(),
+                  replica.heap(),
+                  view,
+                  PeerLink.counting(host.network(), counters)),
               settings,
               counters,
               meters,

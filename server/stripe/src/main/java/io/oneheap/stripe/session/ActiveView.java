@@ -11,6 +11,7 @@ import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.delegation.CallRouter;
 import io.oneheap.stripe.garbage.GarbageCollector;
+import io.oneheap.stripe.link.OtherStripes;
 import io.oneheap.stripe.locks.LockTable;
 import io.oneheap.stripe.locks.Tokens;
 import io.oneheap.stripe.log.Appender;
@@ -28,6 +29,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.Instant;
+import java.util.List;
 
 /**
  * A server's work as the active of one view. It builds the features from the saved state when the
@@ -36,6 +38,7 @@ import java.time.Instant;
  */
 public final class ActiveView implements SavedState.Observer {
   final Appender log;
+  final OtherStripes others;
   final ThrottledLog notices;
   final Meters meters;
   final Clock clock;
@@ -59,6 +62,7 @@ public final class ActiveView implements SavedState.Observer {
       Instant now,
       SavedState saved,
       Appender log,
+      OtherStripes others,
       ServerSettings settings,
       Counters counters,
       Meters meters,
@@ -66,6 +70,7 @@ public final class ActiveView implements SavedState.Observer {
     this.view = view;
     this.saved = saved;
     this.log = log;
+    this.others = others;
     this.meters = meters;
     this.notices = notices;
     Long2ObjectMap<MemberNode> members = new Long2ObjectLinkedOpenHashMap<>();
@@ -103,12 +108,17 @@ public final class ActiveView implements SavedState.Observer {
     return admissions.awaited();
   }
 
+  public List<String> linkWarnings() {
+    return others.warnings();
+  }
+
   public long grants() {
     return locks.grants();
   }
 
   public void tick(long elapsedNanos) {
     long renewableNanos = log.isStalledAfter(elapsedNanos) ? 0 : elapsedNanos;
+    others.tick(elapsedNanos);
     admissions.tick(renewableNanos);
     locks.tick();
     copies.tick();
@@ -131,6 +141,7 @@ public final class ActiveView implements SavedState.Observer {
   public void afterFlush() {
     meters.savedThrough(saved.lastStamp());
     streams.endPass();
+    others.flush();
   }
 
   public void recordApplied() {
@@ -140,6 +151,7 @@ public final class ActiveView implements SavedState.Observer {
   /** The view has ended. */
   public void end() {
     collector.abandon();
+    others.close();
   }
 
   private void beforeLogging(Input changes) {

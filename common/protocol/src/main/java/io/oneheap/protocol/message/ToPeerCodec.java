@@ -1,0 +1,42 @@
+package io.oneheap.protocol.message;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.net.Connection;
+
+/**
+ * Writes and reads the messages between stripes. Each feature has its own part. A {@link Hello} has
+ * a frame to itself.
+ */
+public final class ToPeerCodec extends FrameWriter implements ToPeer {
+  private static final int HELLO = Tags.SESSION + 1;
+
+  public ToPeerCodec(Connection connection) {
+    super(connection);
+  }
+
+  /** Reads one message and passes it on. */
+  public static void read(Input in, ToPeer to) {
+    int tag = in.readByte();
+    switch (Tags.feature(tag)) {
+      default -> throw Tags.unknown(tag);
+    }
+  }
+
+  public static byte[] frame(Hello hello) {
+    Output out = new Output().writeByte(HELLO).writeFixed(hello.stripeId()).writeVar(hello.view());
+    return out.writeBoolean(hello.active()).writeVar(hello.link()).toArray();
+  }
+
+  public static boolean isHello(Input frame) {
+    return frame.duplicate().readByte() == HELLO;
+  }
+
+  public static Hello readHello(Input frame) {
+    int tag = frame.readByte();
+    if (tag != HELLO) {
+      throw Tags.unknown(tag);
+    }
+    return new Hello(frame.readFixed(), frame.readVar(), frame.readBoolean(), frame.readVar());
+  }
+}

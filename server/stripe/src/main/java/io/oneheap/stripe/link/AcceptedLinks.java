@@ -1,0 +1,87 @@
+package io.oneheap.stripe.link;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.message.Hello;
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToPeer;
+import io.oneheap.protocol.message.ToPeerCodec;
+import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.StripeId;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The connections that other stripes' actives have opened to this server. It tells them its role,
+ * and passes on what each stripe says on its newest link. What comes late on an older link, or from
+ * a deposed active, is dropped.
+ */
+public final class AcceptedLinks {
+  private static final Comparator<Hello> AGE =
+      Comparator.comparingLong(Hello::view).thenComparingLong(Hello::link);
+  private static final long MAX_QUEUED_BYTES = 64 << 10;
+
+  private final Supplier<Role> role;
+  private final IntFunction<@Nullable ToPeer> receiver;
+  private final Map<Connection, Hello> callers = new LinkedHashMap<>();
+  private final Map<Long, Hello> newestById = new HashMap<>();
+
+  /**
+   * {@code receiver} gives what takes a stripe's messages, or null unless this server is active.
+   */
+  public AcceptedLinks(Supplier<Role> role, IntFunction<@Nullable ToPeer> receiver) {
+    this.role = role;
+    this.receiver = receiver;
+  }
+
+  /** Throws {@link io.oneheap.protocol.MalformedException} if the connection should be closed. */
+  public void received(Connection connection, byte[] frame) {
+    Input in = new Input(frame);
+    if (ToPeerCodec.isHello(in)) {
+      callers.put(connection, ToPeerCodec.readHello(in));
+      answer(connection);
+      return;
+    }
+    Hello caller = callers.get(connection);
+    if (caller == null || !isSibling(caller)) {
+      return;
+    }
+    Hello newest = newestById.merge(caller.stripeId(), caller, AcceptedLinks::newer);
+    ToPeer to = receiver.apply(StripeId.stripe(caller.stripeId()));
+    while (to != null && newest.equals(caller) && in.hasRemaining()) {
+      ToPeerCodec.read(in, to);
+    }
+  }
+
+  public void roleChanged() {
+    callers.keySet().forEach(this::answer);
+  }
+
+  public void closed(Connection connection) {
+    callers.remove(connection);
+  }
+
+  private boolean isSibling(Hello caller) {
+    long own = role.get().heap();
+    return caller.stripeId() != own
+        && StripeId.heap(caller.stripeId()) == StripeId.heap(own)
+        && StripeId.stripe(caller.stripeId()) < StripeId.count(own);
+  }
+
+  private static Hello newer(Hello one, Hello other) {
+    return AGE.compare(one, other) >= 0 ? one : other;
+  }
+
+  private void answer(Connection connection) {
+    if (connection.queuedBytes() > MAX_QUEUED_BYTES) {
+      connection.close();
+      return;
+    }
+    Role now = role.get();
+    connection.send(ToPeerCodec.frame(new Hello(now.heap(), now.view(), now.active(), 0)));
+  }
+}
