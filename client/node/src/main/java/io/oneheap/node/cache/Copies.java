@@ -1,7 +1,7 @@
 package io.oneheap.node.cache;
 
-import io.oneheap.node.link.Lease;
-import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.link.Timeline;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Creation;
@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,11 +37,9 @@ import org.jspecify.annotations.Nullable;
  * until its result is in, and the slow path waits for the mutex under which all of it lands.
  */
 public final class Copies {
-  private final StripeLink link;
+  private final Memberships memberships;
   private final Cache cache;
   private final Subscriptions subscriptions;
-  private final Timeline timeline;
-  private final Lease lease;
 
   /** Gives what a strand should read of a copy that has just come, if it suits the strand. */
   private final BiFunction<Strand, Handle, @Nullable Slots> versionFor;
@@ -59,17 +58,13 @@ public final class Copies {
   private long faults;
 
   public Copies(
-      StripeLink link,
+      Memberships memberships,
       Cache cache,
       Subscriptions subscriptions,
-      Timeline timeline,
-      Lease lease,
       BiFunction<Strand, Handle, @Nullable Slots> versionFor) {
-    this.link = link;
+    this.memberships = memberships;
     this.cache = cache;
     this.subscriptions = subscriptions;
-    this.timeline = timeline;
-    this.lease = lease;
     this.versionFor = versionFor;
   }
 
@@ -124,7 +119,7 @@ public final class Copies {
       watchers.computeIfAbsent(handle, unused -> new ArrayList<>()).add(strand);
       if (handle.followed && !handle.awaited) {
         handle.awaited = true;
-        link.send(stripe -> stripe.await(handle.id()));
+        memberships.linkOf(handle.id()).send(stripe -> stripe.await(handle.id()));
       }
     }
     return changed;
@@ -159,11 +154,13 @@ public final class Copies {
         wants.add(Wants.of(handle));
       }
     }
-    send(wants);
+    for (int stripe = 0; !wants.isEmpty() && stripe < memberships.count(); stripe++) {
+      send(memberships.get(stripe), wants);
+    }
   }
 
-  public void fetchAgain() {
-    send(fetches.keySet().stream().map(Wants::of).toList());
+  public void fetchAgain(Membership owner) {
+    send(owner, fetches.keySet().stream().map(Wants::of).toList());
   }
 
   public void onCopy(long id, long stamp, int type, Input body) {
@@ -212,21 +209,22 @@ public final class Copies {
   }
 
   public void onInvalidate(long id) {
-    timeline.invalidated(id);
+    memberships.of(id).timeline.invalidated(id);
     Handle handle = cache.peek(id);
     if (handle != null && handle.followed) {
       unfollow(handle);
       handle.changes = true;
-      subscriptions.outdated(handle, timeline);
+      subscriptions.outdated(handle, timelineOf(handle));
       refresh(handle);
       wakeWatchers(handle);
     }
   }
 
   /** Invalidations may have been lost with the old connection, so each copy needs a recheck. */
-  public void unfollowAll() {
-    timeline.unfollowed();
-    cache.forEach(
+  public void unfollowAll(Membership owner) {
+    owner.timeline.unfollowed();
+    forEachOf(
+        owner,
         handle -> {
           unfollow(handle);
           handle.close();
@@ -237,20 +235,33 @@ public final class Copies {
   private void unfollow(Handle handle) {
     if (handle.followed) {
       handle.followed = false;
-      handle.goodThrough = timeline.through();
+      handle.goodThrough = timelineOf(handle).through();
     }
   }
 
   /** Sends every read to the slow path, where it waits for the lease. */
-  public void hideAll() {
-    cache.forEach(Handle::close);
+  public void hideAll(Membership owner) {
+    forEachOf(owner, Handle::close);
+  }
+
+  private void forEachOf(Membership owner, Consumer<Handle> action) {
+    cache.forEach(
+        handle -> {
+          if (memberships.of(handle.id()) == owner) {
+            action.accept(handle);
+          }
+        });
+  }
+
+  private Timeline timelineOf(Handle handle) {
+    return memberships.of(handle.id()).timeline;
   }
 
   /** Notes that the stripe has the object. With {@code followed}, it is the image as created. */
   public void created(Handle handle, boolean followed, long stamp, List<Strand> dependents) {
     if (handle.creation != Creation.SAVED) {
       for (Strand strand : dependents) {
-        strand.inherited.created(handle, followed, timeline.through());
+        strand.inherited.created(handle, followed, timelineOf(handle).through());
       }
       handle.creation = Creation.SAVED;
       handle.followed = followed;
@@ -263,9 +274,9 @@ public final class Copies {
    * edit it is exactly the stripe's version. Any other copy stays as it is, and will be replaced.
    */
   public void saved(Handle handle, Edit edit, long stamp, List<Strand> dependents) {
-    timeline.saved(handle.id());
+    timelineOf(handle).saved(handle.id());
     for (Strand strand : dependents) {
-      strand.inherited.edited(handle, edit, timeline.through());
+      strand.inherited.edited(handle, edit, timelineOf(handle).through());
     }
     Slots copy = handle.followed ? handle.copy() : null;
     if (copy != null) {
@@ -276,7 +287,11 @@ public final class Copies {
   /** Opens or closes the lock-free path. Call it after any change to what a thread would read. */
   public void refresh(Handle handle) {
     boolean same = handle.drafts == 0 && handle.shape() != Slots.COLLECTED && !handle.hasOverlays;
-    boolean open = same && !handle.watched && !lease.isSuspended() && handle.hasGoodCopy();
+    boolean open =
+        same
+            && !handle.watched
+            && !memberships.of(handle.id()).lease.isSuspended()
+            && handle.hasGoodCopy();
     SlotSource clean = open ? handle.source() : null;
     if (clean == null) {
       handle.close();
@@ -298,21 +313,26 @@ public final class Copies {
 
   public void sendDrops() {
     if (!dropped.isEmpty()) {
-      link.sendIds(dropped.toLongArray(), ToStripe::drop);
+      memberships.sendIds(dropped.toLongArray(), ToStripe::drop);
       dropped.clear();
     }
   }
 
-  private void send(List<Want> wants) {
+  /** Asks a stripe for those of these objects that it owns. */
+  private void send(Membership owner, List<Want> all) {
+    List<Want> wants =
+        memberships.count() == 1
+            ? all
+            : all.stream().filter(want -> memberships.of(want.id()) == owner).toList();
     for (int from = 0; from < wants.size(); from += Limits.IDS_PER_MESSAGE) {
       List<Want> part = wants.subList(from, Math.min(wants.size(), from + Limits.IDS_PER_MESSAGE));
-      link.send(stripe -> stripe.fetch(part));
+      owner.link.send(stripe -> stripe.fetch(part));
     }
   }
 
   private void replace(Handle handle, @Nullable Slots copy, long stamp) {
     handle.stamp = stamp;
-    handle.since = stamp == 0 ? timeline.through() : stamp;
+    handle.since = stamp == 0 ? timelineOf(handle).through() : stamp;
     handle.goodThrough = 0;
     cache.store(handle, copy);
     wakeWatchers(handle);

@@ -1,6 +1,6 @@
 package io.oneheap.node.cache;
 
-import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.link.Timeline;
 import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Limits;
@@ -31,11 +31,11 @@ public final class Subscriptions {
   /** The objects that were last fetched again, latest last. */
   private final Long2ObjectLinkedOpenHashMap<Pace> paces = new Long2ObjectLinkedOpenHashMap<>();
 
-  private final StripeLink link;
+  private final Memberships memberships;
   private final LongSupplier clock;
 
-  public Subscriptions(StripeLink link, LongSupplier clock) {
-    this.link = link;
+  public Subscriptions(Memberships memberships, LongSupplier clock) {
+    this.memberships = memberships;
     this.clock = clock;
   }
 
@@ -67,7 +67,7 @@ public final class Subscriptions {
       int pushes = steady ? Math.min(2 * pace.pushes + 1, Limits.PUSHES) : pace.pushes / 4;
       pace.pushes = pushes;
       if (pushes > 0) {
-        link.send(stripe -> stripe.subscribe(id, pushes));
+        memberships.linkOf(id).send(stripe -> stripe.subscribe(id, pushes));
       }
     }
     pace.fetchedAtNanos = now;

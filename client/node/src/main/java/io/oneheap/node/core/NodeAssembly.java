@@ -17,6 +17,7 @@ import io.oneheap.node.delegation.SetAsideCalls;
 import io.oneheap.node.garbage.GcReporter;
 import io.oneheap.node.link.Lease;
 import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.link.StripeLink;
 import io.oneheap.node.link.Timeline;
 import io.oneheap.node.locks.HotLocks;
@@ -35,6 +36,8 @@ import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.tasks.TaskMoments;
 import io.oneheap.node.tasks.TaskOrder;
+import io.oneheap.protocol.net.Address;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
@@ -42,7 +45,7 @@ import org.jspecify.annotations.Nullable;
  * Builds the node's features, hands each what it uses, and runs the events that concern them all.
  */
 final class NodeAssembly {
-  final Membership membership;
+  final Memberships memberships;
   final Stalls stalls;
   final SectionChecks checks;
   final Cache cache;
@@ -69,42 +72,44 @@ final class NodeAssembly {
 
   NodeAssembly(NodeSettings settings, Environment environment) {
     clock = environment.clock();
-    StripeLink link =
-        new StripeLink(settings.servers(), environment.network(), clock, environment.random());
-    Lease lease = new Lease(clock, environment.wallMillis());
-    membership = new Membership(settings.name(), link, lease, environment.random());
-    Timeline timeline = membership.timeline;
+    memberships =
+        new Memberships(
+            settings.servers(),
+            (stripe, servers) -> membership(stripe, servers, settings, environment));
+    StripeLink link = memberships.get(0).link;
+    Lease lease = memberships.get(0).lease;
+    Timeline timeline = memberships.get(0).timeline;
     Dependents dependents = new Dependents();
-    stalls = new Stalls(lease, clock, settings.timeLimit().toNanos());
-    checks = new SectionChecks(membership, stalls, settings.timeLimit());
+    stalls = new Stalls(memberships, clock, settings.timeLimit().toNanos());
+    checks = new SectionChecks(memberships, stalls, settings.timeLimit());
     cache = new Cache(settings.cacheBytes(), environment.collector());
-    Subscriptions subscriptions = new Subscriptions(link, clock);
-    copies = new Copies(link, cache, subscriptions, timeline, lease, this::versionFor);
+    Subscriptions subscriptions = new Subscriptions(memberships, clock);
+    copies = new Copies(memberships, cache, subscriptions, this::versionFor);
     occupants = new Occupants(clock);
     recent = new RecentChanges(cache, changes, timeline, occupants.strands());
     conflicts = new Conflicts(cache, copies, recent);
     batches = new Batches(link, cache, copies, dependents, recent, conflicts);
-    locks = new Locks(link, cache, occupants, dependents, changes, clock, this::servesCalls);
+    locks = new Locks(memberships, cache, occupants, dependents, changes, clock, this::servesCalls);
     hotLocks = new HotLocks(clock.getAsLong());
     moments = new Moments(link, cache, copies, timeline, lease, checks);
-    scans = new Scans(link, cache, moments);
+    scans = new Scans(memberships, cache, moments);
     gcReporter = new GcReporter(link, cache, environment.collector(), this::letGo);
     taskOrder = new TaskOrder(checks);
     taskMoments = new TaskMoments(checks, moments, dependents);
-    sections = new Sections(membership, checks, stalls, cache, locks, batches, taskOrder);
+    sections = new Sections(memberships, checks, stalls, cache, locks, batches, taskOrder);
     objects = new ObjectAccess(checks, stalls, copies, moments, locks, batches);
     innerLocks = new InnerLocks(checks, locks, sections, clock);
     CarriedDrafts carried = new CarriedDrafts(cache, copies, objects);
     RunBatches runs =
         new RunBatches(checks, batches, taskOrder, dependents, changes, carried, innerLocks);
-    SetAsideCalls setAside = new SetAsideCalls(membership, checks, locks, sections, objects);
+    SetAsideCalls setAside = new SetAsideCalls(memberships, checks, locks, sections, objects);
     BroughtCopies brought = new BroughtCopies(cache, copies, this::letGo);
     executors =
         new CallExecutors(
-            membership, checks, cache, locks, sections, runs, setAside, brought, clock);
+            memberships, checks, cache, locks, sections, runs, setAside, brought, clock);
     calls =
         new Calls(
-            membership,
+            memberships,
             checks,
             stalls,
             cache,
@@ -114,13 +119,23 @@ final class NodeAssembly {
             occupants,
             changes,
             clock);
-    offers = new Offers(membership, checks, conflicts, batches, sections, calls);
+    offers = new Offers(memberships, checks, conflicts, batches, sections, calls);
+  }
+
+  private static Membership membership(
+      int stripe, List<Address> servers, NodeSettings settings, Environment environment) {
+    LongSupplier clock = environment.clock();
+    StripeLink link = new StripeLink(servers, environment.network(), clock, environment.random());
+    Lease lease = new Lease(clock, environment.wallMillis());
+    return new Membership(stripe, settings.name(), link, lease, environment.random());
   }
 
   void tick() {
-    if (!membership.isStopped()) {
-      membership.tick();
-      hideCopiesIfLapsed();
+    if (!memberships.isStopped()) {
+      for (Membership membership : memberships.all()) {
+        membership.tick();
+        hideCopiesIfLapsed(membership);
+      }
       stalls.wakeOverdue();
       moments.tick();
       cache.tick();
@@ -147,25 +162,27 @@ final class NodeAssembly {
     return idle;
   }
 
-  void hideCopiesIfLapsed() {
+  void hideCopiesIfLapsed(Membership membership) {
     if (membership.lease.noticeLapse()) {
-      copies.hideAll();
+      copies.hideAll(membership);
     }
   }
 
   void leave() {
-    membership.leave();
-    hideCopiesIfLapsed();
-    wakeAll();
-    if (!membership.hasJoined() && !membership.link.hasActive()) {
-      stop();
+    for (Membership membership : memberships.all()) {
+      membership.leave();
+      hideCopiesIfLapsed(membership);
+      if (!membership.hasJoined() && !membership.link.hasActive()) {
+        stop(membership);
+      }
     }
+    wakeAll();
   }
 
-  void stop() {
+  void stop(Membership membership) {
     membership.stop();
-    hideCopiesIfLapsed();
-    copies.hideAll(); // An error may have cut an earlier attempt short.
+    hideCopiesIfLapsed(membership);
+    copies.hideAll(membership); // An error may have cut an earlier attempt short.
     wakeAll();
   }
 

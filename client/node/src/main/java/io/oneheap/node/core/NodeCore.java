@@ -7,7 +7,7 @@ import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.conflicts.Names;
 import io.oneheap.node.delegation.Outcome;
 import io.oneheap.node.delegation.Run;
-import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.Occupants;
 import io.oneheap.node.moments.MomentLostException;
@@ -43,20 +43,20 @@ public final class NodeCore {
   public static final long TICK_NANOS = Ticks.NANOS;
 
   private final NodeAssembly node;
-  private final Membership membership;
+  private final Memberships memberships;
   private final SectionChecks checks;
   private final Sections sections;
 
   public NodeCore(NodeSettings settings, Environment environment) {
     node = new NodeAssembly(settings, environment);
-    membership = node.membership;
+    memberships = node.memberships;
     checks = node.checks;
     sections = node.sections;
-    membership.link.deliverTo(new StripeReceiver(node, membership));
+    memberships.deliverTo(membership -> new StripeReceiver(node, membership));
   }
 
   public Strand newStrand(Runnable wake) {
-    return new Strand(wake, membership);
+    return new Strand(wake, memberships);
   }
 
   public Handle handle(long id) {
@@ -125,7 +125,8 @@ public final class NodeCore {
       return true;
     }
     try {
-      return checks.finish(strand, checks.mayGoOn(strand) && sections.enter(strand, handle, mode));
+      return checks.finish(
+          strand, checks.mayGoOn(strand, handle) && sections.enter(strand, handle, mode));
     } catch (HeapException e) {
       cancel(strand, handle);
       throw e;
@@ -139,7 +140,7 @@ public final class NodeCore {
   public @Nullable Slots tryReadLocked(Strand strand, Handle lock, Handle object) {
     boolean quiet =
         strand.isUntroubled()
-            && checks.mayGoOn(strand)
+            && checks.mayGoOn(strand, lock)
             && node.locks.isFreeFor(strand, lock, Mode.READ)
             && lock.lock != null
             && !lock.lock.isInUse()
@@ -175,7 +176,7 @@ public final class NodeCore {
     } else if (strand.shipped != null) {
       return node.innerLocks.tryAcquire(strand, handle, mode);
     }
-    return checks.mayGoOn(strand)
+    return checks.mayGoOn(strand, handle)
         && node.locks.isFreeFor(strand, handle, mode)
         && sections.enter(strand, handle, mode);
   }
@@ -267,7 +268,7 @@ public final class NodeCore {
    */
   public boolean awaitChange(Strand strand, Handle handle, Slots seen) {
     strand.restartMoment(); // Even in a rendering, which could never see the change.
-    return membership.isLeaving() || node.copies.hasChanged(strand, handle, seen);
+    return memberships.isLeaving() || node.copies.hasChanged(strand, handle, seen);
   }
 
   /** Withdraws a waiting call to take a lock or await a change, instead of repeating it. */
@@ -314,7 +315,9 @@ public final class NodeCore {
   public boolean openMoment(Strand strand) {
     trap(strand, "takes a snapshot");
     try {
-      return checks.finish(strand, checks.mayGoOn(strand) && node.moments.openSnapshot(strand));
+      return checks.finish(
+          strand,
+          checks.mayGoOn(strand, memberships.everyStripe()) && node.moments.openSnapshot(strand));
     } catch (HeapException e) {
       node.moments.closeSnapshot(strand);
       throw e;
@@ -330,7 +333,10 @@ public final class NodeCore {
   public @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit) {
     trap(strand, "counts or iterates a concurrent collection");
     try {
-      Page page = checks.mayGoOn(strand) ? node.scans.scan(strand, map, afterBucket, limit) : null;
+      Page page =
+          checks.mayGoOn(strand, memberships.everyStripe())
+              ? node.scans.scan(strand, map, afterBucket, limit)
+              : null;
       checks.finish(strand, page != null);
       return page;
     } catch (HeapException | MomentLostException e) {
@@ -377,14 +383,19 @@ public final class NodeCore {
     return token;
   }
 
-  /** Returns whether the node has joined and its lease is good now. */
+  /** Returns whether the node has joined every stripe, and its leases are good now. */
   public boolean hasLease() {
-    return membership.lease.isValid();
+    return memberships.hasLeases(memberships.everyStripe());
+  }
+
+  /** Returns whether that is so of at least one stripe. */
+  public boolean hasAnyLease() {
+    return memberships.hasAnyLease();
   }
 
   /** Says what is known of each server, for an error message. */
   public String describeServers() {
-    return membership.link.describe();
+    return memberships.describe();
   }
 
   public NodeStatistics statistics() {
@@ -395,9 +406,9 @@ public final class NodeCore {
         node.copies.faults(),
         node.cache.evictions(),
         node.cache.bytes(),
-        membership.link.bytesSent,
-        membership.link.bytesReceived,
-        membership.link.upkeepBytesSent,
+        memberships.sum(link -> link.bytesSent),
+        memberships.sum(link -> link.bytesReceived),
+        memberships.sum(link -> link.upkeepBytesSent),
         node.calls.sent(),
         node.executors.served(),
         node.offers.shipped(),
@@ -412,8 +423,11 @@ public final class NodeCore {
     return node.occupants;
   }
 
-  public void inspected(long ticket, Input report) {
-    membership.link.sendUpkeep(stripe -> stripe.inspected(ticket, report));
+  public void inspected(Occupants.Question question, Input report) {
+    memberships
+        .get(question.stripe())
+        .link
+        .sendUpkeep(stripe -> stripe.inspected(question.ticket(), report));
   }
 
   public void tick() {
@@ -421,12 +435,12 @@ public final class NodeCore {
   }
 
   public boolean isUnflushed() {
-    return membership.link.isUnflushed() || node.executors.hasDue();
+    return memberships.isUnflushed() || node.executors.hasDue();
   }
 
   /** Returns whether the flush had better wait, a millisecond at most, for more that is coming. */
   public boolean isGathering() {
-    return membership.link.expectsMore();
+    return memberships.expectsMore();
   }
 
   /** Brings the cache within its bound, and sends what has gathered. */
@@ -434,7 +448,7 @@ public final class NodeCore {
     node.executors.advanceDue();
     node.cache.trim(node::letGo);
     node.copies.sendDrops();
-    membership.link.flush();
+    memberships.flush();
   }
 
   /** Fails all further calls, and asks the stripe to free this node's locks at once. */
@@ -444,11 +458,11 @@ public final class NodeCore {
 
   /** Returns whether the node has left or been stopped, and has closed its connections. */
   public boolean isStopped() {
-    return membership.isStopped();
+    return memberships.isStopped();
   }
 
   /** Stops waiting for the stripe. Calls that still wait for a result fail. */
   public void stop() {
-    node.stop();
+    memberships.all().forEach(node::stop);
   }
 }

@@ -26,18 +26,18 @@ final class StripeReceiver implements ToNode {
 
   @Override
   public void role(Role role) {
-    if (!link.onRole(role)) {
+    if (!node.memberships.onRole(membership, role)) {
       return;
     }
     membership.checkIn(
         role.view(),
         stripe -> {
-          node.locks.claimAll(stripe);
+          node.locks.claimAll(membership, stripe);
           node.batches.resendAll(stripe);
         });
-    node.locks.requestAgain();
-    node.copies.fetchAgain();
-    node.scans.askAgain();
+    node.locks.requestAgain(membership);
+    node.copies.fetchAgain(membership);
+    node.scans.askAgain(membership);
     node.moments.onCheckIn();
     node.calls.onCheckIn();
     node.executors.forgetQueues();
@@ -71,16 +71,16 @@ final class StripeReceiver implements ToNode {
     link.expectActive();
     link.hangUp("ended this node's lease");
     membership.lease.end();
-    node.hideCopiesIfLapsed();
+    node.hideCopiesIfLapsed(membership);
     unfollowAll();
     node.batches.onExpired(lastBatch);
-    node.locks.onExpired();
+    node.locks.onExpired(membership);
     node.calls.onExpired(lastBatch == FORGOTTEN);
     node.executors.forgetQueues();
-    membership.startAfresh();
+    node.memberships.startAfresh(membership);
     node.stalls.wakeAll();
     if (membership.isLeaving()) {
-      node.stop();
+      node.stop(membership);
     }
   }
 
@@ -173,7 +173,7 @@ final class StripeReceiver implements ToNode {
   @Override
   public void page(long request, long entries, long[] buckets, boolean more) {
     link.expectActive();
-    node.scans.onPage(request, entries, buckets, more);
+    node.scans.onPage(membership, request, entries, buckets, more);
   }
 
   @Override
@@ -252,12 +252,12 @@ final class StripeReceiver implements ToNode {
   @Override
   public void inspect(long ticket, boolean threads) {
     link.expectActive();
-    node.occupants.onQuestion(new Occupants.Question(ticket, threads));
+    node.occupants.onQuestion(new Occupants.Question(membership.stripe, ticket, threads));
   }
 
   private void unfollowAll() {
     node.recent.outdatingAll();
-    node.copies.unfollowAll();
+    node.copies.unfollowAll(membership);
     node.changes.advance();
   }
 

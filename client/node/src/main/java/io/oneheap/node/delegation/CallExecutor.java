@@ -2,7 +2,7 @@ package io.oneheap.node.delegation;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.delegation.SetAsideCalls.Lack;
-import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Handle;
@@ -57,7 +57,7 @@ final class CallExecutor {
   boolean isReady;
 
   CallExecutor(
-      Membership membership,
+      Memberships memberships,
       SectionChecks checks,
       Sections sections,
       RunBatches runs,
@@ -66,7 +66,7 @@ final class CallExecutor {
     this.runs = runs;
     this.sections = sections;
     this.executors = executors;
-    this.strand = new Strand(this::wake, membership);
+    this.strand = new Strand(this::wake, memberships);
   }
 
   boolean isIdle() {

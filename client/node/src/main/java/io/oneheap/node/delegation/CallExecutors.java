@@ -1,7 +1,7 @@
 package io.oneheap.node.delegation;
 
 import io.oneheap.node.cache.Cache;
-import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Handle;
@@ -44,7 +44,7 @@ public final class CallExecutors {
     }
   }
 
-  private final Membership membership;
+  private final Memberships memberships;
   private final Cache cache;
   private final Locks locks;
   private final Supplier<CallExecutor> newExecutor;
@@ -66,7 +66,7 @@ public final class CallExecutors {
   private long nowNanos;
 
   public CallExecutors(
-      Membership membership,
+      Memberships memberships,
       SectionChecks checks,
       Cache cache,
       Locks locks,
@@ -75,13 +75,13 @@ public final class CallExecutors {
       SetAsideCalls setAside,
       BroughtCopies brought,
       LongSupplier clock) {
-    this.membership = membership;
+    this.memberships = memberships;
     this.cache = cache;
     this.locks = locks;
     this.setAside = setAside;
     this.brought = brought;
-    this.replies = new Replies(membership.link);
-    this.newExecutor = () -> new CallExecutor(membership, checks, sections, runs, this);
+    this.replies = new Replies(memberships.get(0).link);
+    this.newExecutor = () -> new CallExecutor(memberships, checks, sections, runs, this);
     this.clock = clock;
     this.nowNanos = clock.getAsLong();
   }
@@ -104,25 +104,25 @@ public final class CallExecutors {
     if (flow.isBeingServed()) {
       return false;
     }
-    note(flow, membership.id());
+    note(flow, memberships.get(0).id());
     return true;
   }
 
   /** The lock is on its way to a thread whose call was declined, and will not arrive cold. */
   void expect(Handle lock) {
-    note(flowOf(lock.id()), membership.id());
+    note(flowOf(lock.id()), memberships.get(0).id());
   }
 
   /** With a shipment, the stripe has found the lock hot. */
   public void onServe(
       long id, long caller, long number, @Nullable Shipment shipment, Input parcel) {
     Handle lock = cache.handle(id);
-    long through = membership.timeline.through();
+    long through = memberships.get(0).timeline.through();
     boolean cold = shipment == null && !isWarm(id) && (lock.lock == null || !lock.lock.isInUse());
     Flow flow = flowOf(id);
     note(flow, caller);
     if (cold || (flow.streakCalls > SOLE_CALLS && nowNanos - flow.streakSinceNanos > SOLE_NANOS)) {
-      if (caller != membership.id()) {
+      if (caller != memberships.get(0).id()) {
         locks.letGo(lock); // That saves a recall.
       }
       replies.decline(caller, number);

@@ -2,7 +2,7 @@ package io.oneheap.node.delegation;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
-import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.locks.Occupants;
 import io.oneheap.node.sections.Sections;
@@ -72,7 +72,7 @@ public final class Calls {
     void write(ToStripe stripe, long number, Input parcel);
   }
 
-  private final Membership membership;
+  private final Memberships memberships;
   private final SectionChecks checks;
   private final Stalls stalls;
   private final Cache cache;
@@ -91,7 +91,7 @@ public final class Calls {
   private long confirmAtNanos;
 
   public Calls(
-      Membership membership,
+      Memberships memberships,
       SectionChecks checks,
       Stalls stalls,
       Cache cache,
@@ -101,7 +101,7 @@ public final class Calls {
       Occupants occupants,
       ChangeClock changes,
       LongSupplier clock) {
-    this.membership = membership;
+    this.memberships = memberships;
     this.checks = checks;
     this.stalls = stalls;
     this.cache = cache;
@@ -178,13 +178,13 @@ public final class Calls {
     occupants.calls(strand, lock);
     open.put(++lastNumber, call);
     byStrand.put(strand, call);
-    membership.link.send(stripe -> message.write(stripe, lastNumber, scratch.toInput()));
+    memberships.get(0).link.send(stripe -> message.write(stripe, lastNumber, scratch.toInput()));
     return call;
   }
 
   /** Returns the call's answer, or null if the strand must wait. */
   @Nullable Object @Nullable [] await(Strand strand, Call call) {
-    if (!call.fate.isSettled() && !membership.isStopped() && stalls.mayWait(strand)) {
+    if (!call.fate.isSettled() && !memberships.isStopped() && stalls.mayWait(strand)) {
       call.fate.wakeWhenSettled(strand.waiter);
       return null;
     }
@@ -251,7 +251,7 @@ public final class Calls {
     open.forEach(
         (number, call) -> {
           call.outlivedConnection = true;
-          membership.link.send(stripe -> stripe.decline(membership.id(), number));
+          memberships.get(0).link.send(stripe -> stripe.decline(memberships.get(0).id(), number));
         });
   }
 
@@ -269,7 +269,10 @@ public final class Calls {
     if (unconfirmed && now - confirmAtNanos >= 0) {
       unconfirmed = false;
       confirmAtNanos = now + CONFIRM_NANOS;
-      membership.link.send(stripe -> stripe.confirmCalls(lastNumber, open.keySet().toLongArray()));
+      memberships
+          .get(0)
+          .link
+          .send(stripe -> stripe.confirmCalls(lastNumber, open.keySet().toLongArray()));
     }
   }
 }

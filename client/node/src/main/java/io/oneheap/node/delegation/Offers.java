@@ -5,7 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.node.cache.Wants;
 import io.oneheap.node.commit.Batches;
 import io.oneheap.node.conflicts.Conflicts;
-import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.PartlySaved;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Creation;
@@ -38,7 +38,7 @@ public final class Offers {
   private static final Outcome TOO_MUCH =
       new Outcome(null, "has too many locks, inputs or unpublished writes to send");
 
-  private final Membership membership;
+  private final Memberships memberships;
   private final SectionChecks checks;
   private final Conflicts conflicts;
   private final Batches batches;
@@ -53,19 +53,19 @@ public final class Offers {
   private long shipped;
 
   public Offers(
-      Membership membership,
+      Memberships memberships,
       SectionChecks checks,
       Conflicts conflicts,
       Batches batches,
       Sections sections,
       Calls calls) {
-    this.membership = membership;
+    this.memberships = memberships;
     this.checks = checks;
     this.conflicts = conflicts;
     this.batches = batches;
     this.sections = sections;
     this.calls = calls;
-    this.creator = new Strand(() -> {}, membership);
+    this.creator = new Strand(() -> {}, memberships);
   }
 
   public long shipped() {
@@ -126,7 +126,7 @@ public final class Offers {
     }
     Shipment shipment =
         new Shipment(
-            membership.timeline.through(),
+            memberships.get(0).timeline.through(),
             afterBatch,
             locksOf(strand),
             footprints.needs(parcel[0], lock, known),
@@ -194,7 +194,7 @@ public final class Offers {
         (id, slot) -> strand.reads.shippedWrites.add(id, slot, call.answeredAt));
     if (receipt.isSaved()) {
       batches.dropDrafts(strand);
-      PartlySaved.shipped(membership.link, strand, call.lock, String.valueOf(section));
+      PartlySaved.shipped(memberships, strand, call.lock, String.valueOf(section));
     }
   }
 }

@@ -1,7 +1,7 @@
 package io.oneheap.node.delegation;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.sections.ObjectAccess;
 import io.oneheap.node.sections.Sections;
@@ -29,7 +29,7 @@ public final class SetAsideCalls {
   record Lack(ServedCall call, Handle missing, Mode mode, String cause) {}
 
   private final class Entry {
-    final Strand strand = new Strand(() -> due.add(this), membership);
+    final Strand strand = new Strand(() -> due.add(this), memberships);
     final Lack lack;
     final Runnable resume;
     boolean isWaiting = true;
@@ -41,7 +41,7 @@ public final class SetAsideCalls {
     }
   }
 
-  private final Membership membership;
+  private final Memberships memberships;
   private final SectionChecks checks;
   private final Locks locks;
   private final Sections sections;
@@ -51,17 +51,17 @@ public final class SetAsideCalls {
   private final ArrayDeque<Entry> due = new ArrayDeque<>();
 
   public SetAsideCalls(
-      Membership membership,
+      Memberships memberships,
       SectionChecks checks,
       Locks locks,
       Sections sections,
       ObjectAccess objects) {
-    this.membership = membership;
+    this.memberships = memberships;
     this.checks = checks;
     this.locks = locks;
     this.sections = sections;
     this.objects = objects;
-    this.replies = new Replies(membership.link);
+    this.replies = new Replies(memberships.get(0).link);
   }
 
   /** Runs {@code resume} when the call can try again. */

@@ -12,6 +12,7 @@ import java.util.random.RandomGenerator;
 public final class Membership {
   private static final long RENEW_NANOS = 250_000_000;
 
+  public final int stripe;
   public final StripeLink link;
   public final Lease lease;
   public final Timeline timeline = new Timeline();
@@ -27,7 +28,11 @@ public final class Membership {
   private boolean leaving;
   private boolean stopped;
 
-  public Membership(String name, StripeLink link, Lease lease, RandomGenerator random) {
+  /** The value of {@link Memberships#expiries} after this stripe last expired the node. */
+  long lastExpiry;
+
+  public Membership(int stripe, String name, StripeLink link, Lease lease, RandomGenerator random) {
+    this.stripe = stripe;
     this.name = name;
     this.link = link;
     this.lease = lease;
@@ -37,6 +42,15 @@ public final class Membership {
 
   public long id() {
     return id;
+  }
+
+  /** Stands for this stripe in a set of them. */
+  public long bit() {
+    return 1L << stripe;
+  }
+
+  long highestStamp() {
+    return highestStamp;
   }
 
   /** Returns whether the stripe has ever welcomed this id. */
@@ -58,6 +72,9 @@ public final class Membership {
   }
 
   public void tick() {
+    if (stopped) {
+      return;
+    }
     link.tick();
     if (lease.nowNanos() - renewAtNanos >= 0) {
       renew();
@@ -68,10 +85,10 @@ public final class Membership {
   public void checkIn(long view, Consumer<ToStripe> declare) {
     welcomed = false;
     link.send(
-        stripe -> {
-          stripe.checkIn(new CheckIn(view, id, !joined, ++connections, highestStamp, name));
-          declare.accept(stripe);
-          stripe.checkedIn();
+        out -> {
+          out.checkIn(new CheckIn(view, id, !joined, ++connections, highestStamp, name));
+          declare.accept(out);
+          out.checkedIn();
         });
     renew();
   }
@@ -89,7 +106,7 @@ public final class Membership {
   }
 
   /** Has the next check-in join as a new node. */
-  public void startAfresh() {
+  void startAfresh() {
     id = random.nextLong();
     joined = false;
     connections = 0;
@@ -112,6 +129,6 @@ public final class Membership {
   private void renew() {
     renewAtNanos = lease.nowNanos() + RENEW_NANOS;
     long sentAt = lease.timeOfSending();
-    link.sendUpkeep(stripe -> stripe.renew(sentAt));
+    link.sendUpkeep(out -> out.renew(sentAt));
   }
 }

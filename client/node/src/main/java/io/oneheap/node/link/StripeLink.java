@@ -51,7 +51,7 @@ public final class StripeLink {
     seeds.forEach(this::addServer);
   }
 
-  public void deliverTo(ToNode messages) {
+  void deliverTo(ToNode messages) {
     receiver = messages;
   }
 
@@ -124,6 +124,13 @@ public final class StripeLink {
     servers.forEach(ServerConnection::hangUp);
   }
 
+  /** Gives up the seeds, which may belong to other stripes. */
+  void replaceServers(List<Address> addresses) {
+    hangUpAll();
+    servers.clear();
+    addresses.forEach(this::addServer);
+  }
+
   /** Says what is known of each server, for an error message. */
   public String describe() {
     return servers.stream()
@@ -151,7 +158,7 @@ public final class StripeLink {
   }
 
   /** Returns whether the speaker is now the active, with which the node must check in. */
-  public boolean onRole(Role role) {
+  boolean onRole(Role role) {
     ServerConnection server = Objects.requireNonNull(speaking);
     if (heap != 0 && role.heap() != 0 && role.heap() != heap) {
       server.state = "holds another heap than this node joined, so the node must be restarted";

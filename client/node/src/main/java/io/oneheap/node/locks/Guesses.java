@@ -1,6 +1,6 @@
 package io.oneheap.node.locks;
 
-import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.BucketLayout;
@@ -36,18 +36,18 @@ final class Guesses {
   /** By map. Those that score nothing are left out. */
   private final Long2IntOpenHashMap scores = new Long2IntOpenHashMap();
 
-  private final StripeLink link;
+  private final Memberships memberships;
   private long ticks;
 
-  Guesses(StripeLink link) {
-    this.link = link;
+  Guesses(Memberships memberships) {
+    this.memberships = memberships;
   }
 
   /** Comes just before the request for a bucket's read grant. */
   void missed(long map, long bucket) {
     if (open.putIfAbsent(bucket, new LookUp(map, ticks)) == null) {
       if (scores.get(map) >= SCORE_TO_GUESS) {
-        link.sendWithNext(stripe -> stripe.guess(bucket));
+        memberships.linkOf(bucket).sendWithNext(stripe -> stripe.guess(bucket));
       }
       if (open.size() > MAX_OPEN) {
         closeOldest();

@@ -2,6 +2,8 @@ package io.oneheap.node.locks;
 
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Wants;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.link.StripeLink;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Creation;
@@ -25,6 +27,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,7 +43,7 @@ public final class Locks {
   private final Occupants occupants;
   private final Dependents dependents;
   private final ChangeClock changes;
-  private final StripeLink link;
+  private final Memberships memberships;
   private final Cache cache;
   private final LongSupplier clock;
   private final LongPredicate servesCalls;
@@ -50,15 +53,15 @@ public final class Locks {
 
   /** {@code servesCalls} says whether delegated calls on a lock flow here, so it should stay. */
   public Locks(
-      StripeLink link,
+      Memberships memberships,
       Cache cache,
       Occupants occupants,
       Dependents dependents,
       ChangeClock changes,
       LongSupplier clock,
       LongPredicate servesCalls) {
-    this.link = link;
-    this.guesses = new Guesses(link);
+    this.memberships = memberships;
+    this.guesses = new Guesses(memberships);
     this.cache = cache;
     this.clock = clock;
     this.occupants = occupants;
@@ -105,7 +108,7 @@ public final class Locks {
     if (strand.waiter.probes && strand.waiter.probeNumber == 0 && lock.requested() != Mode.NONE) {
       lastProbe = lastProbe % Integer.MAX_VALUE + 1;
       strand.waiter.probeNumber = lastProbe;
-      link.send(stripe -> stripe.probe(handle.id(), lastProbe));
+      linkOf(lock).send(stripe -> stripe.probe(handle.id(), lastProbe));
     }
     return entered;
   }
@@ -140,7 +143,7 @@ public final class Locks {
       dependents.removeHeir(strand);
     }
     hold.lock.exit();
-    PartlySaved.left(link, hold);
+    PartlySaved.left(memberships, hold);
     if (hold.mode == Mode.WRITE) {
       handOn(strand, hold);
     }
@@ -149,7 +152,7 @@ public final class Locks {
     hold.lock.wakeAhead();
     if (hold.lock.isInMidTurn()) {
       // Sent now, the batch would start a save that the turn's last one must then wait behind.
-      link.expectMore();
+      linkOf(hold.lock).expectMore();
     }
   }
 
@@ -212,7 +215,7 @@ public final class Locks {
       if (lock.requested() == Mode.WRITE && !lock.isAwaitedForWriting()) {
         // Left in the stripe's queue, the request would hold up readers on every node.
         lock.requested(Mode.NONE);
-        link.send(stripe -> stripe.withdraw(handle.id()));
+        linkOf(lock).send(stripe -> stripe.withdraw(handle.id()));
       }
       advance(lock);
     }
@@ -289,7 +292,7 @@ public final class Locks {
   public void onProbe(long id, long ticket) {
     Lock lock = find(id);
     if (lock != null && lock.isRecalled()) {
-      link.send(stripe -> stripe.busy(id, ticket));
+      linkOf(lock).send(stripe -> stripe.busy(id, ticket));
     }
   }
 
@@ -319,18 +322,23 @@ public final class Locks {
   }
 
   /** Declares every grant, idle ones too: the stripe takes back the rest. */
-  public void claimAll(ToStripe stripe) {
+  public void claimAll(Membership owner, ToStripe stripe) {
     for (Lock lock : all) {
-      if (lock.granted() != Mode.NONE) {
+      if (lock.stripe == owner.stripe && lock.granted() != Mode.NONE) {
         stripe.claim(lock.handle.id(), lock.granted(), lock.token);
       }
     }
-    occupants.forEachHold(hold -> PartlySaved.tell(stripe, hold));
+    occupants.forEachHold(
+        hold -> {
+          if (hold.lock.stripe == owner.stripe) {
+            PartlySaved.tell(stripe, hold);
+          }
+        });
   }
 
   /** Asks again for what threads wait for, since requests and recalls die with their connection. */
-  public void requestAgain() {
-    for (Lock lock : all.stream().filter(Lock::isInUse).toList()) {
+  public void requestAgain(Membership owner) {
+    for (Lock lock : ownedBy(owner).filter(Lock::isInUse).toList()) {
       lock.requested(Mode.NONE);
       lock.recall(Mode.WRITE, clock.getAsLong());
       advance(lock);
@@ -341,14 +349,22 @@ public final class Locks {
    * Forgets every grant, apart from those of objects that no other node knows of. Threads that were
    * inside still keep other local threads out.
    */
-  public void onExpired() {
-    for (Lock lock : List.copyOf(all)) {
+  public void onExpired(Membership owner) {
+    for (Lock lock : ownedBy(owner).toList()) {
       if (lock.handle.creation != Creation.PRIVATE) {
         lock.reduce(Mode.NONE);
         lock.requested(Mode.NONE);
         advance(lock);
       }
     }
+  }
+
+  private Stream<Lock> ownedBy(Membership owner) {
+    return all.stream().filter(lock -> lock.stripe == owner.stripe);
+  }
+
+  private StripeLink linkOf(Lock lock) {
+    return memberships.get(lock.stripe).link;
   }
 
   private @Nullable Lock find(long id) {
@@ -359,7 +375,7 @@ public final class Locks {
   private Lock lockOf(Handle handle) {
     Lock lock = handle.lock;
     if (lock == null) {
-      lock = new Lock(handle, unsettled);
+      lock = new Lock(handle, memberships.stripeOf(handle.id()), unsettled);
       handle.lock = lock;
       all.add(lock);
     }
@@ -367,7 +383,7 @@ public final class Locks {
       // Nobody else can want it yet, and the claim goes ahead of any batch that reveals the id.
       lock.grant(Mode.WRITE, 0, clock.getAsLong());
       lock.handedOnAt = changes.now();
-      link.send(stripe -> stripe.claim(handle.id(), Mode.WRITE, 0));
+      linkOf(lock).send(stripe -> stripe.claim(handle.id(), Mode.WRITE, 0));
     }
     return lock;
   }
@@ -399,11 +415,20 @@ public final class Locks {
           waiter.wake();
         }
       }
-      List<Handle> likely = Wants.underLock(lock.handle);
+      List<Handle> likely = likelyUnder(lock.handle);
       // With no sign that another node had the lock since it left, it may have come to stay.
       lock.passesOn = Affinity.isPassing(lock.handle) && Wants.anyOutdated(likely);
-      link.send(stripe -> stripe.acquire(lock.handle.id(), mode, Wants.of(likely)));
+      linkOf(lock).send(stripe -> stripe.acquire(lock.handle.id(), mode, Wants.of(likely)));
     }
+  }
+
+  /** Returns what should come with a grant. A stripe can bring only its own objects. */
+  public List<Handle> likelyUnder(Handle lock) {
+    List<Handle> likely = Wants.underLock(lock);
+    if (memberships.count() > 1) {
+      likely.removeIf(handle -> memberships.of(handle.id()) != memberships.of(lock.id()));
+    }
+    return likely;
   }
 
   /** A lock that belongs here is only lent, so that it is back before a thread needs it. */
@@ -411,7 +436,7 @@ public final class Locks {
     Handle handle = lock.handle;
     if (lock.granted() == Mode.WRITE) {
       if (keep == Mode.NONE && !lock.isInUse() && Affinity.isAtHome(handle)) {
-        link.send(stripe -> stripe.lend(handle.id(), Wants.of(Wants.underLock(handle))));
+        linkOf(lock).send(stripe -> stripe.lend(handle.id(), Wants.of(likelyUnder(lock.handle))));
       }
       Affinity.recalled(handle);
     }
@@ -422,7 +447,7 @@ public final class Locks {
   private void giveBack(Lock lock, Mode keep) {
     Batch newest = lock.dependencies().newestUnsettled();
     long afterBatch = newest == null ? 0 : newest.number;
-    link.send(stripe -> stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch));
+    linkOf(lock).send(stripe -> stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch));
     lock.reduce(keep);
   }
 }

@@ -22,7 +22,7 @@ public final class Occupants {
   private static final int MAX_QUESTIONS = 64;
 
   /** An operator's question, and whether it is about threads too. */
-  public record Question(long ticket, boolean threads) {}
+  public record Question(int stripe, long ticket, boolean threads) {}
 
   /** What a strand held and awaited at one instant. An executor between runs has no thread. */
   public record Sighting(@Nullable Thread thread, List<Use> uses) {}

@@ -1,6 +1,6 @@
 package io.oneheap.node.locks;
 
-import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Strand;
@@ -36,28 +36,31 @@ public final class PartlySaved {
   }
 
   /** Goes ahead of the batch that leaving {@code inner} publishes. */
-  public static void publishing(StripeLink link, Strand strand, Handle inner) {
+  public static void publishing(Memberships memberships, Strand strand, Handle inner) {
     Hold outer = outerHold(strand, inner);
     if (outer != null && outer.splitAt != null && !outer.isPartlySaved) {
       outer.isPartlySaved = true;
-      link.send(stripe -> tell(stripe, outer));
+      memberships.get(outer.lock.stripe).link.send(stripe -> tell(stripe, outer));
     }
   }
 
   /** Follows a shipped section that has saved the strand's work so far. */
-  public static void shipped(StripeLink link, Strand strand, Handle inner, String section) {
+  public static void shipped(Memberships memberships, Strand strand, Handle inner, String section) {
     Hold outer = outerHold(strand, inner);
     if (outer != null && !outer.isPartlySaved) {
       outer.splitAt = section.substring(Math.max(0, section.length() - Limits.CALL_SITE_CHARS));
       outer.isPartlySaved = true;
-      link.sendWithNext(stripe -> tell(stripe, outer));
+      memberships.get(outer.lock.stripe).link.sendWithNext(stripe -> tell(stripe, outer));
     }
   }
 
   /** Follows the outer lock's release. */
-  static void left(StripeLink link, Hold hold) {
+  static void left(Memberships memberships, Hold hold) {
     if (hold.isPartlySaved) {
-      link.sendWithNext(stripe -> stripe.partlySaved(hold.lock.handle.id(), ""));
+      memberships
+          .get(hold.lock.stripe)
+          .link
+          .sendWithNext(stripe -> stripe.partlySaved(hold.lock.handle.id(), ""));
     }
   }
 

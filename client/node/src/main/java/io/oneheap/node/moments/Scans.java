@@ -1,18 +1,24 @@
 package io.oneheap.node.moments;
 
 import io.oneheap.node.cache.Cache;
-import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Moment;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Limits;
-import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The pages of concurrent maps that threads have asked for. */
+/**
+ * The pages of concurrent maps that threads have asked for. A map's buckets lie on every stripe, so
+ * a page is merged from one answer of each.
+ */
 public final class Scans {
   /** One request, and then its answer. */
   private static final class Scan {
@@ -28,6 +34,15 @@ public final class Scans {
 
     private boolean isOld;
 
+    /** The set of stripes that have yet to answer. */
+    private long awaited;
+
+    private long entries;
+    private final LongList buckets = new LongArrayList();
+
+    /** Some stripe has buckets above this one that it has not named. */
+    private long completeThrough;
+
     private Scan(long request, Strand strand, long map, long afterBucket, int limit) {
       this.request = request;
       this.strand = strand;
@@ -37,15 +52,15 @@ public final class Scans {
     }
   }
 
-  private final StripeLink link;
+  private final Memberships memberships;
   private final Cache cache;
   private final Moments moments;
   private final Map<Long, Scan> unanswered = new LinkedHashMap<>();
   private final Map<Strand, Scan> byStrand = new HashMap<>();
   private long requests;
 
-  public Scans(StripeLink link, Cache cache, Moments moments) {
-    this.link = link;
+  public Scans(Memberships memberships, Cache cache, Moments moments) {
+    this.memberships = memberships;
     this.cache = cache;
     this.moments = moments;
   }
@@ -83,18 +98,33 @@ public final class Scans {
     }
   }
 
-  public void askAgain() {
-    unanswered.values().forEach(this::send);
+  public void askAgain(Membership owner) {
+    for (Scan scan : unanswered.values()) {
+      if ((scan.awaited & owner.bit()) != 0) {
+        send(scan, owner);
+      }
+    }
   }
 
-  public void onPage(long request, long entries, long[] buckets, boolean more) {
+  public void onPage(Membership from, long request, long entries, long[] buckets, boolean more) {
     Scan scan = unanswered.get(request);
-    if (scan == null) {
+    if (scan == null || (scan.awaited & from.bit()) == 0) {
+      return;
+    }
+    scan.awaited &= ~from.bit();
+    scan.entries += entries;
+    scan.buckets.addElements(scan.buckets.size(), buckets);
+    if (more) {
+      long last = buckets.length == 0 ? scan.afterBucket : buckets[buckets.length - 1];
+      scan.completeThrough = Math.min(scan.completeThrough, last);
+    }
+    if (scan.awaited != 0) {
       return;
     }
     if (scan.moment == null && scan.strand.viewpoint().isInMoment()) {
       // Nothing follows a page, so the moment must be this one, and can move no further.
-      boolean suits = moments.moveOn(scan.strand);
+      // Several stripes have answered as of different stamps.
+      boolean suits = moments.moveOn(scan.strand) && memberships.count() == 1;
       scan.moment = moments.pin(scan.strand);
       if (!suits) {
         send(scan);
@@ -102,7 +132,7 @@ public final class Scans {
       }
     }
     unanswered.remove(request);
-    scan.page = new Page(entries, Arrays.stream(buckets).mapToObj(cache::handle).toList(), more);
+    scan.page = merge(scan);
     scan.strand.wake();
   }
 
@@ -115,16 +145,38 @@ public final class Scans {
     }
   }
 
+  private Page merge(Scan scan) {
+    scan.buckets.unstableSort(null);
+    List<Handle> complete =
+        scan.buckets
+            .longStream()
+            .takeWhile(bucket -> bucket <= scan.completeThrough)
+            .limit(scan.limit)
+            .mapToObj(cache::handle)
+            .toList();
+    boolean more = scan.completeThrough != Long.MAX_VALUE || complete.size() < scan.buckets.size();
+    return new Page(scan.entries, complete, more);
+  }
+
   private void send(Scan scan) {
+    scan.isOld = scan.moment != null;
+    scan.awaited = memberships.everyStripe();
+    scan.entries = 0;
+    scan.buckets.clear();
+    scan.completeThrough = Long.MAX_VALUE;
+    memberships.all().forEach(owner -> send(scan, owner));
+  }
+
+  private void send(Scan scan, Membership owner) {
     Moment moment = scan.moment;
-    scan.isOld = moment != null;
-    link.send(
+    int share = (scan.limit + memberships.count() - 1) / memberships.count();
+    owner.link.send(
         stripe -> {
           if (moment == null) {
-            stripe.scan(scan.request, scan.map, scan.afterBucket, scan.limit);
+            stripe.scan(scan.request, scan.map, scan.afterBucket, share);
           } else {
             stripe.scanAt(
-                moment.number, moment.stamp, scan.request, scan.map, scan.afterBucket, scan.limit);
+                moment.number, moment.stamp, scan.request, scan.map, scan.afterBucket, share);
           }
         });
   }

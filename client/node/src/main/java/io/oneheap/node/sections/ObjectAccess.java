@@ -83,7 +83,7 @@ public final class ObjectAccess {
   private @Nullable Slots readBeneathDraft(Strand strand, Handle handle, int slot) {
     strand.parents.prepareToRead(handle);
     try {
-      Slots version = checks.mayGoOn(strand) ? moments.read(strand, handle) : null;
+      Slots version = checks.mayGoOn(strand, handle) ? moments.read(strand, handle) : null;
       if (version == Slots.COLLECTED) {
         throw checks.fail(strand, Failures.COLLECTED);
       }

@@ -3,7 +3,7 @@ package io.oneheap.node.sections;
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.commit.Batches;
-import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.locks.PartlySaved;
 import io.oneheap.node.state.Batch;
@@ -22,7 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes and leaves a strand's locks. A release publishes its drafts, and waits for the result. */
 public final class Sections {
-  private final Membership membership;
+  private final Memberships memberships;
   private final SectionChecks checks;
   private final Stalls stalls;
   private final Cache cache;
@@ -31,14 +31,14 @@ public final class Sections {
   private final TaskOrder taskOrder;
 
   public Sections(
-      Membership membership,
+      Memberships memberships,
       SectionChecks checks,
       Stalls stalls,
       Cache cache,
       Locks locks,
       Batches batches,
       TaskOrder taskOrder) {
-    this.membership = membership;
+    this.memberships = memberships;
     this.checks = checks;
     this.stalls = stalls;
     this.cache = cache;
@@ -54,7 +54,7 @@ public final class Sections {
   public boolean enter(Strand strand, Handle handle, Mode mode) {
     cache.use(handle);
     if (strand.holds.count() == 0) {
-      strand.section.nodeId = membership.id();
+      strand.section.expiries = memberships.expiries();
     }
     Viewpoint view = strand.viewpoint();
     boolean keepsMoment = view.isFixed() && (mode == Mode.READ || strand.mayOnlyRead);
@@ -100,6 +100,7 @@ public final class Sections {
       if (!vouches) {
         return true;
       }
+      strand.holds.vouched();
     }
     return awaitResult(strand);
   }
@@ -159,7 +160,7 @@ public final class Sections {
       return false;
     }
     if (writes && leaving != null) {
-      PartlySaved.publishing(membership.link, strand, leaving);
+      PartlySaved.publishing(memberships, strand, leaving);
     }
     Supplier<HeapException> refused = writes ? batches.publish(strand) : null;
     if (refused != null) {
@@ -174,7 +175,7 @@ public final class Sections {
 
   private boolean awaitResult(Strand strand) {
     Batch newest = strand.dependencies.newestUnsettled();
-    if (newest != null && !membership.isStopped() && stalls.mayWait(strand)) {
+    if (newest != null && !memberships.isStopped() && stalls.mayWait(strand)) {
       newest.wakeWhenSettled(strand.waiter);
       strand.section.awaitingResult = true;
       return false;

@@ -28,6 +28,7 @@ public final class Lock {
   private static final Mode[] MODES = Mode.values();
 
   public final Handle handle;
+  public final byte stripe;
   public long token;
   private byte granted = code(Mode.NONE);
   private byte requested = code(Mode.NONE);
@@ -71,8 +72,9 @@ public final class Lock {
   /** Whether the queue may hold a strand that waits only for messages. */
   private boolean probed;
 
-  public Lock(Handle handle, Long2ObjectMap<Dependencies> unsettled) {
+  public Lock(Handle handle, int stripe, Long2ObjectMap<Dependencies> unsettled) {
     this.handle = handle;
+    this.stripe = (byte) stripe;
     this.unsettled = unsettled;
   }
 

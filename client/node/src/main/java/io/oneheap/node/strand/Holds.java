@@ -27,6 +27,7 @@ public final class Holds {
 
   private final List<Hold> holds = new ArrayList<>(2);
   private int writeHolds;
+  private long stripes;
   private boolean anyKeptMoment;
 
   /** The write locks among the first {@link #chained} holds. */
@@ -40,6 +41,20 @@ public final class Holds {
 
   int writeCount() {
     return writeHolds;
+  }
+
+  /** Returns the set of the stripes of these locks, and of those left since {@link #vouched}. */
+  public long stripes() {
+    return holds.isEmpty() ? 0 : stripes;
+  }
+
+  /** Notes that a release has checked the leases behind all that was read so far. */
+  public void vouched() {
+    long held = 0;
+    for (int i = 0; i < holds.size() && held != stripes; i++) {
+      held |= 1L << holds.get(i).lock.stripe;
+    }
+    stripes = held;
   }
 
   public List<Hold> all() {
@@ -76,6 +91,7 @@ public final class Holds {
   public void add(Hold hold) {
 
     anyKeptMoment &= !holds.isEmpty();
+    stripes = stripes() | 1L << hold.lock.stripe;
     holds.add(hold);
     writeHolds += hold.mode == Mode.WRITE ? 1 : 0;
   }

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
 
 /** How one strand's work stands, from taking its first lock to releasing its last. */
 public final class Section {
-  /** The node's id when the section began. Its locks are lost if the node has rejoined since. */
-  public long nodeId;
+  /** The node's count of expiries when the section was last known to have all its locks. */
+  public long expiries;
 
   /** Once set, everything up to and including the section's last release throws this. */
   public @Nullable Supplier<HeapException> failure;

@@ -1,7 +1,7 @@
 package io.oneheap.node.strand;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
@@ -12,18 +12,28 @@ import java.util.function.Supplier;
 
 /** Decides whether a strand may go on, and fails its section if not. */
 public final class SectionChecks {
-  private final Membership membership;
+  private final Memberships memberships;
   private final Stalls stalls;
   private final Duration timeLimit;
 
-  public SectionChecks(Membership membership, Stalls stalls, Duration timeLimit) {
-    this.membership = membership;
+  public SectionChecks(Memberships memberships, Stalls stalls, Duration timeLimit) {
+    this.memberships = memberships;
     this.stalls = stalls;
     this.timeLimit = timeLimit;
   }
 
-  /** Returns whether the strand may rely on this node's grants and copies now. */
+  /** Returns whether the strand may rely on the grants of its locks now. */
   public boolean mayGoOn(Strand strand) {
+    return mayGoOn(strand, 0);
+  }
+
+  /** Also checks that it may rely on this object's copy or grant. */
+  public boolean mayGoOn(Strand strand, Handle next) {
+    return mayGoOn(strand, memberships.of(next.id()).bit());
+  }
+
+  /** Also checks the leases of a set of stripes. */
+  public boolean mayGoOn(Strand strand, long stripes) {
     throwIfFailed(strand);
     Batch owed = strand.section.owed;
     if (owed != null && !owed.isSettled()) {
@@ -33,17 +43,19 @@ public final class SectionChecks {
       strand.section.owed = null;
       strand.restartMoment();
     }
-    return membership.lease.isValid();
+    long needed = stripes | strand.holds.stripes();
+    return needed == 0 ? memberships.hasAnyLease() : memberships.hasLeases(needed);
   }
 
   public void throwIfFailed(Strand strand) {
     if (strand.section.failure != null) {
       throw fail(strand, strand.section.failure);
-    } else if (membership.isLeaving()) {
+    } else if (memberships.isLeaving()) {
       throw fail(strand, Failures.unavailable(why()));
-    } else if (strand.holds.count() > 0 && strand.section.nodeId != membership.id()) {
+    } else if (memberships.hasExpiredSince(strand.section.expiries, strand.holds.stripes())) {
       throw fail(strand, Failures.EXPIRED);
     }
+    strand.section.expiries = memberships.expiries();
     Supplier<HeapException> inherited = strand.dependencies.failure();
     if (inherited != null) {
       throw fail(strand, dependencyFailed(inherited));
@@ -91,12 +103,12 @@ public final class SectionChecks {
 
   /** Says why a call cannot be served. */
   public String why() {
-    return membership.isLeaving()
+    return memberships.isLeaving()
         ? "This node has left the heap."
         : "No server has served this node for "
             + timeLimit.toMillis()
             + " ms ("
-            + membership.link.describe()
+            + memberships.describe()
             + "). Service returns by itself when enough servers do.";
   }
 }

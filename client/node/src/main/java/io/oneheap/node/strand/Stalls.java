@@ -1,22 +1,23 @@
 package io.oneheap.node.strand;
 
-import io.oneheap.node.link.Lease;
+import io.oneheap.node.link.Memberships;
 import java.util.LinkedHashSet;
 import java.util.Set;
 import java.util.function.LongSupplier;
 
 /**
  * The strands whose calls are waiting. Waiting for a lock that another thread holds has no limit.
- * Only time spent waiting with a lapsed lease counts towards the time limit.
+ * Only time spent waiting with a lapsed lease counts towards the time limit. Any stripe's lease
+ * counts, since a call may be waiting for a batch that needs that stripe.
  */
 public final class Stalls {
   private final Set<Strand> stalled = new LinkedHashSet<>();
-  private final Lease lease;
+  private final Memberships memberships;
   private final LongSupplier clock;
   private final long limitNanos;
 
-  public Stalls(Lease lease, LongSupplier clock, long limitNanos) {
-    this.lease = lease;
+  public Stalls(Memberships memberships, LongSupplier clock, long limitNanos) {
+    this.memberships = memberships;
     this.clock = clock;
     this.limitNanos = limitNanos;
   }
@@ -44,13 +45,14 @@ public final class Stalls {
   }
 
   public void wakeOverdue() {
-    if (!lease.isValid()) {
+    if (!memberships.hasLeases(memberships.everyStripe())) {
       stalled.stream().filter(this::isOverdue).forEach(Strand::wake);
     }
   }
 
   private boolean isOverdue(Strand strand) {
     long now = clock.getAsLong();
-    return Math.min(now - lease.endNanos(), now - strand.stall.sinceNanos) >= limitNanos;
+    return Math.min(now - memberships.firstLeaseEndNanos(), now - strand.stall.sinceNanos)
+        >= limitNanos;
   }
 }

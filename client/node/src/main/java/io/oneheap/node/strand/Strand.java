@@ -1,6 +1,7 @@
 package io.oneheap.node.strand;
 
 import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
@@ -56,7 +57,8 @@ public final class Strand {
 
   private @Nullable Handle bodyLock;
 
-  public Strand(Runnable wake, Membership membership) {
+  public Strand(Runnable wake, Memberships memberships) {
+    Membership membership = memberships.get(0);
     this.waiter = new Waiter(wake);
     this.viewpoint = new Viewpoint(membership.timeline, membership.lease, reads, holds);
   }

@@ -62,7 +62,7 @@ final class Inspector {
       while (true) {
         Question question = runner.block(() -> core.occupants().nextQuestion(own));
         Input report = report(question.threads()).toInput();
-        runner.run(() -> core.inspected(question.ticket(), report));
+        runner.run(() -> core.inspected(question, report));
       }
     } catch (HeapException brokenDown) {
       // The node has said why, and no more questions will come.

@@ -70,7 +70,7 @@ public final class Node implements AutoCloseable {
 
   private static Node join(Node node, NodeSettings settings) {
     node.runner.start();
-    if (!node.runner.await(NodeCore::hasLease, settings.connectLimit())) {
+    if (!node.runner.await(NodeCore::hasAnyLease, settings.connectLimit())) {
       String servers = node.runner.call(node.core::describeServers);
       node.runner.close();
       throw new HeapSetupException(

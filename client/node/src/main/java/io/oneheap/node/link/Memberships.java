@@ -1,0 +1,230 @@
+package io.oneheap.node.link;
+
+import static java.util.stream.Collectors.joining;
+
+import io.oneheap.protocol.message.Role;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The node's membership of each stripe, and which of them an id belongs to. Until a seed has
+ * described the heap there is one, which only dials the seeds.
+ *
+ * <p>A set of stripes is a {@code long} with one {@linkplain Membership#bit bit} for each.
+ */
+public final class Memberships {
+  /** Makes the membership of a stripe with these servers. */
+  public interface Factory {
+    Membership create(int stripe, List<Address> servers);
+  }
+
+  private final Factory factory;
+  private volatile Membership[] members;
+  private @Nullable Function<Membership, ToNode> receivers;
+  private boolean isDescribed;
+  private volatile long expiries;
+
+  public Memberships(List<Address> seeds, Factory factory) {
+    this.factory = factory;
+    this.members = new Membership[] {factory.create(0, seeds)};
+  }
+
+  /** Says who hears each stripe's messages. */
+  public void deliverTo(Function<Membership, ToNode> receiverFor) {
+    receivers = receiverFor;
+    get(0).link.deliverTo(receiverFor.apply(get(0)));
+  }
+
+  /** Any thread may call this, {@link #get}, {@link #of} and {@link #stripeOf}. */
+  public int count() {
+    return members.length;
+  }
+
+  public Membership get(int stripe) {
+    return members[stripe];
+  }
+
+  /** Returns the membership of the stripe that owns an object or a lock. */
+  public Membership of(long id) {
+    Membership[] known = members;
+    return known[Topology.stripeOf(id, known.length)];
+  }
+
+  public int stripeOf(long id) {
+    return Topology.stripeOf(id, count());
+  }
+
+  public StripeLink linkOf(long id) {
+    return of(id).link;
+  }
+
+  public List<Membership> all() {
+    return Arrays.asList(members);
+  }
+
+  /** Sends each stripe the ids that it owns, in as many messages as they need. */
+  public void sendIds(long[] ids, BiConsumer<ToStripe, long[]> message) {
+    for (Membership owner : members) {
+      long[] owned =
+          count() == 1 ? ids : Arrays.stream(ids).filter(id -> of(id) == owner).toArray();
+      owner.link.sendIds(owned, message);
+    }
+  }
+
+  /** Returns the set of all stripes. */
+  public long everyStripe() {
+    return -1L >>> (Long.SIZE - count());
+  }
+
+  /** Returns whether the speaker is now its stripe's active, with which the node must check in. */
+  public boolean onRole(Membership from, Role role) {
+    Topology topology = role.topology();
+    if (!isDescribed) {
+      isDescribed = true;
+      if (topology.count() > 1) {
+        joinAll(topology);
+        return false;
+      }
+    }
+    if (topology.count() != count() || role.stripe() != from.stripe) {
+      from.link.hangUp(
+          "serves stripe %d of %d, where this node expects stripe %d of %d"
+              .formatted(role.stripe(), topology.count(), from.stripe, count()));
+      return false;
+    }
+    return from.link.onRole(role);
+  }
+
+  private void joinAll(Topology topology) {
+    Membership[] all = Arrays.copyOf(members, topology.count());
+    all[0].link.replaceServers(topology.servers(0));
+    for (int stripe = 1; stripe < all.length; stripe++) {
+      all[stripe] = factory.create(stripe, topology.servers(stripe));
+      all[stripe].link.deliverTo(Objects.requireNonNull(receivers).apply(all[stripe]));
+    }
+    members = all;
+  }
+
+  /** Returns the highest stamp that any stripe has shown this node. */
+  public long highestStamp() {
+    long highest = 0;
+    for (Membership member : members) {
+      highest = Math.max(highest, member.highestStamp());
+    }
+    return highest;
+  }
+
+  /** Returns whether each of these stripes' leases is good now. */
+  public boolean hasLeases(long stripes) {
+    for (long left = stripes; left != 0; left &= left - 1) {
+      if (!get(Long.numberOfTrailingZeros(left)).lease.isValid()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public boolean hasAnyLease() {
+    for (Membership member : members) {
+      if (member.lease.isValid()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns when the first lease lapsed or will lapse. */
+  public long firstLeaseEndNanos() {
+    long end = get(0).lease.endNanos();
+    for (Membership member : members) {
+      end += Math.min(0, member.lease.endNanos() - end);
+    }
+    return end;
+  }
+
+  /** Returns how often a stripe has expired this node. Any thread may ask. */
+  public long expiries() {
+    return expiries;
+  }
+
+  /** Returns whether any of these stripes has done so since {@link #expiries} had this value. */
+  public boolean hasExpiredSince(long count, long stripes) {
+    for (long left = count == expiries ? 0 : stripes; left != 0; left &= left - 1) {
+      if (get(Long.numberOfTrailingZeros(left)).lastExpiry > count) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Has an expired membership join as a new node. */
+  @SuppressWarnings("NonAtomicVolatileUpdate") // Only the core writes it.
+  public void startAfresh(Membership expired) {
+    expired.lastExpiry = ++expiries;
+    expired.startAfresh();
+  }
+
+  /** All memberships leave together. */
+  public boolean isLeaving() {
+    return get(0).isLeaving();
+  }
+
+  public boolean isStopped() {
+    for (Membership member : members) {
+      if (!member.isStopped()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  public boolean isUnflushed() {
+    for (Membership member : members) {
+      if (member.link.isUnflushed()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** Returns whether all that is unflushed had better leave with what is about to follow. */
+  public boolean expectsMore() {
+    boolean any = false;
+    for (Membership member : members) {
+      if (member.link.isUnflushed() && !member.link.expectsMore()) {
+        return false;
+      }
+      any |= member.link.isUnflushed();
+    }
+    return any;
+  }
+
+  public void flush() {
+    for (Membership member : members) {
+      member.link.flush();
+    }
+  }
+
+  /** Adds up one of the links' counters. */
+  public long sum(ToLongFunction<StripeLink> counter) {
+    return all().stream().mapToLong(member -> counter.applyAsLong(member.link)).sum();
+  }
+
+  /** Says what is known of the servers of the stripes that are away, or else of all. */
+  public String describe() {
+    boolean anyAway = !hasLeases(everyStripe());
+    return all().stream()
+        .filter(member -> !anyAway || !member.lease.isValid())
+        .map(member -> member.link.describe())
+        .collect(joining("; "));
+  }
+}
