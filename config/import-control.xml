@@ -163,27 +163,30 @@
       <allow regex="true" pkg=".*\.stripe\.(memory|warmup)"/>
     </subpackage>
     <subpackage name="settings">
-      <disallow regex="true" pkg=".*\.stripe\.(metrics|log|link|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(metrics|log|link|member|commit|copies|locks|resolver|delegation|moments|garbage|session|core)"/>
     </subpackage>
     <subpackage name="metrics">
-      <disallow regex="true" pkg=".*\.stripe\.(settings|log|link|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(settings|log|link|member|commit|copies|locks|resolver|delegation|moments|garbage|session|core)"/>
     </subpackage>
     <subpackage name="log">
-      <disallow regex="true" pkg=".*\.stripe\.(settings|metrics|link|member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(settings|metrics|link|member|commit|copies|locks|resolver|delegation|moments|garbage|session|core)"/>
     </subpackage>
     <subpackage name="link">
-      <disallow regex="true" pkg=".*\.stripe\.(member|commit|copies|locks|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(member|commit|copies|locks|resolver|delegation|moments|garbage|session|core)"/>
     </subpackage>
     <subpackage name="member">
-      <disallow regex="true" pkg=".*\.stripe\.(commit|copies|locks|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(commit|copies|locks|resolver|delegation|moments|garbage|session|core)"/>
     </subpackage>
     <subpackage name="commit">
-      <disallow regex="true" pkg=".*\.stripe\.(member|copies|locks|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(member|copies|locks|resolver|delegation|moments|garbage|session|core)"/>
     </subpackage>
     <subpackage name="copies">
-      <disallow regex="true" pkg=".*\.stripe\.(locks|delegation|moments|garbage|session|core)"/>
+      <disallow regex="true" pkg=".*\.stripe\.(locks|resolver|delegation|moments|garbage|session|core)"/>
     </subpackage>
     <subpackage name="locks">
+      <disallow regex="true" pkg=".*\.stripe\.(resolver|delegation|moments|garbage|session|core)"/>
+    </subpackage>
+    <subpackage name="resolver">
       <disallow regex="true" pkg=".*\.stripe\.(delegation|moments|garbage|session|core)"/>
     </subpackage>
     <subpackage name="delegation">

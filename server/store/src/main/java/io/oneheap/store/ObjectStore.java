@@ -34,6 +34,7 @@ import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.function.IntFunction;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,6 +62,7 @@ public final class ObjectStore {
   private final SlotOffsets slotOffsets = new SlotOffsets();
   private final Output readBuffer = new Output();
   private final Output writeBuffer = new Output();
+  private LongPredicate elsewhere = id -> false;
 
   /**
    * What became of a batch. The lists are in the batch's order, and empty if it was refused.
@@ -76,6 +78,9 @@ public final class ObjectStore {
     }
   }
 
+  /** What would become of a batch, and how much it would add to {@link #usedBytes}. */
+  public record Trial(@Nullable Refusal refusal, long growthBytes) {}
+
   /**
    * Makes an empty store, which asks for no memory until it needs some.
    *
@@ -90,13 +95,22 @@ public final class ObjectStore {
     overwrites = new Overwrites(cells, slotOffsets);
     verdict = new Verdict(cells, snapshot, this::remove);
     marking = new Marking(cells, maps, slabs);
-    mentions = new MentionedIds(cells, verdict);
+    mentions = new MentionedIds(cells, verdict, this::isElsewhere);
     past = new Past(cells, slabs, pastBytes);
   }
 
   /** Makes an empty store with the least room for its past. */
   public ObjectStore(IntFunction<ByteBuffer> allocator) {
     this(allocator, 0);
+  }
+
+  /** Names the objects that may exist though they are not here. Batches may refer to them. */
+  public void setElsewhere(LongPredicate ids) {
+    elsewhere = ids;
+  }
+
+  public boolean isElsewhere(long id) {
+    return elsewhere.test(id);
   }
 
   public Past past() {
@@ -144,9 +158,31 @@ public final class ObjectStore {
     }
     BatchPlan plan = new BatchPlan(changes, planner);
     Refusal refusal = plan.refusal(full);
-    if (refusal != null) {
-      return Outcome.refused(refusal);
+    return refusal == null ? carryOut(plan, changes, stamp) : Outcome.refused(refusal);
+  }
+
+  /** Finds out what {@link #apply} would make of a batch, and changes no object. */
+  public Trial trial(Input changes, boolean full) {
+    if (!mentions.areAllThere(changes)) {
+      return new Trial(Refusal.COLLECTED, 0);
     }
+    marking.keepMentioned(changes);
+    BatchPlan plan = new BatchPlan(changes, planner);
+    return new Trial(plan.refusal(full), Math.max(0, plan.storeGrowthBytes()));
+  }
+
+  /**
+   * Applies a batch that has passed its {@link #trial}, and whose objects have not changed since.
+   * Its stamp must be above theirs, and may be below those of other objects.
+   */
+  public Outcome applyAfterTrial(Input changes, long stamp) {
+    past.beginBatch(stamp);
+    return overwrites.plan(changes)
+        ? overwrite(stamp)
+        : carryOut(new BatchPlan(changes, planner), changes, stamp);
+  }
+
+  private Outcome carryOut(BatchPlan plan, Input changes, long stamp) {
     Outcome outcome =
         new Outcome(null, new LongArrayList(), new LongArrayList(), new LongArrayList());
     marking.keepMentioned(changes);
@@ -244,6 +280,16 @@ public final class ObjectStore {
   /** Adds the ids of the objects that a checked batch changes, without consuming it. */
   public static void addChanged(Input changes, LongList to) {
     BatchCheck.addChanged(changes, to);
+  }
+
+  /** Reports each id that a checked batch changes or stores, without consuming it. */
+  public static void forEachMention(Input changes, LongConsumer to) {
+    MentionedIds.read(changes, to, created -> {});
+  }
+
+  /** Returns whether an object was collected, or never made. */
+  public boolean isGone(long id) {
+    return Ids.isMortal(id) && stamp(id) == 0 && !isElsewhere(id);
   }
 
   /** Returns the stamp of an object's last change. */

@@ -8,7 +8,7 @@ import io.oneheap.protocol.net.Connection;
  * Writes and reads the messages between stripes. Each feature has its own part. A {@link Hello} has
  * a frame to itself.
  */
-public final class ToPeerCodec extends FrameWriter implements ToPeer {
+public final class ToPeerCodec extends FrameWriter implements ToPeer, OutcomeCodec.Writer {
   private static final int HELLO = Tags.SESSION + 1;
 
   public ToPeerCodec(Connection connection) {
@@ -19,6 +19,7 @@ public final class ToPeerCodec extends FrameWriter implements ToPeer {
   public static void read(Input in, ToPeer to) {
     int tag = in.readByte();
     switch (Tags.feature(tag)) {
+      case Tags.COMMIT -> OutcomeCodec.read(tag, in, to);
       default -> throw Tags.unknown(tag);
     }
   }

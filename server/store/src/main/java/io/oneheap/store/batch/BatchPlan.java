@@ -50,6 +50,10 @@ public final class BatchPlan {
     return full && storeGrowthBytes > 0 ? Refusal.STORE_FULL : null;
   }
 
+  public long storeGrowthBytes() {
+    return storeGrowthBytes;
+  }
+
   /** {@code commit} may change the store: no rewrite depends on another's object. */
   public void forEach(Consumer<Rewrite> commit) {
     if (plannedBytes <= MAX_KEPT_BYTES) {

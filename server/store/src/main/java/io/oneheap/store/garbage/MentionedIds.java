@@ -10,19 +10,23 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.function.LongConsumer;
+import java.util.function.LongPredicate;
 
 /** Finds the ids that a batch changes or stores, and checks that none of them is gone. */
 public final class MentionedIds {
   private final Cells cells;
   private final Verdict verdict;
+  private final LongPredicate elsewhere;
 
-  public MentionedIds(Cells cells, Verdict verdict) {
+  /** An id that is {@code elsewhere} is taken to exist. */
+  public MentionedIds(Cells cells, Verdict verdict, LongPredicate elsewhere) {
+    this.elsewhere = elsewhere;
     this.cells = cells;
     this.verdict = verdict;
   }
 
   /** Reports every id to {@code mentioned}, and those with a creation to {@code created} too. */
-  static void read(Input changes, LongConsumer mentioned, LongConsumer created) {
+  public static void read(Input changes, LongConsumer mentioned, LongConsumer created) {
     Changes.read(
         changes.duplicate(),
         new Changes.Visitor() {
@@ -68,7 +72,8 @@ public final class MentionedIds {
   }
 
   private void noteIfLacking(long id, LongArrayList lacking) {
-    if ((Ids.isMortal(id) && cells.find(id) == null) || verdict.condemns(id)) {
+    if ((Ids.isMortal(id) && cells.find(id) == null && !elsewhere.test(id))
+        || verdict.condemns(id)) {
       lacking.add(id);
     }
   }

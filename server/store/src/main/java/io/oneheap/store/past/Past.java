@@ -23,8 +23,10 @@ public final class Past {
   private final UndoRing ring;
   private final Output note = new Output();
 
-  /** The stamp of the batch that is being applied, or was last; 0 before the first. */
+  /** The stamp of the batch that is being applied, or was last. */
   private long stamp;
+
+  private boolean started;
 
   private long oldestRead = Long.MAX_VALUE;
 
@@ -34,7 +36,7 @@ public final class Past {
     clear();
   }
 
-  /** Returns whether every change since a stamp is known. None is, before the first batch. */
+  /** Returns whether every change since a stamp is known. None is, before the start. */
   public boolean reachesBackTo(long moment) {
     return ring.reachesBackTo(moment);
   }
@@ -78,9 +80,16 @@ public final class Past {
     return oldest;
   }
 
+  /** Starts afresh, given a stamp that no change in the store so far is above. */
+  public void startAfter(long highest) {
+    started = true;
+    ring.restart(highest);
+  }
+
+  /** A batch may be below the last, but is above every version that it replaces. */
   public void beginBatch(long next) {
-    if (stamp == 0) {
-      ring.restart(next - 1);
+    if (!started) {
+      startAfter(next - 1);
     }
     stamp = next;
   }
@@ -118,7 +127,7 @@ public final class Past {
 
   /** Forgets every change so far. */
   public void clear() {
-    stamp = 0;
+    started = false;
     ring.restart(Long.MAX_VALUE);
   }
 

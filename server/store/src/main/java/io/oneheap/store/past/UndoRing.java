@@ -12,10 +12,13 @@ import java.util.function.Consumer;
  * The latest notes, each with a key and a stamp, in a bounded run of bytes that overwrites its
  * oldest slab. A note points to the one before it whose key has the same hash, so adding one makes
  * no Java object and forgetting one takes no work.
+ *
+ * <p>Stamps may fall, since a part is applied after batches that follow it. So a note also has the
+ * highest stamp so far, which tells a search when to stop.
  */
 final class UndoRing {
   private static final int CHAINS = 1 << 16;
-  private static final int MAX_HEADER_BYTES = 40;
+  private static final int MAX_HEADER_BYTES = 48;
   private static final int MIN_SLABS = 4;
 
   private final Region region;
@@ -24,13 +27,14 @@ final class UndoRing {
   /** For each hash, the position of its newest note, or 0. Positions only rise. */
   private final long[] newest = new long[CHAINS];
 
-  /** For each slab, the stamp of the last note that started there. */
+  /** For each slab, the highest stamp when the last note started there. */
   private final LongArrayList lastStamps = new LongArrayList();
 
   private final long capacity;
   private long start = 1;
   private long end = 1;
   private long forgottenThrough;
+  private long highest;
 
   UndoRing(Slabs slabs, long capacityBytes) {
     region = new Region(slabs);
@@ -46,21 +50,23 @@ final class UndoRing {
   void restart(long stamp) {
     start = end;
     forgottenThrough = stamp;
+    highest = stamp;
     lastStamps.replaceAll((long old) -> 0);
   }
 
-  /** Stamps must not fall. */
   void add(long key, long stamp, Output note) {
+    highest = Math.max(highest, stamp);
     if (note.size() + MAX_HEADER_BYTES > capacity - Slabs.BYTES) {
-      restart(stamp);
+      restart(highest);
       return;
     }
     int chain = chainOf(key);
     buffer.clear();
-    buffer.writeVar(end - newest[chain]).writeFixed(key).writeVar(stamp).writeSized(note.toInput());
+    buffer.writeVar(end - newest[chain]).writeFixed(key).writeVar(highest);
+    buffer.writeVar(highest - stamp).writeSized(note.toInput());
     makeRoom(buffer.size());
     newest[chain] = end;
-    lastStamps.set(slabAt(end), stamp);
+    lastStamps.set(slabAt(end), highest);
     int first = bytesBeforeWrap(end, buffer.size());
     region.write(end % capacity, new Input(buffer.array(), 0, first));
     region.write(0, new Input(buffer.array(), first, buffer.size() - first));
@@ -73,9 +79,10 @@ final class UndoRing {
       Input header = read(at, (int) Math.min(MAX_HEADER_BYTES, end - at));
       long previous = at - header.readVar();
       long found = header.readFixed();
-      if (header.readVar() <= stamp) {
+      long highestThen = header.readVar();
+      if (highestThen <= stamp) {
         return;
-      } else if (found == key) {
+      } else if (found == key && highestThen - header.readVar() > stamp) {
         int size = (int) header.readVar();
         action.accept(read(at + header.position(), size));
       }

@@ -1,56 +1,177 @@
 package io.oneheap.stripe.commit;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Part;
+import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Premises;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.Appender;
+import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.settings.Capacity;
 import io.oneheap.stripe.settings.ServerSettings;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Consumer;
 
-/** Checks nodes' batches, stamps them and appends them to the log, during one view. */
+/**
+ * Checks nodes' batches, parts and outcomes, stamps them and appends them to the log, during one
+ * view.
+ */
 public final class BatchLogger {
   private final SavedState saved;
+  private final Clock clock;
   private final Appender log;
   private final ServerSettings settings;
+  private final Consumer<Input> check;
   private final Consumer<Input> beforeLogging;
-  private final Clock clock;
+  private final OpenParts openParts;
 
-  /** {@code beforeLogging} sees each new batch's changes, and may throw if they are malformed. */
+  /** A batch, or a part's share of one, as its node has sent it. */
+  public record Sent(
+      long incarnation, long number, long confirmed, Premises premises, Input changes) {}
+
+  /**
+   * Starts with the parts that earlier views left undecided.
+   *
+   * @param check sees each new batch's changes as they arrive, and may throw if they are malformed
+   * @param beforeLogging sees them just before they are logged
+   */
   public BatchLogger(
       SavedState saved,
       Clock clock,
       Appender log,
       ServerSettings settings,
+      Consumer<Input> check,
       Consumer<Input> beforeLogging) {
     this.saved = saved;
+    this.clock = clock;
     this.log = log;
     this.settings = settings;
+    this.check = check;
     this.beforeLogging = beforeLogging;
-    this.clock = clock;
+    this.openParts = new OpenParts(saved.parts());
   }
 
-  public void batch(
-      long incarnation,
-      BatchWindow window,
-      long number,
-      long confirmed,
-      Premises premises,
-      Input changes) {
-    if (window.hasLogged(number)) {
+  public void batch(Sent sent, BatchWindow window) {
+    if (window.hasLogged(sent.number())) {
       return; // A resend. The welcome gives its result.
     }
-    ObjectStore.check(changes);
-    beforeLogging.accept(changes);
-    window.logging(number, confirmed, changes.remaining());
-    boolean full = Capacity.isFull(settings, saved.store(), log.unsavedBytes());
+    LongList ids = accept(sent, window);
+    if (openParts.holdsBack(sent.incarnation(), ids)) {
+      openParts.inTurn(sent.incarnation(), ids, () -> logBatch(sent));
+    } else {
+      logBatch(sent);
+    }
+  }
+
+  public void part(Sent sent, Part part, BatchWindow window) {
+    if (window.hasLogged(sent.number())) {
+      return;
+    }
+    checkPlace(sent, part);
+    LongList ids = accept(sent, window);
+    afterHeldBack(sent.incarnation(), () -> logPart(sent, part, ids));
+  }
+
+  /** Takes an outcome from a part's writer. An abort may come ahead of the part. */
+  public void outcome(PartId id, long stamp, BatchWindow window) {
+    if (stamp != Part.ABORTED && stamp < openParts.vote(id)) {
+      throw new MalformedException("the outcome of part " + id.number() + " is below its vote");
+    }
+    if (!decide(id, stamp) && stamp == Part.ABORTED && !window.hasSaved(id.number())) {
+      log.append(out -> Records.bar(out, id));
+    }
+  }
+
+  /** Logs a part's outcome. Returns false if the part is not in the log, or its outcome is. */
+  public boolean decide(PartId id, long stamp) {
+    clock.seen(stamp);
+    if (openParts.vote(id) == 0) {
+      return false;
+    }
+    log.append(out -> Records.outcome(out, id, stamp));
+    openParts.close(id);
+    return true;
+  }
+
+  /** A refusal is saved. If it is a part's, that needs no outcome. */
+  public void refused(Records.Batch batch) {
+    openParts.close(PartId.of(batch));
+  }
+
+  /** Runs an action once all that a node has sent so far is logged. */
+  public void afterHeldBack(long incarnation, Runnable action) {
+    openParts.inTurn(incarnation, LongList.of(), action);
+  }
+
+  /** The node's expiry is about to be logged, and nothing of its own may follow that. */
+  public void expiring(long incarnation) {
+    openParts.drop(incarnation);
+  }
+
+  /** Counts a new batch or part that is well formed. Returns the objects that it changes. */
+  private LongList accept(Sent sent, BatchWindow window) {
+    LongList ids = ObjectStore.check(sent.changes());
+    if (settings.topology().count() > 1) {
+      ids.forEach(this::checkOwned);
+    }
+    check.accept(sent.changes());
+    window.logging(sent.number(), sent.confirmed(), sent.changes().remaining());
+    return ids;
+  }
+
+  private void checkOwned(long id) {
+    if (!settings.owns(id)) {
+      throw new MalformedException("object " + id + " belongs to another stripe");
+    }
+  }
+
+  private void checkPlace(Sent sent, Part part) {
+    long stripes =
+        part.participants().stream()
+            .mapToInt(Participant::stripe)
+            .filter(stripe -> stripe < settings.topology().count())
+            .distinct()
+            .count();
+    Participant own = new Participant(settings.stripe(), sent.incarnation(), sent.number());
+    if (stripes < 2 || stripes < part.participants().size() || !part.participants().contains(own)) {
+      throw new MalformedException("part " + sent.number() + " names the wrong participants");
+    }
+    if (part.done() < 0 || part.done() >= sent.number()) {
+      throw new MalformedException("part " + sent.number() + " is done before it is sent");
+    }
+    part.locks().forEach(this::checkOwned);
+  }
+
+  private void logBatch(Sent sent) {
+    Records.Batch batch = stamped(sent);
+    log.append(out -> Records.batch(out, batch));
+  }
+
+  private void logPart(Sent sent, Part part, LongList ids) {
+    Records.Batch batch = stamped(sent);
+    boolean blocked = !openParts.tryOpen(PartId.of(batch), batch.stamp(), ids);
+    log.append(out -> Records.part(out, batch, part, blocked));
+  }
+
+  private Records.Batch stamped(Sent sent) {
+    beforeLogging.accept(sent.changes());
+    SavedParts parts = saved.parts();
+    long comingBytes = log.unsavedBytes() + parts.reservedBytes();
+    boolean full = Capacity.isFull(settings, saved.store(), comingBytes, parts.reservedObjects());
+    Premises premises = sent.premises();
     Premises judged =
         premises.unseen().isEmpty()
             ? premises
             : premises.withUnseen(saved.lockHistory().underOtherLocks(premises.unseen()));
-    var batch =
-        new Records.Batch(incarnation, number, confirmed, judged, clock.next(), full, changes);
-    log.append(out -> Records.batch(out, batch));
+    return new Records.Batch(
+        sent.incarnation(),
+        sent.number(),
+        sent.confirmed(),
+        judged,
+        clock.next(),
+        full,
+        sent.changes());
   }
 }

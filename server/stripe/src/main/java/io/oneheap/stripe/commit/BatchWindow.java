@@ -3,7 +3,10 @@ package io.oneheap.stripe.commit;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 
-/** Which of one node's batches are logged and which are saved, during one view. */
+/**
+ * Which of one node's batches are logged and which are saved, during one view. A batch that is held
+ * back behind a part counts as logged.
+ */
 public final class BatchWindow {
   private long lastLogged;
   private long lastSaved;
@@ -36,6 +39,11 @@ public final class BatchWindow {
     }
     lastLogged = batch;
     unsavedBytes += bytes;
+  }
+
+  /** The node's expiry is saved, so nothing need wait for a batch that was still held back. */
+  public void close() {
+    lastSaved = lastLogged;
   }
 
   public void saved(long batch, int bytes) {

@@ -3,6 +3,7 @@ package io.oneheap.stripe.commit;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.Records;
+import io.oneheap.stripe.settings.ServerSettings;
 import java.util.ArrayDeque;
 
 /**
@@ -25,6 +26,8 @@ public final class Clock {
 
   private final SavedState saved;
   private final Appender log;
+  private final int stripe;
+  private final int stripes;
   private final ArrayDeque<Gap> gaps = new ArrayDeque<>();
   private long lastGiven;
   private long given;
@@ -34,7 +37,9 @@ public final class Clock {
   /** The end of the last gap that has no unsaved record before it. */
   private long passed;
 
-  public Clock(SavedState saved, Appender log) {
+  public Clock(SavedState saved, Appender log, ServerSettings settings) {
+    this.stripe = settings.stripe();
+    this.stripes = settings.topology().count();
     this.saved = saved;
     this.log = log;
     this.lastGiven = saved.lastStamp();
@@ -49,7 +54,9 @@ public final class Clock {
       lastGiven = highestShown;
     }
     given++;
-    return ++lastGiven;
+    // Each stripe has its own remainder, so no two batches in the heap share a stamp.
+    lastGiven += 1 + (stripes == 1 ? 0 : Math.floorMod(stripe - lastGiven - 1, stripes));
+    return lastGiven;
   }
 
   /** Puts every later stamp above this one. It may append a record. */

@@ -18,8 +18,8 @@ final class LockHistory {
   private static final int MAX_NUMBERS = 1 << 19;
 
   /**
-   * For each batch: its locks, an id and slots for each object, both counts and its stamp. So it
-   * can be read from the end.
+   * For each batch: its locks, an id and slots for each object, both counts, its stamp and the
+   * highest stamp so far. So it can be read from the end, though stamps may fall.
    */
   private LongArrayList newer = new LongArrayList();
 
@@ -28,11 +28,14 @@ final class LockHistory {
   /** Batches up to this stamp may be missing. */
   private long forgottenThrough;
 
-  /** Forgets everything. The next batch comes after {@code stamp}. */
+  private long highest;
+
+  /** Forgets everything. No batch so far is above {@code stamp}. */
   void startAfter(long stamp) {
     newer.clear();
     older.clear();
     forgottenThrough = stamp;
+    highest = stamp;
   }
 
   void add(long stamp, Premises premises) {
@@ -53,6 +56,8 @@ final class LockHistory {
     }
     newer.add((long) premises.locks().size() << Integer.SIZE | premises.bases().size());
     newer.add(stamp);
+    highest = Math.max(highest, stamp);
+    newer.add(highest);
   }
 
   /**
@@ -75,11 +80,11 @@ final class LockHistory {
 
   private static void excuse(Long2ObjectMap<List<Unseen>> open, LongArrayList log, long after) {
     for (int end = log.size(); end > 0 && !open.isEmpty() && log.getLong(end - 1) > after; ) {
-      long stamp = log.getLong(end - 1);
-      long counts = log.getLong(end - 2);
-      int objectsAt = end - 2 - 2 * (int) counts;
+      long stamp = log.getLong(end - 2);
+      long counts = log.getLong(end - 3);
+      int objectsAt = end - 3 - 2 * (int) counts;
       int locksAt = objectsAt - (int) (counts >>> Integer.SIZE);
-      for (int at = objectsAt; at < end - 2; at += 2) {
+      for (int at = objectsAt; at < end - 3; at += 2) {
         List<Unseen> changes = open.get(log.getLong(at));
         if (changes != null) {
           long slots = log.getLong(at + 1);

@@ -26,7 +26,7 @@ public final class Roster {
     return Objects.requireNonNull(live.get(id), "only live incarnations are in the log");
   }
 
-  boolean isLive(long id) {
+  public boolean isLive(long id) {
     return live.containsKey(id);
   }
 

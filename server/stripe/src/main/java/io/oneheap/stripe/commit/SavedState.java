@@ -4,9 +4,11 @@ import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.settings.ServerSettings;
@@ -16,6 +18,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.LongPredicate;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -29,6 +32,7 @@ public final class SavedState implements Records.Visitor {
   private static final int OBJECTS_CHUNK = 2;
   private static final int ANSWERS_CHUNK = 20;
   private static final int TRAILS_CHUNK = 21;
+  private static final int PARTS_CHUNK = 22;
   private static final int CHUNK_BYTES = 1 << 20;
 
   /**
@@ -42,9 +46,14 @@ public final class SavedState implements Records.Visitor {
     void foresee(LongList ids);
 
     /** Unlike the others, this comes before the store changes. */
-    void beforeBatch(Records.Batch batch);
+    void beforeChanges(Input changes, long stamp);
 
+    /** A batch has its result, or a part is refused. */
     void resultSaved(Records.Batch batch, ObjectStore.Outcome outcome);
+
+    void prepared(PreparedPart part);
+
+    void decided(PreparedPart part, long stamp, ObjectStore.Outcome outcome);
 
     void expired(Incarnation incarnation);
 
@@ -62,6 +71,7 @@ public final class SavedState implements Records.Visitor {
   private final LockHistory lockHistory = new LockHistory();
   private Roster roster = new Roster();
   private SavedAnswers answers = new SavedAnswers(roster);
+  private SavedParts parts = new SavedParts(roster);
   private long lastStamp;
   private long ceiling;
   private long tokenEra;
@@ -69,9 +79,13 @@ public final class SavedState implements Records.Visitor {
   private long leaseNanos = ServerSettings.LEASE_NANOS;
   private @Nullable Observer observer;
 
-  public SavedState(ObjectStore store, Counters counters) {
+  /** {@code owns} tells this stripe's objects from those of the others. */
+  public SavedState(ObjectStore store, LongPredicate owns, Counters counters) {
     this.store = store;
     this.counters = counters;
+    // Another stripe may already show a reference to what an undecided part creates here.
+    store.setElsewhere(id -> !owns.test(id) || parts.changing(id) != null);
+    startPastAfter(0);
   }
 
   public ObjectStore store() {
@@ -86,10 +100,15 @@ public final class SavedState implements Records.Visitor {
     return answers;
   }
 
+  public SavedParts parts() {
+    return parts;
+  }
+
   LockHistory lockHistory() {
     return lockHistory;
   }
 
+  /** Returns the highest stamp of any batch, vote or outcome. */
   public long lastStamp() {
     return lastStamp;
   }
@@ -141,16 +160,105 @@ public final class SavedState implements Records.Visitor {
 
   @Override
   public void batch(Records.Batch batch) {
+    Incarnation sender = advance(batch);
+    boolean isRun = Answers.isRun(batch.changes());
+    if (observer != null) {
+      observer.beforeChanges(batch.changes(), batch.stamp());
+    }
+    Refusal refusal = checkPremises(batch, sender, isRun);
+    ObjectStore.Outcome outcome =
+        refusal == null
+            ? store.apply(batch.changes(), batch.stamp(), batch.storeFull())
+            : ObjectStore.Outcome.refused(refusal);
+    giveResult(batch, sender, isRun, outcome);
+  }
+
+  @Override
+  public void part(Part part, boolean blocked, Records.Batch batch) {
+    Incarnation sender = advance(batch);
+    boolean isRun = Answers.isRun(batch.changes());
+    parts.forget(sender.id, 0, part.done());
+    Refusal refusal = checkPremises(batch, sender, isRun);
+    if (parts.removeBar(PartId.of(batch)) || blocked) {
+      refusal = Refusal.ABORTED;
+    } else if (isRun || !part.callers().stream().allMatch(roster::isLive)) {
+      // A run is declined, because nothing keeps its calls from being answered before its outcome.
+      refusal = Refusal.DEPENDS_ON_REFUSED;
+    }
+    ObjectStore.Trial trial =
+        refusal == null
+            ? store.trial(batch.changes(), batch.storeFull())
+            : new ObjectStore.Trial(refusal, 0);
+    if (trial.refusal() != null) {
+      giveResult(batch, sender, isRun, ObjectStore.Outcome.refused(trial.refusal()));
+      return;
+    }
+    PreparedPart prepared = new PreparedPart(batch, part, trial.growthBytes());
+    parts.prepare(prepared);
+    if (observer != null) {
+      observer.prepared(prepared);
+    }
+  }
+
+  @Override
+  public void outcome(PartId id, long stamp) {
+    lastStamp = Math.max(lastStamp, stamp);
+    PreparedPart part = parts.decide(id, stamp);
+    if (part == null) {
+      return; // It was refused.
+    }
+    ObjectStore.Outcome outcome =
+        stamp == Part.ABORTED
+            ? ObjectStore.Outcome.refused(Refusal.ABORTED)
+            : commit(part.batch, stamp);
+    if (observer != null) {
+      observer.decided(part, stamp, outcome);
+    }
+  }
+
+  private ObjectStore.Outcome commit(Records.Batch part, long stamp) {
+    if (observer != null) {
+      observer.beforeChanges(part.changes(), stamp);
+    }
+    lockHistory.add(stamp, part.premises());
+    counters.batches++;
+    return store.applyAfterTrial(part.changes(), stamp);
+  }
+
+  @Override
+  public void bar(PartId id) {
+    parts.bar(id);
+  }
+
+  @Override
+  public void forgetCommit(PartId id) {
+    parts.forget(id.incarnation(), id.number(), id.number());
+  }
+
+  /** Counts a node's next batch or part, and returns that node. */
+  private Incarnation advance(Records.Batch batch) {
     Incarnation sender = roster.live(batch.incarnation());
     Invariants.check(batch.number() == sender.lastBatch() + 1, "batches are logged once, in order");
     Invariants.check(batch.stamp() > lastStamp, "stamps rise");
     lastStamp = batch.stamp();
     sender.advance(batch.confirmed());
-    boolean isRun = Answers.isRun(batch.changes());
-    if (observer != null) {
-      observer.beforeBatch(batch);
+    return sender;
+  }
+
+  /** Must see every batch and part. Returns why this one is refused, if its premises fail. */
+  private @Nullable Refusal checkPremises(Records.Batch batch, Incarnation sender, boolean isRun) {
+    boolean wellBased =
+        trails.computeIfAbsent(sender.id, first -> new UnconfirmedBatches()).add(batch, store);
+    if (sender.hasRefusedAny(batch.premises().dependencies())
+        || (batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom()))
+        || (isRun && !answers.admits(batch))) {
+      return Refusal.DEPENDS_ON_REFUSED;
     }
-    ObjectStore.Outcome outcome = outcomeOf(batch, sender, isRun);
+    return wellBased && batch.premises().unseen().isEmpty() ? null : Refusal.CONFLICT;
+  }
+
+  private void giveResult(
+      Records.Batch batch, Incarnation sender, boolean isRun, ObjectStore.Outcome outcome) {
     Refusal refusal = outcome.refusal();
     if (refusal != null) {
       sender.refuseLast(refusal, isRun);
@@ -164,19 +272,6 @@ public final class SavedState implements Records.Visitor {
     if (isRun) {
       answers.settle(batch, refusal == null, this::answered);
     }
-  }
-
-  private ObjectStore.Outcome outcomeOf(Records.Batch batch, Incarnation sender, boolean isRun) {
-    boolean wellBased =
-        trails.computeIfAbsent(sender.id, first -> new UnconfirmedBatches()).add(batch, store);
-    if (sender.hasRefusedAny(batch.premises().dependencies())
-        || (batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom()))
-        || (isRun && !answers.admits(batch))) {
-      return ObjectStore.Outcome.refused(Refusal.DEPENDS_ON_REFUSED);
-    }
-    return wellBased && batch.premises().unseen().isEmpty()
-        ? store.apply(batch.changes(), batch.stamp(), batch.storeFull())
-        : ObjectStore.Outcome.refused(Refusal.CONFLICT);
   }
 
   @Override
@@ -194,6 +289,7 @@ public final class SavedState implements Records.Visitor {
   public void expiry(long incarnation) {
     Incarnation expired = roster.expire(incarnation);
     answers.expired(incarnation);
+    parts.expired(incarnation);
     trails.remove(incarnation);
     if (observer != null) {
       observer.expired(expired);
@@ -250,6 +346,7 @@ public final class SavedState implements Records.Visitor {
     copied.getLast().writeVar(graceNanos).writeVar(leaseNanos).writeVar(ceiling);
     roster.write(chunksOf(ROSTER_CHUNK, copied));
     answers.write(chunksOf(ANSWERS_CHUNK, copied));
+    parts.write(chunksOf(PARTS_CHUNK, copied));
     Supplier<Output> trailsChunk = chunksOf(TRAILS_CHUNK, copied);
     trails.forEach((id, trail) -> trail.write(trailsChunk.get().writeFixed(id)));
     store.beginSnapshot();
@@ -292,12 +389,18 @@ public final class SavedState implements Records.Visitor {
     trails.clear();
     roster = new Roster();
     answers = new SavedAnswers(roster);
+    parts = new SavedParts(roster);
     lastStamp = 0;
     ceiling = 0;
-    lockHistory.startAfter(0);
+    startPastAfter(0);
     tokenEra = 0;
     graceNanos = 0;
     leaseNanos = ServerSettings.LEASE_NANOS;
+  }
+
+  private void startPastAfter(long stamp) {
+    lockHistory.startAfter(stamp);
+    store.past().startAfter(stamp);
   }
 
   public void restore(Input chunk) {
@@ -305,7 +408,7 @@ public final class SavedState implements Records.Visitor {
     switch (kind) {
       case CLOCKS_CHUNK -> {
         lastStamp = chunk.readVar();
-        lockHistory.startAfter(lastStamp);
+        startPastAfter(lastStamp);
         tokenEra = chunk.readVar();
         graceNanos = chunk.hasRemaining() ? chunk.readVar() : 0;
         leaseNanos = chunk.hasRemaining() ? chunk.readVar() : ServerSettings.LEASE_NANOS;
@@ -313,6 +416,7 @@ public final class SavedState implements Records.Visitor {
       }
       case ROSTER_CHUNK -> roster.restore(chunk);
       case ANSWERS_CHUNK -> calls(chunk);
+      case PARTS_CHUNK -> parts.restore(chunk);
       case TRAILS_CHUNK -> {
         while (chunk.hasRemaining()) {
           trails.put(chunk.readFixed(), UnconfirmedBatches.read(chunk));

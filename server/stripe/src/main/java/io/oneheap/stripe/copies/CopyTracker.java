@@ -5,10 +5,13 @@ import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.StoredVersion;
+import io.oneheap.stripe.commit.PreparedPart;
 import io.oneheap.stripe.member.NodeStream;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * <p>The only record of a followed copy is its connection's number under the object's id. Numbers
  * are not reused, so closing a connection need not find its copies. Those entries are dropped when
  * their objects change, or by a sweep that runs while they are a fifth of all.
+ *
+ * <p>A part invalidates copies when it is prepared, and none is given out until it is decided.
  */
 public final class CopyTracker {
   /** A page ends with the bucket that takes its copies past this size. */
@@ -33,6 +38,7 @@ public final class CopyTracker {
   private record Push(NodeCopies node, long id, long stamp, int left) {}
 
   private final ObjectStore store;
+  private final PartWaits waits;
   private final Neighbours neighbours;
   private final PatchHistories histories;
   private final Followers followers = new Followers();
@@ -40,10 +46,14 @@ public final class CopyTracker {
   private final LongList warming = new LongArrayList();
   private final List<Push> due = new ArrayList<>();
 
+  /** The objects of which an undecided part has invalidated a copy. */
+  private final LongSet outdatedByParts = new LongOpenHashSet(0);
+
   /** How many of the entries in {@link #followers} belong to open connections. */
   private long followed;
 
-  public CopyTracker(ObjectStore store) {
+  public CopyTracker(ObjectStore store, PartWaits waits) {
+    this.waits = waits;
     this.store = store;
     this.neighbours = new Neighbours(store);
     this.histories = new PatchHistories(store);
@@ -55,6 +65,7 @@ public final class CopyTracker {
 
   public void close(NodeStream stream) {
     followed -= nodes.remove(stream.number).followed;
+    waits.forget(stream);
   }
 
   /** Returns the copies of a stream that is open. */
@@ -76,14 +87,15 @@ public final class CopyTracker {
   /** Sends the copies that come with a grant. Those that are followed are up to date already. */
   public void fetchUnlessFollowed(NodeStream stream, List<Want> wants) {
     NodeCopies node = of(stream);
-    submitEach(
-        stream,
-        wants,
-        want -> {
-          if (follow(node, want.id())) {
-            bringUpToDate(node, want);
-          }
-        });
+    submitEach(stream, wants, want -> answerUnlessFollowed(node, want));
+  }
+
+  private void answerUnlessFollowed(NodeCopies node, Want want) {
+    if (waits.isChanging(want.id())) {
+      waits.afterChange(want.id(), node.stream, () -> answerUnlessFollowed(node, want));
+    } else if (follow(node, want.id())) {
+      bringUpToDate(node, want);
+    }
   }
 
   /** Looks objects up in groups, so that their cache misses overlap. */
@@ -106,6 +118,7 @@ public final class CopyTracker {
   public void sendAhead(NodeStream stream, Want want) {
     NodeCopies node = of(stream);
     if (stream.isKeepingUp()
+        && !store.isElsewhere(want.id())
         && store.bodyBytes(want.id()) <= Neighbours.MAX_OBJECT_BYTES
         && follow(node, want.id())) {
       stream.tellThrough();
@@ -114,8 +127,12 @@ public final class CopyTracker {
   }
 
   public void answer(NodeCopies node, Want want) {
-    follow(node, want.id());
-    bringUpToDate(node, want);
+    if (waits.isChanging(want.id())) {
+      waits.afterChange(want.id(), node.stream, () -> answer(node, want));
+    } else {
+      follow(node, want.id());
+      bringUpToDate(node, want);
+    }
   }
 
   private void bringUpToDate(NodeCopies node, Want want) {
@@ -143,7 +160,9 @@ public final class CopyTracker {
   /** These go first, so that the thread that waits for the object wakes with all in place. */
   public void sendNeighbours(NodeCopies node, long start) {
     neighbours.walk(
-        start, id -> id != start && follow(node, id), (id, version) -> send(node, id, version));
+        start,
+        id -> id != start && followIfSettled(node, id),
+        (id, version) -> send(node, id, version));
   }
 
   /** Returns the object that a bucket's saved entry leads to, or 0. */
@@ -152,14 +171,16 @@ public final class CopyTracker {
   }
 
   public void scan(NodeCopies node, long request, long map, long afterBucket, int limit) {
-    node.stream.submit(
+    Runnable answer =
         () ->
             page(
                 node,
                 request,
                 store.entries(map),
                 store.buckets(map, afterBucket, limit + 1),
-                limit));
+                limit);
+    long stamp = waits.lastVote(); // Waiting for later parts too could take for ever.
+    node.stream.submit(() -> waits.afterChangesTo(map, stamp, node.stream, answer));
   }
 
   /**
@@ -168,7 +189,7 @@ public final class CopyTracker {
   public void page(NodeCopies node, long request, long entries, long[] buckets, int limit) {
     int count = 0;
     for (long bytes = 0; count < Math.min(limit, buckets.length) && bytes < PAGE_BYTES; count++) {
-      if (follow(node, buckets[count])) {
+      if (followIfSettled(node, buckets[count])) {
         StoredVersion version = store.read(buckets[count]);
         bytes += version.body().remaining();
         send(node, buckets[count], version);
@@ -212,7 +233,8 @@ public final class CopyTracker {
     int kept = writer == null ? 0 : writer.stream.number;
     for (int i = 0; i < outcome.changed().size(); i++) {
       long id = outcome.changed().getLong(i);
-      histories.consider(i, id, outdate(id, outcome.previousStamps().getLong(i), kept));
+      boolean outdated = outdate(id, outcome.previousStamps().getLong(i), kept);
+      histories.consider(i, id, outdated || outdatedByParts.contains(id));
     }
     histories.record(changes, outcome);
     for (int i = 0; writer != null && i < outcome.created().size(); i++) {
@@ -221,6 +243,23 @@ public final class CopyTracker {
     // These come after all the invalidations, or a reader could see part of the batch.
     due.forEach(this::push);
     due.clear();
+  }
+
+  /** Invalidates the copies that a part may outdate, except its writer's own. */
+  public void prepared(PreparedPart part, @Nullable NodeStream writer) {
+    for (long id : part.ids) {
+      if (outdate(id, store.stamp(id), writer == null ? 0 : writer.number)) {
+        outdatedByParts.add(id);
+      }
+    }
+    due.forEach(push -> waits.afterChange(push.id, push.node.stream, () -> push(push)));
+    due.clear();
+  }
+
+  /** Answers all who waited for a part. If it was applied, {@link #changed} comes first. */
+  public void decided(PreparedPart part) {
+    part.ids.forEach((long id) -> outdatedByParts.remove(id));
+    waits.decided(part);
   }
 
   public void freed(LongList ids) {
@@ -247,7 +286,7 @@ public final class CopyTracker {
    */
   private void push(Push push) {
     NodeCopies node = push.node;
-    if (!node.stream.isKeepingUp()) {
+    if (!node.stream.isKeepingUp() || waits.isChanging(push.id)) {
       return;
     }
     node.stream.tellThrough();
@@ -260,6 +299,11 @@ public final class CopyTracker {
     }
     follow(node, push.id);
     subscribe(node, push.id, push.left);
+  }
+
+  /** Like {@link #follow}, but passes over an object that an undecided part changes. */
+  private boolean followIfSettled(NodeCopies node, long id) {
+    return !waits.isChanging(id) && follow(node, id);
   }
 
   /** Returns whether the copy was not followed before. */

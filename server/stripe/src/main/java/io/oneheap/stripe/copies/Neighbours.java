@@ -62,7 +62,7 @@ public final class Neighbours {
     }
   }
 
-  /** Returns the object that the value of a bucket's only entry refers to, or 0. */
+  /** Returns the object that the value of a bucket's only entry refers to, if it is here; or 0. */
   long valueIn(long bucket) {
     Input body = store.read(bucket).body();
     if (Body.readWidth(body) != Body.VALUES || Body.readLength(body) != BucketLayout.ENTRY_SLOTS) {
@@ -73,7 +73,9 @@ public final class Neighbours {
     }
     references.clear();
     Values.skip(body, this::noteReference);
-    return references.size() == 1 ? references.getLong(0) : 0;
+    return references.size() == 1 && !store.isElsewhere(references.getLong(0))
+        ? references.getLong(0)
+        : 0;
   }
 
   private void noteReferences(long id, Input body) {

@@ -95,7 +95,9 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   public ServerCore(ServerSettings settings, Host host) throws IOException {
     this.settings = settings;
     this.host = host;
-    this.saved = new SavedState(new ObjectStore(host.memory(), settings.pastBytes()), counters);
+    this.saved =
+        new SavedState(
+            new ObjectStore(host.memory(), settings.pastBytes()), settings::owns, counters);
     this.meters = new Meters(host.clockNanos());
     this.replica =
         new Replica(

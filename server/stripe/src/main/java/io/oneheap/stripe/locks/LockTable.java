@@ -5,6 +5,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Want;
 import io.oneheap.stripe.commit.BatchWindow;
 import io.oneheap.stripe.commit.Clock;
+import io.oneheap.stripe.commit.SavedParts;
 import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.locks.LockRequest.Kind;
 import io.oneheap.stripe.locks.NodeLocks.RidingReturn;
@@ -35,8 +36,9 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A grant is an entry in its node's table and one in {@link #holders}. Only a lock that is
  * awaited has a queue, and a lock that nobody has or awaits is nowhere. The head of a queue is
- * granted as soon as three things hold: no other node's grant conflicts, no return of the lock is
- * riding behind an unsaved batch, and no node that has yet to check in could have the lock.
+ * granted as soon as four things hold: no other node's grant conflicts, no return of the lock is
+ * riding behind an unsaved batch, no undecided part names it, and no node that has yet to check in
+ * could have the lock.
  *
  * <p>A node that returns a lock may stay in the queue as its <i>lender</i>, and one that looks up
  * an object may be queued for it as a <i>guess</i>. No thread waits for those requests, so they
@@ -51,6 +53,7 @@ public final class LockTable {
 
   private final LongSupplier tokens;
   private final Clock clock;
+  private final SavedParts parts;
   private final LockStamps stamps = new LockStamps();
   private final CopyTracker copies;
   private final Counters counters;
@@ -69,9 +72,15 @@ public final class LockTable {
   private @Nullable LongSet vouchedFor = new LongOpenHashSet();
 
   public LockTable(
-      LongSupplier tokens, Clock clock, CopyTracker copies, Counters counters, Meters meters) {
+      LongSupplier tokens,
+      Clock clock,
+      SavedParts parts,
+      CopyTracker copies,
+      Counters counters,
+      Meters meters) {
     this.tokens = tokens;
     this.clock = clock;
+    this.parts = parts;
     stamps.raiseAll(clock.highestKnown());
     this.copies = copies;
     this.counters = counters;
@@ -215,9 +224,10 @@ public final class LockTable {
     serve(lock);
   }
 
-  /** Makes the lock's later holders read nothing older than a stamp. */
-  public void raiseStamp(long lock, long stamp) {
-    stamps.raise(lock, stamp);
+  /** Passes on the locks of a part that is decided. Their later holders read nothing older. */
+  public void partDecided(List<Long> locks, long stamp) {
+    locks.forEach(lock -> stamps.raise(lock, stamp));
+    locks.forEach(this::serve);
   }
 
   public void probe(NodeLocks node, long lock, int number) {
@@ -416,6 +426,7 @@ public final class LockTable {
   private boolean mayGrant(NodeLocks node, long lock, Mode mode) {
     return !isHeldAgainst(node, lock, mode)
         && !ridingReturns.containsKey(lock)
+        && !parts.holdsUp(lock)
         && (vouchedFor == null || vouchedFor.contains(lock));
   }
 

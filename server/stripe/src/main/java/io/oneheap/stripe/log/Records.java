@@ -3,6 +3,7 @@ package io.oneheap.stripe.log;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +16,7 @@ public final class Records {
 
   /**
    * Later formats only added to it. Format 2 added the grace and the answers to delegated calls,
-   * and format 3 the lease's length, the clock's ceiling and the premises of batches.
+   * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches.
    */
   private static final int OLDEST_VERSION = 1;
 
@@ -32,6 +33,10 @@ public final class Records {
   private static final int CEILING = 10;
   private static final int CALLS = 20;
   private static final int BATCH = 21;
+  private static final int PART = 22;
+  private static final int OUTCOME = 23;
+  private static final int BAR = 24;
+  private static final int FORGET_COMMIT = 25;
 
   private Records() {}
 
@@ -61,6 +66,22 @@ public final class Records {
         Input changes) {
       this(incarnation, number, confirmed, 0, premises, stamp, storeFull, changes);
     }
+
+    /** Returns one that outlasts the record which this was read from. */
+    public Batch copy() {
+      Input own = new Output(changes.remaining()).writeBytes(changes).toInput();
+      return new Batch(incarnation, number, confirmed, premises, stamp, storeFull, own);
+    }
+
+    /** Nothing may follow, since the changes run to the end. */
+    public void write(Output out) {
+      out.writeFixed(incarnation).writeVar(number).writeVar(number - confirmed);
+      premises.write(out).writeVar(stamp).writeBoolean(storeFull).writeBytes(changes);
+    }
+
+    public static Batch read(Input in) {
+      return readBatch(in, BATCH);
+    }
   }
 
   /** Hears the records that change something. */
@@ -68,6 +89,16 @@ public final class Records {
     void join(long incarnation, String name);
 
     void batch(Batch batch);
+
+    /** The batch's stamp is a vote. It is {@code blocked} if another was to change its objects. */
+    void part(Part part, boolean blocked, Batch batch);
+
+    void outcome(PartId id, long stamp);
+
+    /** If this part has not come yet, it is to be refused. */
+    void bar(PartId id);
+
+    void forgetCommit(PartId id);
 
     void expiry(long incarnation);
 
@@ -97,16 +128,23 @@ public final class Records {
   }
 
   public static void batch(Output out, Batch batch) {
-    begin(out, BATCH)
-        .writeFixed(batch.incarnation())
-        .writeVar(batch.number())
-        .writeVar(batch.number() - batch.confirmed());
-    batch
-        .premises()
-        .write(out)
-        .writeVar(batch.stamp())
-        .writeBoolean(batch.storeFull())
-        .writeBytes(batch.changes());
+    batch.write(begin(out, BATCH));
+  }
+
+  public static void part(Output out, Batch batch, Part part, boolean blocked) {
+    batch.write(part.write(begin(out, PART)).writeBoolean(blocked));
+  }
+
+  public static void outcome(Output out, PartId id, long stamp) {
+    id.write(begin(out, OUTCOME)).writeVar(stamp);
+  }
+
+  public static void bar(Output out, PartId id) {
+    id.write(begin(out, BAR));
+  }
+
+  public static void forgetCommit(Output out, PartId id) {
+    id.write(begin(out, FORGET_COMMIT));
   }
 
   public static void expiry(Output out, long incarnation) {
@@ -152,6 +190,10 @@ public final class Records {
       case NO_OP -> {}
       case JOIN -> to.join(in.readFixed(), in.readText());
       case BATCH, RANGED_BATCH -> to.batch(readBatch(in, kind));
+      case PART -> to.part(Part.read(in), in.readBoolean(), Batch.read(in));
+      case OUTCOME -> to.outcome(PartId.read(in), in.readVar());
+      case BAR -> to.bar(PartId.read(in));
+      case FORGET_COMMIT -> to.forgetCommit(PartId.read(in));
       case EXPIRY -> to.expiry(in.readFixed());
       case TOKEN_ERA -> to.tokenEra(in.readVar());
       case DOUBT -> to.doubt(in.readBoolean(), Ids.readAll(in));

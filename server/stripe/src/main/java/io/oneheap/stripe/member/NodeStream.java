@@ -37,6 +37,7 @@ public final class NodeStream {
   /** The answers that cannot be made before the stream has reached a stamp. */
   private final List<Early> early = new ArrayList<>();
 
+  private int setAside;
   private boolean tellsThroughAfterPass;
 
   NodeStream(int number, Outbox outbox, NodeStreams all) {
@@ -48,7 +49,7 @@ public final class NodeStream {
 
   /** Throws if the node asks for more while it is too far behind in reading. */
   public void checkBacklog() {
-    if (backlog.size() + early.size() > MAX_BACKLOG) {
+    if (backlog.size() + early.size() + setAside > MAX_BACKLOG) {
       throw new MalformedException("it has more than " + MAX_BACKLOG + " answers to read");
     }
   }
@@ -77,6 +78,15 @@ public final class NodeStream {
       all.fellBehind(this);
     }
     backlog.add(answer);
+  }
+
+  /** Counts an answer that others may pass. Returns what submits it. */
+  public Runnable setAside(Runnable answer) {
+    setAside++;
+    return () -> {
+      setAside--;
+      submit(answer);
+    };
   }
 
   /** Submits an answer once the stream has reached a stamp, which the clock must have seen. */

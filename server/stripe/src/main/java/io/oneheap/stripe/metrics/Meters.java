@@ -11,6 +11,9 @@ import java.util.function.LongSupplier;
 public final class Meters {
   public long leaseExpiries;
   public long unfinishedSections;
+  public long partsPrepared;
+  public long partsAborted;
+  public long partsResolved;
 
   private final LongSupplier clock;
   private final Durations saves = new Durations();

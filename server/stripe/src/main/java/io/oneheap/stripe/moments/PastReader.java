@@ -9,6 +9,7 @@ import io.oneheap.stripe.commit.Clock;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.copies.NodeCopies;
+import io.oneheap.stripe.copies.PartWaits;
 import io.oneheap.stripe.member.NodeStream;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -26,9 +27,12 @@ public final class PastReader {
   private final Clock clock;
   private final ObjectStore store;
   private final CopyTracker copies;
+  private final PartWaits waits;
   private final OpenSnapshots snapshots;
 
-  public PastReader(SavedState saved, Clock clock, CopyTracker copies, OpenSnapshots snapshots) {
+  public PastReader(
+      SavedState saved, Clock clock, CopyTracker copies, PartWaits waits, OpenSnapshots snapshots) {
+    this.waits = waits;
     this.snapshots = snapshots;
     this.saved = saved;
     this.clock = clock;
@@ -59,12 +63,17 @@ public final class PastReader {
       int limit) {
     NodeCopies node = copies.of(stream);
     clock.seen(stamp);
-    stream.submitAt(stamp, () -> page(node, moment, stamp, request, map, afterBucket, limit));
+    Runnable answer = () -> page(node, moment, stamp, request, map, afterBucket, limit);
+    stream.submitAt(stamp, () -> waits.afterChangesTo(map, stamp, stream, answer));
   }
 
   private void answer(NodeCopies node, long moment, long stamp, long id) {
+    if (waits.isChanging(id)) {
+      waits.afterChange(id, node.stream, () -> answer(node, moment, stamp, id));
+      return;
+    }
     store.marking().keep(id);
-    if (Ids.isMortal(id) && store.stamp(id) == 0) {
+    if (store.isGone(id)) {
       copies.answer(node, new Want(id, 0)); // No later moment will have it either.
     }
     copies.sendNeighbours(node, id); // The node can use those that have not changed since.
@@ -121,7 +130,7 @@ public final class PastReader {
     Body.skip(version.body().duplicate(), references::add);
     for (long reference : references.toLongArray()) {
       store.marking().keep(reference); // The node may have made its report already.
-      if (Ids.isMortal(reference) && store.stamp(reference) == 0) {
+      if (store.isGone(reference)) {
         return null;
       }
     }

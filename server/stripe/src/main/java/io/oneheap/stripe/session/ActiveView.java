@@ -2,13 +2,16 @@ package io.oneheap.stripe.session;
 
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.commit.BatchLogger;
 import io.oneheap.stripe.commit.Clock;
 import io.oneheap.stripe.commit.Incarnation;
+import io.oneheap.stripe.commit.PreparedPart;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.copies.CopyTracker;
+import io.oneheap.stripe.copies.PartWaits;
 import io.oneheap.stripe.delegation.CallRouter;
 import io.oneheap.stripe.garbage.GarbageCollector;
 import io.oneheap.stripe.link.OtherStripes;
@@ -24,6 +27,7 @@ import io.oneheap.stripe.metrics.Meters;
 import io.oneheap.stripe.metrics.ThrottledLog;
 import io.oneheap.stripe.moments.OpenSnapshots;
 import io.oneheap.stripe.moments.PastReader;
+import io.oneheap.stripe.resolver.Resolver;
 import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -44,6 +48,7 @@ public final class ActiveView implements SavedState.Observer {
   final Clock clock;
   final NodeStreams streams;
   final BatchLogger batches;
+  final Resolver resolver;
   final CopyTracker copies;
   final LockTable locks;
   final OpenSnapshots snapshots;
@@ -77,13 +82,15 @@ public final class ActiveView implements SavedState.Observer {
     this.tokens =
         new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), now, saved.tokenEra());
     LeaseLength lease = new LeaseLength(log, settings.leaseNanos(), saved.leaseNanos());
-    this.clock = new Clock(saved, log);
+    this.clock = new Clock(saved, log, settings);
     this.streams = new NodeStreams(clock::through);
-    this.batches = new BatchLogger(saved, clock, log, settings, this::beforeLogging);
-    this.copies = new CopyTracker(saved.store());
-    this.locks = new LockTable(tokens::next, clock, copies, counters, meters);
+    this.batches = new BatchLogger(saved, clock, log, settings, this::check, this::beforeLogging);
+    this.resolver = new Resolver(saved, log, batches, others, settings, meters);
+    PartWaits waits = new PartWaits(saved);
+    this.copies = new CopyTracker(saved.store(), waits);
+    this.locks = new LockTable(tokens::next, clock, saved.parts(), copies, counters, meters);
     this.snapshots = new OpenSnapshots(saved.store());
-    this.moments = new PastReader(saved, clock, copies, snapshots);
+    this.moments = new PastReader(saved, clock, copies, waits, snapshots);
     this.collector =
         new GarbageCollector(
             saved,
@@ -120,6 +127,7 @@ public final class ActiveView implements SavedState.Observer {
     long renewableNanos = log.isStalledAfter(elapsedNanos) ? 0 : elapsedNanos;
     others.tick(elapsedNanos);
     admissions.tick(renewableNanos);
+    resolver.tick(elapsedNanos);
     locks.tick();
     copies.tick();
     calls.tick(renewableNanos);
@@ -154,10 +162,13 @@ public final class ActiveView implements SavedState.Observer {
     others.close();
   }
 
-  private void beforeLogging(Input changes) {
+  private void check(Input changes) {
     if (Answers.isRun(changes)) {
       calls.check(changes);
     }
+  }
+
+  private void beforeLogging(Input changes) {
     collector.logging(changes);
   }
 
@@ -167,8 +178,8 @@ public final class ActiveView implements SavedState.Observer {
   }
 
   @Override
-  public void beforeBatch(Records.Batch batch) {
-    snapshots.beforeBatch(batch.changes(), batch.stamp());
+  public void beforeChanges(Input changes, long stamp) {
+    snapshots.beforeBatch(changes, stamp);
   }
 
   /** The order matters: invalidations, then the result, then any grant that waited for it. */
@@ -182,18 +193,58 @@ public final class ActiveView implements SavedState.Observer {
       stream.tellSaved(batch.number(), batch.stamp());
     } else if (stream != null && refusal != null) {
       stream.outbox.now().refused(batch.number(), refusal);
-      if (!Answers.isRun(batch.changes())) { // A run's callers do the work themselves.
+      // A run's callers do the work themselves, and an aborted batch is tried again.
+      if (!Answers.isRun(batch.changes()) && refusal != Refusal.ABORTED) {
         notices.warn("Refused a batch from {}: {}", writer.member, refusal);
       }
     }
+    if (refusal != null) {
+      meters.partsAborted += refusal == Refusal.ABORTED ? 1 : 0;
+      batches.refused(batch);
+    }
+    passOn(writer, batch, refusal == null);
+  }
+
+  /** Passes on what waited for a batch or a part to be saved. */
+  private void passOn(AdmittedNode writer, Records.Batch batch, boolean applied) {
     writer.batches.saved(batch.number(), batch.changes().remaining());
     locks.batchSaved(writer.locks, batch.stamp());
-    calls.batchSaved(writer.member, batch.number(), refusal == null);
+    calls.batchSaved(writer.member, batch.number(), applied);
+  }
+
+  @Override
+  public void prepared(PreparedPart part) {
+    AdmittedNode writer = admissions.get(part.id.incarnation());
+    NodeStream stream = writer.member.stream();
+    copies.prepared(part, stream);
+    if (stream != null) {
+      stream.outbox.now().prepared(part.id.number(), part.vote());
+    }
+    meters.partsPrepared++;
+    resolver.prepared(part);
+    passOn(writer, part.batch, false);
+  }
+
+  /** The writer hears first, then those who wait for copies, then those who wait for locks. */
+  @Override
+  public void decided(PreparedPart part, long stamp, ObjectStore.Outcome outcome) {
+    NodeStream stream = admissions.streamTo(part.id.incarnation());
+    copies.changed(part.batch.changes(), outcome, stream);
+    if (stream != null) {
+      stream.outbox.now().decided(part.id.number(), stamp);
+      stream.tellThrough();
+    }
+    copies.decided(part);
+    locks.partDecided(part.part.locks(), stamp);
+    meters.partsAborted += stamp == Part.ABORTED ? 1 : 0;
+    resolver.decided(part);
+    admissions.partDecided();
   }
 
   @Override
   public void expired(Incarnation incarnation) {
     admissions.expired(incarnation);
+    resolver.expired(incarnation.id);
   }
 
   @Override

@@ -29,6 +29,10 @@ final class Admissions {
   private final Long2ObjectMap<MemberNode> members;
 
   private final Long2ObjectMap<AdmittedNode> nodes = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** The connections of expired incarnations that have undecided parts. */
+  private final Long2ObjectMap<NodeSession> awaitingOutcomes = new Long2ObjectLinkedOpenHashMap<>();
+
   private int lastMemberNumber;
   private int awaited;
 
@@ -61,6 +65,12 @@ final class Admissions {
     return Objects.requireNonNull(nodes.get(incarnation));
   }
 
+  /** Returns the stream to an incarnation, or null unless it has a welcomed connection. */
+  @Nullable NodeStream streamTo(long incarnation) {
+    MemberNode member = members.get(incarnation);
+    return member == null ? null : member.stream();
+  }
+
   /** Begins a check-in. Returns null, and arranges the session's end, if it cannot go on. */
   @Nullable AdmittedNode checkIn(NodeSession session, CheckIn checkIn) {
     AdmittedNode node = nodes.get(checkIn.incarnation());
@@ -73,8 +83,7 @@ final class Admissions {
     }
     if (node == null || !node.member.isLive()) {
       session.ignore();
-      active.log.afterConfirmation(
-          () -> session.endWith(to -> tellExpired(to, checkIn.incarnation())));
+      active.log.afterConfirmation(() -> endExpired(session, checkIn.incarnation()));
       return null;
     }
     if (checkIn.connection() <= node.highestConnection) {
@@ -134,12 +143,14 @@ final class Admissions {
   }
 
   void checkedIn(NodeSession session, AdmittedNode node) {
-    active.log.afterConfirmation(
+    Runnable welcome =
         () -> {
           if (node.session == session && node.member.isLive()) {
             welcome(session, node);
           }
-        });
+        };
+    active.batches.afterHeldBack(
+        node.member.incarnation, () -> active.log.afterConfirmation(welcome));
   }
 
   /** The node's join and every batch that it has sent are saved. */
@@ -147,6 +158,7 @@ final class Admissions {
     Incarnation incarnation = saved.roster().live(node.member.incarnation);
     ToNode to = session.outbox().now();
     incarnation.tellRefusals(to);
+    saved.parts().retell(incarnation.id, to);
     to.welcome(incarnation.lastBatch(), lease.nanos, active.clock.through());
     NodeStream stream = active.streams.open(session.outbox());
     node.member.setStream(stream);
@@ -212,6 +224,7 @@ final class Admissions {
     MemberNode member = node.member;
     active.notices.info("Node {} {}", member, cause);
     member.expiryLogged();
+    active.batches.expiring(member.incarnation);
     active.log.append(out -> Records.expiry(out, member.incarnation));
     if (node.session != null) {
       node.session.ignore();
@@ -228,9 +241,12 @@ final class Admissions {
     AdmittedNode node = Objects.requireNonNull(nodes.remove(incarnation.id));
     members.remove(incarnation.id);
     node.member.expirySaved();
-    if (node.session != null && node.member.stream() != null) {
+    if (node.session != null && saved.parts().involves(incarnation.id)) {
+      node.session.close(); // It is told when it checks in again, and its stream must end now.
+    } else if (node.session != null && node.member.stream() != null) {
       node.session.endWith(
           to -> {
+            saved.parts().retell(incarnation.id, to);
             active.calls.tellAnswers(to, incarnation.id);
             to.expired(incarnation.lastBatch());
           });
@@ -239,8 +255,28 @@ final class Admissions {
     }
     node.unfinished.report(node.member, active.notices, active.meters);
     active.calls.expired(incarnation.id);
+    node.batches.close();
+    active.locks.batchSaved(node.locks, 0);
     active.locks.reclaim(node.locks);
     stopAwaiting(node);
+  }
+
+  /** A node hears nothing after its expiry, so that waits for the outcomes that concern it. */
+  private void endExpired(NodeSession session, long incarnation) {
+    if (saved.parts().involves(incarnation)) {
+      NodeSession earlier = awaitingOutcomes.put(incarnation, session);
+      if (earlier != null) {
+        earlier.close();
+      }
+    } else {
+      session.endWith(to -> tellExpired(to, incarnation));
+    }
+  }
+
+  void partDecided() {
+    for (long incarnation : awaitingOutcomes.keySet().toLongArray()) {
+      endExpired(awaitingOutcomes.remove(incarnation), incarnation);
+    }
   }
 
   /**
@@ -252,6 +288,7 @@ final class Admissions {
       to.expired(ToNode.FORGOTTEN);
     } else {
       incarnation.tellRefusals(to);
+      saved.parts().retell(id, to);
       active.calls.tellAnswers(to, id);
       to.expired(incarnation.lastBatch());
     }

@@ -15,9 +15,11 @@ import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.stripe.commit.BatchLogger;
 import io.oneheap.stripe.copies.NodeCopies;
 import io.oneheap.stripe.locks.Grant;
 import io.oneheap.stripe.locks.NodeLocks;
+import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.member.Outboxes;
@@ -205,24 +207,33 @@ public final class NodeSession implements ToStripe {
 
   @Override
   public void batch(long number, long confirmed, Premises premises, Input changes) {
-    expect(confirmed >= 0 && confirmed < number, "a confirmation");
-    for (long dependency : premises.dependencies()) {
-      expect(dependency > confirmed && dependency < number, "a dependency");
-    }
-    AdmittedNode sender = checkedInNode();
-    active()
-        .batches
-        .batch(sender.member.incarnation, sender.batches, number, confirmed, premises, changes);
+    BatchLogger.Sent sent = sent(number, confirmed, premises, changes);
+    active().batches.batch(sent, checkedInNode().batches);
   }
 
   @Override
   public void part(long number, long confirmed, Part part, Premises premises, Input changes) {
-    expect(false, "a part");
+    BatchLogger.Sent sent = sent(number, confirmed, premises, changes);
+    active().batches.part(sent, part, checkedInNode().batches);
+  }
+
+  private BatchLogger.Sent sent(long number, long confirmed, Premises premises, Input changes) {
+    expect(confirmed >= 0 && confirmed < number, "a confirmation");
+    for (long dependency : premises.dependencies()) {
+      expect(dependency > confirmed && dependency < number, "a dependency");
+    }
+    long incarnation = checkedInNode().member.incarnation;
+    return new BatchLogger.Sent(incarnation, number, confirmed, premises, changes);
   }
 
   @Override
   public void outcome(long number, long stamp) {
-    expect(false, "an outcome");
+    AdmittedNode writer = checkedInNode();
+    expect(stamp >= 0, "an outcome");
+    active().batches.outcome(new PartId(writer.member.incarnation, number), stamp, writer.batches);
+    if (phase == Phase.WELCOMED && stamp != Part.ABORTED) {
+      stream().reach(stamp); // Its writer's next read needs this stamp.
+    }
   }
 
   @Override

@@ -1,10 +1,27 @@
 package io.oneheap.stripe.session;
 
+import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.message.ToPeer;
+import io.oneheap.stripe.log.PartId;
 
 /**
  * Passes each message from another stripe's active to its feature in the {@link ActiveView}.
  *
  * @param from the index of that stripe
  */
-public record PeerSession(ActiveView active, int from) implements ToPeer {}
+public record PeerSession(ActiveView active, int from) implements ToPeer {
+  @Override
+  public void ask(Participant asker, Participant asked, boolean bars) {
+    active.resolver.asked(from, asker, PartId.of(asked), bars);
+  }
+
+  @Override
+  public void voted(Participant asker, long vote) {
+    active.resolver.voted(from, PartId.of(asker), vote);
+  }
+
+  @Override
+  public void settled(Participant asker, long stamp) {
+    active.resolver.settled(from, PartId.of(asker), stamp);
+  }
+}

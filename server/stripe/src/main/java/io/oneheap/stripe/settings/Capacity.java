@@ -8,9 +8,10 @@ public final class Capacity {
   private Capacity() {}
 
   /** Batches on their way count too, or a burst of large ones would all find room. */
-  public static boolean isFull(ServerSettings settings, ObjectStore store, long unsavedBytes) {
-    return store.usedBytes() + unsavedBytes >= settings.capacityBytes()
-        || store.objects() >= settings.maxObjects();
+  public static boolean isFull(
+      ServerSettings settings, ObjectStore store, long comingBytes, long comingObjects) {
+    return store.usedBytes() + comingBytes >= settings.capacityBytes()
+        || store.objects() + comingObjects >= settings.maxObjects();
   }
 
   public static Optional<String> warning(ServerSettings settings, ObjectStore store) {

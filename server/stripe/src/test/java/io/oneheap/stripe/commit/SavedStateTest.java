@@ -22,7 +22,7 @@ class SavedStateTest {
   private final SavedState state = empty();
 
   private static SavedState empty() {
-    return new SavedState(new ObjectStore(ByteBuffer::allocate), new Counters());
+    return new SavedState(new ObjectStore(ByteBuffer::allocate), id -> true, new Counters());
   }
 
   private static void apply(SavedState to, Consumer<Output> record) {
