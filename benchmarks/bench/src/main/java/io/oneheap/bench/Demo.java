@@ -27,7 +27,7 @@ public final class Demo {
   private Demo() {}
 
   /** Runs in a new directory under {@code parent}, and returns whether the audit passed. */
-  public static boolean run(Path parent, boolean plain, Consumer<String> out) {
+  public static boolean run(Path parent, int stripes, boolean plain, Consumer<String> out) {
     out.accept(
         """
         Larkspur Rail books seats on %d nodes, which share %d sessions of 10 KB as plain Java \
@@ -35,7 +35,7 @@ public final class Demo {
         In mid-run a node is killed, and then the active server. Ctrl-C stops and cleans up.
         """
             .formatted(NODES, SESSIONS));
-    Result result = new Benchmark(settings(parent, plain), out).run();
+    Result result = new Benchmark(settings(parent, stripes, plain), out).run();
     out.accept("");
     Report report = new Report(result, out);
     report.printFaults(result.headline());
@@ -48,7 +48,7 @@ public final class Demo {
     return result.passed();
   }
 
-  private static Settings settings(Path parent, boolean plain) {
+  private static Settings settings(Path parent, int stripes, boolean plain) {
     // Six JVMs that each ran the optimising compiler would keep two cores busy for the whole demo.
     Jvm small =
         Jvm.current().plusOptions("-Xmx384m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
@@ -65,7 +65,7 @@ public final class Demo {
                 List.of(THREADS),
                 List.of(REQUESTS_PER_SECOND))
             .withFaults(FAULTS),
-        Subject.LOCAL,
+        Subject.local(stripes),
         new Machine(small, small, parent, /* keep= */ false));
   }
 }

@@ -1,7 +1,9 @@
 package io.oneheap.settings;
 
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -27,6 +29,9 @@ public final class Configuration {
 
   private final Map<Setting<?>, Object> values = new HashMap<>();
 
+  private final Map<Setting<?>, String> lastSetIn = new HashMap<>();
+  private Optional<Topology> topology = Optional.empty();
+
   private Configuration() {}
 
   /** A setting as a command line gave it. */
@@ -47,9 +52,13 @@ public final class Configuration {
     for (Flag flag : flags) {
       all.add(flag.name(), flag.setting(), flag.value(), HERE);
     }
+    all.gatherStripes();
     all.addProperties(properties, environment.keySet());
+    all.gatherStripes();
     all.addEnvironment(environment);
+    all.gatherStripes();
     all.find(Setting.CONFIG).ifPresent(all::addFile);
+    all.topology.ifPresent(stripes -> all.values.put(Setting.SERVERS, stripes));
     return all;
   }
 
@@ -58,8 +67,9 @@ public final class Configuration {
     return Optional.ofNullable((T) values.get(setting));
   }
 
+  /** Returns the servers of all the stripes that are listed. Any of them knows the others. */
   public List<Address> servers() {
-    return find(Setting.SERVERS).orElse(LOCAL_SERVERS);
+    return find(Setting.SERVERS).map(Topology::all).orElse(LOCAL_SERVERS);
   }
 
   /** Returns the directory of credentials, if links use TLS. */
@@ -128,6 +138,26 @@ public final class Configuration {
       }
       add(where, setting, line.value(), file.toAbsolutePath().resolveSibling(""));
     }
+    gatherStripes();
+  }
+
+  /** The first source that lists any servers lists them all, so that two heaps are never mixed. */
+  private void gatherStripes() {
+    List<List<Address>> stripes = new ArrayList<>();
+    for (int index = 0; index < Topology.MAX_STRIPES; index++) {
+      Setting<Topology> line = Setting.SERVERS_BY_STRIPE.get(index);
+      if (values.remove(line) instanceof Topology listed) {
+        if (stripes.size() != index) {
+          throw new SettingsException(
+              "%s: It follows %d stripes. Number the stripes from 0, and list them all in one place."
+                  .formatted(lastSetIn.get(line), stripes.size()));
+        }
+        stripes.addAll(listed.stripes());
+      }
+    }
+    if (topology.isEmpty() && !stripes.isEmpty()) {
+      topology = Optional.of(new Topology(stripes));
+    }
   }
 
   private void add(String where, Setting<?> setting, String written, Path base) {
@@ -136,6 +166,7 @@ public final class Configuration {
       throw new SettingsException(where + ": It has no value. Give one, or leave it out.");
     }
     try {
+      lastSetIn.put(setting, where);
       values.putIfAbsent(setting, setting.parse(text, base));
     } catch (IllegalArgumentException e) {
       throw new SettingsException(where + ": " + e.getMessage());

@@ -38,15 +38,17 @@ public final class ServerJvm {
    *
    * @param given options that it will have too. The result leaves alone what these set, and what
    *     the environment's {@code JDK_JAVA_OPTIONS} do.
+   * @param stripesHere how many stripes have a server on this machine, and so share its memory
    */
-  public static List<String> options(Optional<Long> capacityBytes, List<String> given) {
+  public static List<String> options(
+      int stripesHere, Optional<Long> capacityBytes, List<String> given) {
     long machineBytes =
         ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
     List<String> all = new ArrayList<>(given);
     for (String variable : List.of("JDK_JAVA_OPTIONS", "JAVA_TOOL_OPTIONS")) {
       all.addAll(List.of(System.getenv().getOrDefault(variable, "").split("[\\s\"']+")));
     }
-    return options(capacityBytes, all, machineBytes);
+    return options(capacityBytes, all, machineBytes / stripesHere);
   }
 
   static List<String> options(Optional<Long> capacityBytes, List<String> given, long machineBytes) {

@@ -2,6 +2,7 @@ package io.oneheap.settings;
 
 import io.oneheap.protocol.Units;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -11,18 +12,20 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.IntStream;
 
 /** One setting: its name, and how its value is read. The constants are all that there are. */
 public final class Setting<T> {
   private static final List<Setting<?>> ALL = new ArrayList<>();
 
   public static final Setting<Path> CONFIG = new Setting<>("config", Setting::path);
-  public static final Setting<List<Address>> SERVERS = of("servers", Address::parseAll);
+  public static final Setting<Topology> SERVERS = of("servers", Topology::parse);
   public static final Setting<Optional<Path>> CREDENTIALS =
       new Setting<>("credentials", Setting::pathOrNone);
   public static final Setting<Boolean> ALLOW_PLAINTEXT = of("allow.plaintext", Setting::truth);
 
   public static final Setting<Path> DATA_DIR = new Setting<>("data.dir", Setting::path);
+  public static final Setting<Integer> STRIPE = of("stripe", Setting::number);
   public static final Setting<Integer> INDEX = of("index", Setting::number);
   public static final Setting<Address> LISTEN = of("listen", Address::parse);
   public static final Setting<List<Address>> DIAL = of("dial", Address::parseAll);
@@ -37,6 +40,12 @@ public final class Setting<T> {
   public static final Setting<Duration> CONNECT_TIMEOUT =
       of("connect.timeout", Units::parseDuration);
 
+  /** Each stripe's servers on a line of their own. The first stripe's are {@link #SERVERS}. */
+  static final List<Setting<Topology>> SERVERS_BY_STRIPE =
+      IntStream.range(0, Topology.MAX_STRIPES)
+          .mapToObj(stripe -> stripe == 0 ? SERVERS : serversOf(stripe))
+          .toList();
+
   private final String name;
   private final BiFunction<String, Path, T> parser;
 
@@ -48,6 +57,12 @@ public final class Setting<T> {
 
   private static <T> Setting<T> of(String name, Function<String, T> parser) {
     return new Setting<>(name, (text, base) -> parser.apply(text));
+  }
+
+  private static Setting<Topology> serversOf(int stripe) {
+    Setting<Topology> line = of("stripe." + stripe + ".servers", Topology::parse);
+    ALL.remove(line); // It is found by its number, and is no advice for a misspelt name.
+    return line;
   }
 
   static List<Setting<?>> all() {

@@ -1,5 +1,6 @@
 package io.oneheap.settings;
 
+import io.oneheap.protocol.net.Topology;
 import java.util.Comparator;
 import java.util.Locale;
 import java.util.Optional;
@@ -20,11 +21,13 @@ final class SettingNames {
 
   static Optional<Setting<?>> find(String name) {
     String bare = bare(name);
-    if (bare.matches("stripes?\\d+servers")) {
-      if (!bare.matches("stripes?0servers")) {
-        throw new IllegalArgumentException("This version runs one stripe, whose number is 0.");
+    if (bare.matches("stripes?\\d{1,9}servers")) {
+      int stripe = Integer.parseInt(bare.replaceAll("\\D", ""));
+      if (stripe >= Topology.MAX_STRIPES) {
+        throw new IllegalArgumentException(
+            "Stripes are numbered from 0 to at most " + (Topology.MAX_STRIPES - 1) + ".");
       }
-      return Optional.of(Setting.SERVERS);
+      return Optional.of(Setting.SERVERS_BY_STRIPE.get(stripe));
     }
     return Setting.all().stream().filter(setting -> bare(setting.name()).equals(bare)).findAny();
   }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.settings.Configuration.Flag;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -76,6 +77,16 @@ class ConfigurationTest {
     assertThat(read.find(Setting.TIMEOUT)).contains(Duration.ofSeconds(9));
   }
 
+  @Test
+  void stripesComeWholeFromOneSource() throws IOException {
+    String file = "stripe.1.servers = c:1, d:1\nstripe.0.servers = a:1, b:1";
+    assertThat(load(file).find(Setting.SERVERS)).contains(Topology.parse("a:1,b:1/c:1,d:1"));
+    assertThat(load(file).servers()).isEqualTo(Address.parseAll("a:1,b:1,c:1,d:1"));
+
+    environment.put("ONEHEAP_SERVERS", "e:1");
+    assertThat(load(file).find(Setting.SERVERS)).contains(Topology.parse("e:1"));
+  }
+
   @ParameterizedTest
   @CsvSource(
       delimiter = '|',
@@ -93,7 +104,8 @@ class ConfigurationTest {
           timeout = 30             | "30" is not a duration
           allow.plaintext = maybe  | neither true nor false
           INDEX = 1                | also set in
-          stripe.1.servers = a:1   | This version runs one stripe
+          stripe.1.servers = a:1   | Number the stripes from 0
+          stripe.64.servers = a:1  | from 0 to at most 63
           config = other.conf      | One file cannot name another
           """)
   void aMistakeInTheFileIsNamed(String line, String message) {

@@ -22,7 +22,7 @@ public final class ClusterOptions {
   @Option(
       names = "--servers",
       paramLabel = "HOST:PORT",
-      description = "The servers as nodes reach them, separated by commas.")
+      description = "The servers as nodes reach them, separated by commas, with / between stripes.")
   List<String> servers = new ArrayList<>();
 
   @Option(

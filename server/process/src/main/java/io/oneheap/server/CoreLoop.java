@@ -52,8 +52,9 @@ final class CoreLoop implements Executor, AutoCloseable {
     network.listen(address, new CertificateCheck(new Relay(listener, false), failures::report));
   }
 
-  Connection dialPeer(Address address, Connection.Listener listener) {
-    return network.dial(address, new Relay(listener, true));
+  /** Only a server of this one's own stripe is sent heartbeats. */
+  Connection dial(Address address, boolean ownStripe, Connection.Listener listener) {
+    return network.dial(address, new Relay(listener, ownStripe));
   }
 
   void run(ServerCore driven, BooleanSupplier stopping) {
@@ -116,17 +117,17 @@ final class CoreLoop implements Executor, AutoCloseable {
   /** Delivers a connection's events, and notes whether it leads to another server. */
   private final class Relay implements Connection.Listener {
     private final Connection.Listener listener;
-    private final boolean dialled;
+    private final boolean dialledPeer;
 
-    Relay(Connection.Listener listener, boolean dialled) {
+    Relay(Connection.Listener listener, boolean dialledPeer) {
       this.listener = listener;
-      this.dialled = dialled;
+      this.dialledPeer = dialledPeer;
     }
 
     @Override
     public void opened(Connection connection) {
       deliver(() -> listener.opened(connection));
-      if (dialled) {
+      if (dialledPeer) {
         heartbeat.add(connection);
       }
     }

@@ -7,6 +7,7 @@ import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.replication.disk.Disk;
 import io.oneheap.replication.disk.FileDisk;
+import io.oneheap.settings.Machines;
 import io.oneheap.stripe.core.Host;
 import io.oneheap.stripe.core.ServerCore;
 import io.oneheap.stripe.settings.ServerSettings;
@@ -18,6 +19,7 @@ import java.security.SecureRandom;
 import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -39,19 +41,23 @@ final class Server {
   /**
    * Serves until {@link #stop}.
    *
-   * @param dial where to reach each of the settings' servers
+   * @param dial where to reach each server of every stripe
    * @throws IOException if the directory cannot be used
    */
   void run(ServerSettings settings, Path directory, Address listen, List<Address> dial)
       throws IOException {
     try (CoreLoop loop = new CoreLoop(security);
         FileDisk disk = FileDisk.open(directory, loop)) {
+      List<Address> all = settings.topology().all();
+      UnaryOperator<Address> route = server -> dial.get(all.indexOf(server));
       Network peers =
-          (peer, listener) -> loop.dialPeer(dial.get(settings.servers().indexOf(peer)), listener);
+          (peer, listener) ->
+              loop.dial(route.apply(peer), settings.servers().contains(peer), listener);
       ServerCore core = new ServerCore(settings, host(disk, peers));
       loop.listen(listen, core);
       announce(settings, directory, listen);
-      List<Address> reached = new ArrayList<>(dial);
+      List<Address> reached = new ArrayList<>(settings.servers());
+      reached.replaceAll(route);
       reached.set(settings.self(), listen);
       StripeServers stripe = new StripeServers(reached, settings.self(), security);
       try (HttpEndpoint unused = http == null ? null : new HttpEndpoint(http, stripe)) {
@@ -83,6 +89,10 @@ final class Server {
         security.isTls() ? "with TLS" : "in plain text",
         directory,
         settings.capacityBytes() >> 20);
+    if (settings.topology().count() > 1) {
+      LOG.info("It is in stripe {} of {}", settings.stripe(), settings.topology());
+    }
+    Machines.crowding(settings.topology()).ifPresent(LOG::warn);
     if (!security.isTls() && !Security.LOOPBACK.allows(listen)) {
       LOG.warn("There is no TLS, so whoever can reach this port can read and change the heap");
     }

@@ -2,10 +2,14 @@ package io.oneheap.server;
 
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.replication.storage.StripeDirectories;
 import io.oneheap.settings.Configuration;
+import io.oneheap.settings.Machines;
 import io.oneheap.settings.ServerJvm;
 import io.oneheap.settings.Setting;
+import io.oneheap.settings.SettingsException;
 import io.oneheap.stripe.settings.GarbageSettings;
 import io.oneheap.stripe.settings.ServerSettings;
 import io.oneheap.transport.Security;
@@ -14,6 +18,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -43,7 +48,10 @@ public final class ServerMain implements Callable<Integer> {
   @Option(names = "--dir", paramLabel = "DIR", description = "This server's data directory.")
   @Nullable String directory;
 
-  @Option(names = "--index", description = "This server's place among the servers, from 0.")
+  @Option(names = "--stripe", description = "This server's stripe, from 0, if there are several.")
+  @Nullable String stripe;
+
+  @Option(names = "--index", description = "This server's place in its stripe, from 0.")
   @Nullable String index;
 
   @Option(
@@ -63,7 +71,7 @@ public final class ServerMain implements Callable<Integer> {
       paramLabel = "SIZE",
       description = {
         "The most memory that objects may take, such as 512m or 30g.",
-        "It sizes the JVM too. Default: an eighth of the machine's memory."
+        "It sizes the JVM too. Default: an eighth of the machine's memory, shared among stripes."
       })
   @Nullable String capacity;
 
@@ -123,12 +131,16 @@ public final class ServerMain implements Callable<Integer> {
     try {
       given = given();
       if (printJvmOptions) {
-        ServerJvm.options(given.find(Setting.CAPACITY), List.of())
+        ServerJvm.options(stripesHere(given), given.find(Setting.CAPACITY), List.of())
             .forEach(command.commandLine().getOut()::println);
         return 0;
       }
       settings = settings(given);
-      data = given.require(Setting.DATA_DIR, "--dir");
+      data =
+          StripeDirectories.find(
+              given.require(Setting.DATA_DIR, "--dir"),
+              settings.stripe(),
+              settings.topology().count());
       security = security(given, settings);
     } catch (IllegalArgumentException e) {
       throw new ParameterException(command.commandLine(), e.getMessage(), e);
@@ -151,6 +163,7 @@ public final class ServerMain implements Callable<Integer> {
   private Configuration given() {
     return cluster
         .with("--dir", Setting.DATA_DIR, directory)
+        .with("--stripe", Setting.STRIPE, stripe)
         .with("--index", Setting.INDEX, index)
         .with("--listen", Setting.LISTEN, listen)
         .with("--dial", Setting.DIAL, dial.isEmpty() ? null : String.join(",", dial))
@@ -158,6 +171,17 @@ public final class ServerMain implements Callable<Integer> {
         .with("--lease", Setting.LEASE, lease)
         .with("--http", Setting.HTTP, http)
         .settings();
+  }
+
+  /** Returns 1 for settings that are wrong, which the server then reports. */
+  private static int stripesHere(Configuration given) {
+    try {
+      Topology topology = given.require(Setting.SERVERS, "--servers");
+      List<Address> servers = topology.servers(given.require(Setting.STRIPE, "--stripe"));
+      return Machines.stripesBeside(servers.get(given.require(Setting.INDEX, "--index")), topology);
+    } catch (SettingsException | IndexOutOfBoundsException e) {
+      return 1;
+    }
   }
 
   private static Address listen(Configuration given, ServerSettings settings) {
@@ -171,16 +195,26 @@ public final class ServerMain implements Callable<Integer> {
   private static Security security(Configuration given, ServerSettings settings) {
     Security security = Security.of(given, Party.SERVER);
     List<Address> used = new ArrayList<>(dial(given));
-    used.set(settings.self(), listen(given, settings));
+    used.set(
+        given.servers().indexOf(settings.servers().get(settings.self())), listen(given, settings));
     given.find(Setting.HTTP).ifPresent(used::add);
     used.forEach(security::requireAllowed);
     return security;
   }
 
   private static ServerSettings settings(Configuration given) {
-    List<Address> servers = given.require(Setting.SERVERS, "--servers");
+    Topology topology = given.require(Setting.SERVERS, "--servers");
+    Machines.requireWellFormed(topology);
+    boolean several = topology.count() > 1;
+    // One stripe only warns of this, so that a heap that an earlier release served still starts.
+    Optional<String> crowding = Machines.crowding(topology);
+    if (several && crowding.isPresent()) {
+      throw new IllegalArgumentException(crowding.get());
+    }
+    int stripe =
+        several ? given.require(Setting.STRIPE, "--stripe") : given.find(Setting.STRIPE).orElse(0);
     int index = given.require(Setting.INDEX, "--index");
-    if (dial(given).size() != servers.size()) {
+    if (dial(given).size() != topology.all().size()) {
       throw new IllegalArgumentException("--dial needs one address for each of --servers.");
     }
     long mostBytes = ServerJvm.largestCapacityBytes();
@@ -191,7 +225,8 @@ public final class ServerMain implements Callable<Integer> {
               .formatted(mostBytes >> 20, (capacityBytes >> 19) + 1));
     }
     return new ServerSettings(
-        servers,
+        topology,
+        stripe,
         index,
         capacityBytes,
         ServerJvm.mostObjects(),

@@ -3,6 +3,7 @@ package io.oneheap.server;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.ServerStatus;
 import java.io.ByteArrayOutputStream;
 import java.io.PrintStream;
@@ -65,7 +66,8 @@ class WarmUpTest {
         1,
         1,
         0,
-        List.of(),
+        0,
+        Topology.parse("a:1"),
         new ServerStatus.Log(0, 0, ""),
         new ServerStatus.Contents(0, 0, 0, 0, 0),
         new ServerStatus.Counters(batches, 0, 0, 0, 0, 0, 0, 0, 0),

@@ -12,7 +12,7 @@ import io.oneheap.bench.servers.Peer;
 import io.oneheap.bench.workload.Scale;
 import io.oneheap.bench.workload.WorkloadKind;
 import io.oneheap.cluster.Jvm;
-import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -77,8 +77,11 @@ final class BenchCommand extends Subcommand {
   @Option(names = "--sessions", paramLabel = "N", description = "Booking sessions." + DEFAULT)
   int sessions = 100_000;
 
-  @Option(names = "--stripes", paramLabel = "N", description = "Must be 1.")
-  int stripes = 1;
+  @Option(
+      names = "--stripes",
+      paramLabel = "N",
+      description = "How many stripes the run's own cluster has. Default: 1.")
+  @Nullable Integer stripes;
 
   @Option(
       names = "--seed",
@@ -106,7 +109,7 @@ final class BenchCommand extends Subcommand {
   @Option(
       names = "--servers",
       paramLabel = "HOST:PORT",
-      description = "Measures servers that run already, with an empty heap.")
+      description = "Measures servers that run already, with an empty heap. One address is enough.")
   @Nullable String servers;
 
   @Option(
@@ -119,7 +122,7 @@ final class BenchCommand extends Subcommand {
   @Option(
       names = "--server-cpus",
       paramLabel = "LIST",
-      description = "Pins the servers to these CPUs, such as 0-7.")
+      description = "Pins the servers to these CPUs, such as 0-7. All stripes share them.")
   @Nullable String serverCpus;
 
   @Option(
@@ -146,7 +149,7 @@ final class BenchCommand extends Subcommand {
   private Settings settings() {
     int nodeCount = Objects.requireNonNullElse(nodes, workload.defaultNodes());
     List<Integer> counts = threads.isEmpty() ? List.of(workload.defaultThreads()) : threads;
-    requireOneStripe(stripes);
+    requireStripes(stripes);
     requireRange("--nodes", nodeCount, fault != null && fault.strikesNode() ? 2 : 1, MAX_NODES);
     counts.forEach(count -> requireRange("--threads", count, 1, 10_000));
     requireRange("--seconds", seconds, 1, MAX_SECONDS);
@@ -170,9 +173,13 @@ final class BenchCommand extends Subcommand {
     require(
         !tls || (peer == null && servers == null),
         "--tls is for the cluster that a run starts. For other servers, set ONEHEAP_CONFIG");
+    require(
+        peer == null || stripes == null || stripes == 1,
+        "--stripes is for OneHeap, not for --peer");
     return new Subject(
         peer == null ? null : parse("--peer", peer, Peer::named),
-        servers == null ? List.of() : parse("--servers", servers, Address::parseAll),
+        servers == null ? List.of() : parse("--servers", servers, Topology::parse).all(),
+        stripes,
         tls,
         listen == null ? null : NodeMachineOptions.driver(this, "--listen", listen));
   }

@@ -16,10 +16,17 @@ final class DemoCommand extends Subcommand {
       description = "Where to make the temporary directory. Default: ${DEFAULT-VALUE}.")
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
+  @Option(
+      names = "--stripes",
+      paramLabel = "N",
+      description = "How many stripes share the heap. Default: 1.")
+  int stripes = 1;
+
   @Mixin final SeatStepOptions seatStep = new SeatStepOptions();
 
   @Override
   boolean run() {
-    return Demo.run(parent, seatStep.isPlain(this), this::print);
+    requireStripes(stripes);
+    return Demo.run(parent, stripes, seatStep.isPlain(this), this::print);
   }
 }

@@ -5,8 +5,10 @@ import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.NewClusterFile;
 import io.oneheap.cluster.ServerDisks;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.settings.Configuration;
 import io.oneheap.settings.Configuration.Flag;
+import io.oneheap.settings.Machines;
 import io.oneheap.settings.Setting;
 import io.oneheap.settings.SettingsException;
 import java.nio.file.Files;
@@ -25,15 +27,29 @@ import picocli.CommandLine.Option;
     sortOptions = false,
     description = {
       "Sets up a cluster for `oneheap server`. Run it once, on the first server's machine.",
-      "With --servers or --config it makes the cluster's file and its credentials.",
-      "With --dir it creates an empty heap, which the other two servers copy."
+      "With --servers, --machines or --config it makes the cluster's file and its credentials.",
+      "With --dir it creates an empty heap, which each stripe's other two servers copy."
     })
 final class InitCommand extends Subcommand {
   @Option(
       names = "--servers",
       paramLabel = "HOST:PORT",
-      description = "The three servers as nodes reach them, separated by commas.")
+      description =
+          "A stripe's three servers as nodes reach them, separated by commas. Put / between stripes.")
   @Nullable String servers;
+
+  @Option(
+      names = "--machines",
+      paramLabel = "HOST:PORT",
+      description =
+          "Lays --stripes over these machines, each with its first port, separated by commas.")
+  @Nullable String machines;
+
+  @Option(
+      names = "--stripes",
+      paramLabel = "N",
+      description = "How many stripes share the heap. Default: those listed, or 1.")
+  @Nullable Integer stripes;
 
   @Option(
       names = "--config",
@@ -51,6 +67,16 @@ final class InitCommand extends Subcommand {
 
   @Override
   boolean run() {
+    requireStripes(stripes);
+    require(servers == null || machines == null, "Give --servers or --machines, not both");
+    if (machines != null) {
+      servers =
+          parse(
+                  "--machines",
+                  machines,
+                  all -> Machines.layOut(stripes == null ? 1 : stripes, Address.parseAll(all)))
+              .toString();
+    }
     require(
         directory != null || servers != null || file != null,
         "Give --servers for a cluster's file and credentials, --dir for an empty heap, or both");
@@ -60,7 +86,7 @@ final class InitCommand extends Subcommand {
     if (servers != null || file != null) {
       secure(file == null ? Path.of(NewClusterFile.NAME) : file);
     } else {
-      createHeap();
+      createHeap(stripes == null ? 1 : stripes);
     }
     return true;
   }
@@ -75,10 +101,13 @@ final class InitCommand extends Subcommand {
             ? new Flag("--config", Setting.CONFIG, cluster.toString())
             : new Flag("--servers", Setting.SERVERS, servers);
     Configuration given = Configuration.load(new Properties(), Map.of(), source);
-    List<Address> stripe = given.require(Setting.SERVERS, "--servers");
+    Topology topology = given.require(Setting.SERVERS, "--servers");
+    Machines.requireWellFormed(topology);
+    Machines.crowding(topology).ifPresent(problem -> require(false, problem));
     require(
-        stripe.size() == 3 || stripe.size() == 1,
-        "A stripe has three servers, or one for development, not " + stripe.size());
+        stripes == null || stripes == topology.count(),
+        "--stripes must be %d, as listed. --machines lays out any number"
+            .formatted(topology.count()));
     Path keys =
         isNew
             ? cluster.resolveSibling(NewClusterFile.CREDENTIALS)
@@ -87,18 +116,28 @@ final class InitCommand extends Subcommand {
     require(!credentials.exist(), keys + " holds credentials. `oneheap rotate` renews them");
     Duration validFor = life.get(this);
 
-    createHeap();
-    credentials.create(stripe, validFor);
+    createHeap(topology.count());
+    credentials.create(topology.all(), validFor);
     if (isNew) {
-      NewClusterFile.write(cluster, stripe, NewClusterFile.CREDENTIALS, directory);
+      NewClusterFile.write(cluster, topology, NewClusterFile.CREDENTIALS, directory);
       print("Wrote " + cluster + ". Copy it to every machine.");
     }
     print("Made credentials in " + keys + ". Copy each file only to where it is needed:");
-    print("  server.pem       the three servers");
+    print("  server.pem       the servers");
     print("  application.pem  the nodes");
     print("  operator.pem     whoever runs `oneheap status` and the like, or reads metrics");
     print("  authority.pem    a safe place; only `oneheap rotate` needs it");
-    print("Start server N with `oneheap server --config " + cluster + " --index N`.");
+    if (topology.count() == 1) {
+      print("Start server N with `oneheap server --config " + cluster + " --index N`.");
+      return;
+    }
+    print("Start each server with `oneheap server --config " + cluster + "` and:");
+    for (int stripe = 0; stripe < topology.count(); stripe++) {
+      List<Address> addresses = topology.servers(stripe);
+      for (int index = 0; index < addresses.size(); index++) {
+        print("  %-21s --stripe %d --index %d".formatted(addresses.get(index), stripe, index));
+      }
+    }
   }
 
   private static SettingsException namesNoCredentials(Path cluster) {
@@ -106,10 +145,19 @@ final class InitCommand extends Subcommand {
         cluster + " does not say where credentials go. Add the line: credentials = credentials");
   }
 
-  private void createHeap() {
+  private void createHeap(int count) {
     if (directory != null) {
-      print("Created the empty heap %016x in %s".formatted(ServerDisks.init(directory), directory));
-      print("Start `oneheap server` on it, and the other two servers on empty directories.");
+      long heap = ServerDisks.init(directory, count);
+      print("Created the empty heap %016x in %s".formatted(heap, directory));
+      print(howToStart(count));
     }
+  }
+
+  /** Says what to do with the directory of a heap that is new. */
+  static String howToStart(int stripes) {
+    return stripes == 1
+        ? "Start `oneheap server` on it, and the other two servers on empty directories."
+        : "It has a directory stripe-N for each stripe. If stripe N has no server on this machine,"
+            + " move that into the data directory of one of its servers. The others start empty.";
   }
 }

@@ -41,7 +41,7 @@ final class RotateCommand extends Subcommand {
     CredentialFiles files = new CredentialFiles(directory);
     switch (step) {
       case "certificates" -> {
-        files.renew(cluster.settings().require(Setting.SERVERS, "--servers"), life.get(this));
+        files.renew(cluster.settings().require(Setting.SERVERS, "--servers").all(), life.get(this));
         print("Each role has a new key and certificate.");
       }
       case "add-authority" -> {

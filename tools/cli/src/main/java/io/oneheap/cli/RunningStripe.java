@@ -60,7 +60,7 @@ final class RunningStripe {
   }
 
   private List<Answer> survey() {
-    return StripeSurvey.from(seeds, security);
+    return StripeSurvey.from(seeds, security).get(0);
   }
 
   private static Stream<Server> up(List<Answer> answers) {

@@ -4,6 +4,7 @@ import com.google.gson.Gson;
 import com.google.gson.JsonObject;
 import io.oneheap.cli.StripeSurvey.Answer;
 import io.oneheap.protocol.net.Party;
+import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.server.ClusterOptions;
 import java.util.List;
@@ -16,7 +17,7 @@ import picocli.CommandLine.Option;
 @Command(
     name = "status",
     sortOptions = false,
-    description = "Shows each server's role and contents. Fails if none is active.")
+    description = "Shows each server's role and contents. Fails if a stripe has no active.")
 final class StatusCommand extends Subcommand {
   private static final String DOWN = "down";
 
@@ -27,18 +28,36 @@ final class StatusCommand extends Subcommand {
 
   @Override
   boolean run() {
-    List<Answer> answers = StripeSurvey.from(cluster.servers(), cluster.security(Party.OPERATOR));
+    List<List<Answer>> stripes =
+        StripeSurvey.from(cluster.servers(), cluster.security(Party.OPERATOR));
     if (json) {
-      List<JsonObject> all = answers.stream().map(StatusCommand::toJson).toList();
-      printJson(Map.of("stripes", List.of(Map.of("servers", all))));
-    } else {
-      answers.forEach(this::describe);
+      printJson(Map.of("stripes", stripes.stream().map(StatusCommand::toJson).toList()));
     }
-    boolean serving = answers.stream().anyMatch(a -> a.status() != null && a.status().isActive());
-    if (!serving) {
-      remark("oneheap: No server is active, so the heap is not serving.");
+    boolean serving = true;
+    for (int stripe = 0; stripe < stripes.size(); stripe++) {
+      List<Answer> answers = stripes.get(stripe);
+      if (!json) {
+        if (stripes.size() > 1) {
+          print("Stripe " + stripe);
+        }
+        answers.forEach(this::describe);
+      }
+      if (answers.stream().noneMatch(a -> a.status() != null && a.status().isActive())) {
+        remark("oneheap: " + noActive(stripe, stripes.size()));
+        serving = false;
+      }
     }
     return serving;
+  }
+
+  static String noActive(int stripe, int count) {
+    return count == 1
+        ? "No server is active, so the heap is not serving."
+        : "No server of stripe " + stripe + " is active, so calls that need it wait.";
+  }
+
+  private static Map<String, List<JsonObject>> toJson(List<Answer> stripe) {
+    return Map.of("servers", stripe.stream().map(StatusCommand::toJson).toList());
   }
 
   private void describe(Answer answer) {
@@ -85,8 +104,9 @@ final class StatusCommand extends Subcommand {
       return server;
     }
     server.asMap().putAll(new Gson().toJsonTree(status).getAsJsonObject().asMap());
-    server.remove("servers"); // The enclosing list says that.
-    server.addProperty("heap", "%016x".formatted(status.heap())); // Too long for a JSON number.
+    server.remove("topology"); // The enclosing lists say that.
+    // Too long for a JSON number.
+    server.addProperty("heap", "%016x".formatted(StripeId.heap(status.heap())));
     return server;
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.cli;
 
+import io.oneheap.admin.client.Aside;
 import io.oneheap.admin.client.StatusClient;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.operator.ServerStatus;
@@ -9,39 +10,50 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
-/** Asks every server of a stripe for its status, knowing at first only some of them. */
+/** Asks every server of a heap for its status, knowing at first only some of them. */
 final class StripeSurvey {
   private static final Duration LIMIT = Duration.ofSeconds(2);
 
   /** A server's status, or else why there is none. */
   record Answer(Address address, @Nullable ServerStatus status, @Nullable String error) {}
 
-  private final Map<Address, Answer> answers = new HashMap<>();
+  private final Map<Address, CompletableFuture<Answer>> answers = new HashMap<>();
   private final Security security;
 
   private StripeSurvey(Security security) {
     this.security = security;
   }
 
-  /** Returns an answer for each server of the stripe, or for each seed if none of them answers. */
-  static List<Answer> from(List<Address> seeds, Security security) {
+  /** Returns each stripe's answers. If no seed answers, the seeds stand for one stripe. */
+  static List<List<Answer>> from(List<Address> seeds, Security security) {
     StripeSurvey survey = new StripeSurvey(security);
+    seeds.forEach(survey::begin);
     Optional<ServerStatus> first =
-        seeds.stream().map(seed -> survey.ask(seed).status()).filter(s -> s != null).findFirst();
+        seeds.stream().map(seed -> survey.await(seed).status()).filter(s -> s != null).findFirst();
     // The seed may be the only name under which that server can be reached from here.
     first.ifPresent(
         status -> {
           Address own = status.servers().get(status.self());
-          survey.answers.put(own, new Answer(own, status, null));
+          survey.answers.put(own, CompletableFuture.completedFuture(new Answer(own, status, null)));
         });
-    return first.map(ServerStatus::servers).orElse(seeds).stream().map(survey::ask).toList();
+    List<List<Address>> stripes = first.map(one -> one.topology().stripes()).orElse(List.of(seeds));
+    stripes.forEach(servers -> servers.forEach(survey::begin));
+    return stripes.stream().map(servers -> servers.stream().map(survey::await).toList()).toList();
   }
 
-  private Answer ask(Address server) {
-    return answers.computeIfAbsent(server, this::askNow);
+  private void begin(Address server) {
+    if (!answers.containsKey(server)) {
+      answers.put(server, Aside.run(() -> askNow(server)));
+    }
+  }
+
+  private Answer await(Address server) {
+    return Objects.requireNonNull(answers.get(server)).join();
   }
 
   private Answer askNow(Address server) {

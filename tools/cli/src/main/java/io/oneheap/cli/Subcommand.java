@@ -2,9 +2,11 @@ package io.oneheap.cli;
 
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.settings.SettingsException;
 import java.util.concurrent.Callable;
 import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.ExitCode;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.ParameterException;
@@ -60,7 +62,9 @@ abstract class Subcommand implements Callable<Integer> {
     }
   }
 
-  final void requireOneStripe(int stripes) {
-    require(stripes == 1, "This version runs one stripe, so --stripes must be 1, not " + stripes);
+  final void requireStripes(@Nullable Integer count) {
+    require(
+        count == null || (count >= 1 && count <= Topology.MAX_STRIPES),
+        "--stripes must be from 1 to " + Topology.MAX_STRIPES + ", not " + count);
   }
 }

@@ -34,7 +34,7 @@ final class UpCommand extends Subcommand {
       names = "--port",
       paramLabel = "P",
       description =
-          "The servers listen on 127.0.0.1 at P, P+1 and P+2. Default: as before, or "
+          "The servers listen on 127.0.0.1 at P, P+1 and so on. Default: as before, or "
               + DEFAULT_PORT
               + ".")
   @Nullable Integer port;
@@ -42,11 +42,15 @@ final class UpCommand extends Subcommand {
   @Option(
       names = "--servers",
       paramLabel = "N",
-      description = "3, or 1 for development, with no mirror. Default: as before, or 3.")
+      description =
+          "In each stripe: 3, or 1 for development, with no mirror. Default: as before, or 3.")
   @Nullable Integer servers;
 
-  @Option(names = "--stripes", paramLabel = "N", description = "Must be 1.")
-  int stripes = 1;
+  @Option(
+      names = "--stripes",
+      paramLabel = "N",
+      description = "How many stripes share the heap. Default: as before, or 1.")
+  @Nullable Integer stripes;
 
   @Option(
       names = "--capacity",
@@ -60,18 +64,19 @@ final class UpCommand extends Subcommand {
   @Option(
       names = "--http",
       paramLabel = "H",
-      description = "Servers that start now serve metrics and the console at H, H+1 and H+2.")
+      description = "Servers that start now serve metrics and the console at H, H+1 and so on.")
   @Nullable Integer http;
 
   @Override
   boolean run() {
     require(http == null || (http >= 1 && http <= 65_533), "--http must be from 1 to 65533");
-    requireOneStripe(stripes);
+    requireStripes(stripes);
     boolean isNew = !LocalCluster.existsIn(directory);
     ClusterSpec spec =
         ClusterSpec.defaults()
             .detach()
             .withTls(tls)
+            .withStripes(stripes)
             .withSize(servers)
             .withPort(isNew && port == null ? Integer.valueOf(DEFAULT_PORT) : port);
     LocalCluster cluster = LocalCluster.start(directory, withHttp(withCapacity(spec)));
@@ -82,7 +87,7 @@ final class UpCommand extends Subcommand {
           .status()
           .ifPresent(is -> print("  " + server + ": " + is.role() + ", pid " + is.pid()));
     }
-    if (cluster.servers().size() == 1) {
+    if (cluster.servers(0).size() == 1) {
       print("This stripe is for development: it has no mirror, so it holds the only copy.");
     }
     print(

@@ -27,7 +27,7 @@ class MistakesTest {
           """
           statos                                   | 2 | Did you mean: oneheap status
           up                                       | 2 | --dir
-          up --dir DIR --stripes 2                 | 2 | one stripe
+          up --dir DIR --stripes 0                 | 2 | from 1 to 64
           up --dir DIR --servers 2                 | 1 | 3 servers, or 1
           up --dir DIR --port 65535                | 1 | from 1 to 65533
           up --dir DIR --capacity lots             | 2 | a size
@@ -41,7 +41,7 @@ class MistakesTest {
           rotate all --credentials DIR             | 2 | add-authority
           recover --dir DIR                        | 1 | --accept-data-loss
           bench nonsense                           | 2 | booking
-          bench booking --stripes 4                | 2 | one stripe
+          bench booking --stripes 65               | 2 | from 1 to 64
           bench booking --nodes 0                  | 2 | --nodes must be from 1
           bench booking --nodes 1 --fault kill-node | 2 | --nodes must be from 2
           bench booking --sessions 3               | 2 | --sessions must be from 8

@@ -1,6 +1,7 @@
 package io.oneheap.cluster;
 
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import java.io.IOException;
 import java.io.Reader;
 import java.nio.file.Files;
@@ -10,8 +11,10 @@ import java.util.List;
 import java.util.Properties;
 import java.util.stream.IntStream;
 
-/** What a cluster's directory remembers between runs: how many servers it has, and their ports. */
-record ClusterProperties(int size, int port) {
+/**
+ * What a cluster's directory remembers between runs: its stripes, their size, and the first port.
+ */
+record ClusterProperties(int stripes, int size, int port) {
   private static final String FILE = "cluster.properties";
   private static final String VERSION = "1";
   private static final int FULL_SIZE = 3;
@@ -21,7 +24,11 @@ record ClusterProperties(int size, int port) {
     if (size != FULL_SIZE && size != 1) {
       throw new ClusterException("A cluster has 3 servers, or 1 for development, not " + size);
     }
-    int highest = HIGHEST_PORT - size + 1;
+    if (stripes < 1 || stripes > Topology.MAX_STRIPES) {
+      throw new ClusterException(
+          "A heap has from 1 to " + Topology.MAX_STRIPES + " stripes, not " + stripes);
+    }
+    int highest = HIGHEST_PORT - stripes * size + 1;
     if (port < 1 || port > highest) {
       throw new ClusterException("The port must be from 1 to " + highest + ", not " + port);
     }
@@ -30,7 +37,9 @@ record ClusterProperties(int size, int port) {
   /** The layout of a new cluster. */
   static ClusterProperties choose(ClusterSpec spec) {
     int size = spec.size() == null ? FULL_SIZE : spec.size();
-    return new ClusterProperties(size, spec.port() == null ? Ports.free(FULL_SIZE) : spec.port());
+    int stripes = spec.stripes() == null ? 1 : spec.stripes();
+    int port = spec.port() == null ? Ports.free(stripes * FULL_SIZE) : spec.port();
+    return new ClusterProperties(stripes, size, port);
   }
 
   static boolean existsIn(Path directory) {
@@ -46,6 +55,7 @@ record ClusterProperties(int size, int port) {
         throw new ClusterException(file + " is damaged, or from another version of OneHeap");
       }
       return new ClusterProperties(
+          Integer.parseInt(saved.getProperty("stripes", "1")),
           Integer.parseInt(saved.getProperty("servers")),
           Integer.parseInt(saved.getProperty("port")));
     } catch (IOException | IllegalArgumentException e) {
@@ -56,13 +66,19 @@ record ClusterProperties(int size, int port) {
   void write(Path directory) throws IOException {
     Files.write(
         directory.resolve(FILE),
-        List.of("version=" + VERSION, "servers=" + size, "port=" + port),
+        List.of("version=" + VERSION, "stripes=" + stripes, "servers=" + size, "port=" + port),
         StandardOpenOption.CREATE_NEW,
         StandardOpenOption.SYNC);
   }
 
-  /** Fails if the caller asked for another size or port than the directory has. */
+  /** Fails if the caller asked for another layout than the directory has. */
   ClusterProperties matching(ClusterSpec spec, Path directory) {
+    if (spec.stripes() != null && spec.stripes() != stripes) {
+      throw new ClusterException(
+          ("The number of stripes in %s is %d. To change it, run `oneheap backup`, and then"
+                  + " `oneheap restore --local --stripes %d` into a new directory.")
+              .formatted(directory, stripes, spec.stripes()));
+    }
     if ((spec.size() != null && spec.size() != size)
         || (spec.port() != null && spec.port() != port)) {
       throw new ClusterException(
@@ -72,7 +88,19 @@ record ClusterProperties(int size, int port) {
     return this;
   }
 
-  List<Address> addresses() {
-    return IntStream.range(port, port + size).mapToObj(p -> new Address(Ports.HOST, p)).toList();
+  /** Where the servers listen. */
+  Topology topology() {
+    return group(
+        IntStream.range(0, stripes * size)
+            .mapToObj(i -> new Address(Ports.HOST, port + i))
+            .toList());
+  }
+
+  /** Takes an address for each server, stripe by stripe. */
+  Topology group(List<Address> addresses) {
+    return new Topology(
+        IntStream.range(0, stripes)
+            .mapToObj(i -> addresses.subList(i * size, (i + 1) * size))
+            .toList());
   }
 }

@@ -4,7 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.oneheap.admin.client.OperatorLink;
-import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.backup.BackupFile;
@@ -18,31 +18,31 @@ import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /**
- * One stripe's servers as processes on the loopback address. All that it knows is in its directory,
- * so one program may start a cluster and another stop it. Thread-safe.
+ * A heap's servers as processes on the loopback address. All that it knows is in its directory, so
+ * one program may start a cluster and another stop it. Thread-safe.
  */
 public final class LocalCluster implements AutoCloseable {
   private static final Duration SERVING_LIMIT = Duration.ofMinutes(2);
 
   private final Path directory;
-  private final List<Address> advertised;
+  private final Topology advertised;
   private final LocalSecurity security;
   private final List<LocalServer> servers;
 
   private LocalCluster(Path directory, ClusterProperties layout, ClusterSpec spec) {
-    List<Address> addresses = layout.addresses();
     this.directory = directory;
-    this.advertised = Objects.requireNonNullElse(spec.advertised(), addresses);
+    this.advertised =
+        spec.advertised() == null ? layout.topology() : layout.group(spec.advertised());
     this.security = new LocalSecurity(directory);
     this.servers =
-        IntStream.range(0, layout.size())
-            .mapToObj(index -> new LocalServer(directory, index, addresses, spec, security))
+        IntStream.range(0, layout.stripes() * layout.size())
+            .mapToObj(
+                index -> new LocalServer(directory, index, layout, advertised, spec, security))
             .toList();
   }
 
@@ -120,7 +120,7 @@ public final class LocalCluster implements AutoCloseable {
                 + " use a new directory.");
       }
     }
-    ServerDisks.createHeap(cluster.servers.stream().map(LocalServer::directory).toList());
+    ServerDisks.createHeap(cluster.servers, layout.stripes());
     layout.write(directory);
     return cluster;
   }
@@ -132,7 +132,7 @@ public final class LocalCluster implements AutoCloseable {
       if (servers.stream().anyMatch(LocalServer::isRunning)) {
         throw new ClusterException("The servers use plain text. Run `oneheap down` first.");
       }
-      security.files().create(advertised, CredentialFiles.DEFAULT_LIFE);
+      security.files().create(advertised.all(), CredentialFiles.DEFAULT_LIFE);
     }
     if (securing || !Files.exists(file())) {
       NewClusterFile.write(
@@ -159,20 +159,32 @@ public final class LocalCluster implements AutoCloseable {
     return directory;
   }
 
+  public int stripes() {
+    return advertised.count();
+  }
+
+  /** Every server, stripe by stripe. */
   public List<LocalServer> servers() {
     return servers;
+  }
+
+  public List<LocalServer> servers(int stripe) {
+    return servers.stream().filter(server -> server.stripe() == stripe).toList();
   }
 
   public LocalServer server(int index) {
     return servers.get(index);
   }
 
-  /** The value for {@code -Doneheap.servers}. */
+  /** The value for {@code -Doneheap.servers}: every server, separated by commas. */
   public String addresses() {
-    return LocalServer.join(advertised);
+    return LocalServer.join(advertised.all());
   }
 
-  /** Has the active begin to hand over to a mirror, without waiting for that to serve. */
+  /**
+   * Has the first stripe's active begin to hand over to a mirror, without waiting for that to
+   * serve.
+   */
   public void switchOver() {
     try (OperatorLink link =
         OperatorLink.open(active().address(), security(), OperatorLink.ORDER_LIMIT)) {
@@ -222,9 +234,14 @@ public final class LocalCluster implements AutoCloseable {
     return survivor;
   }
 
-  /** The server that says it is active in the highest view, if any does now. */
+  /** The first stripe's active, if it has one now. */
   public Optional<LocalServer> findActive() {
-    return servers.stream()
+    return findActive(0);
+  }
+
+  /** The server that says it is active in a stripe's highest view, if any does now. */
+  public Optional<LocalServer> findActive(int stripe) {
+    return servers(stripe).stream()
         .flatMap(
             server ->
                 server.status().filter(ServerStatus::isActive).stream()
@@ -233,19 +250,29 @@ public final class LocalCluster implements AutoCloseable {
         .map(Map.Entry::getKey);
   }
 
-  /** Waits until some server is active, and returns it. */
+  /** Waits for the first stripe's active. */
   public LocalServer active() {
-    return Await.value(SERVING_LIMIT, this::findActive).orElseThrow(this::notServing);
+    return active(0);
   }
 
-  /** Waits until some server is active, and returns the others. */
+  /** Waits until some server of a stripe is active, and returns it. */
+  public LocalServer active(int stripe) {
+    return Await.value(SERVING_LIMIT, () -> findActive(stripe)).orElseThrow(this::notServing);
+  }
+
+  /** Waits for the first stripe's active, and returns its mirrors. */
   public List<LocalServer> mirrors() {
-    LocalServer active = active();
-    return servers.stream().filter(server -> !server.equals(active)).toList();
+    return mirrors(0);
+  }
+
+  /** Waits until some server of a stripe is active, and returns the other two. */
+  public List<LocalServer> mirrors(int stripe) {
+    LocalServer active = active(stripe);
+    return servers(stripe).stream().filter(server -> !server.equals(active)).toList();
   }
 
   /**
-   * Waits until one server is active and all the others are its mirrors.
+   * Waits until in each stripe one server is active and the others are its mirrors.
    *
    * @throws ClusterException at once if a server is not running, with the end of its log
    */
@@ -270,7 +297,11 @@ public final class LocalCluster implements AutoCloseable {
     List<ServerStatus> inStep =
         servers.stream().flatMap(s -> s.status().stream()).filter(ServerStatus::isInStep).toList();
     return inStep.size() == servers.size()
-        && inStep.stream().filter(ServerStatus::isActive).count() == 1;
+        && inStep.stream()
+            .filter(ServerStatus::isActive)
+            .map(ServerStatus::stripe)
+            .toList()
+            .equals(IntStream.range(0, stripes()).boxed().toList());
   }
 
   private ClusterException notServing() {

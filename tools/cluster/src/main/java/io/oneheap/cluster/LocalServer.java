@@ -3,14 +3,15 @@ package io.oneheap.cluster;
 import io.oneheap.admin.client.StatusClient;
 import io.oneheap.protocol.Units;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.ServerStatus;
+import io.oneheap.replication.storage.StripeDirectories;
 import io.oneheap.settings.ServerJvm;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 
@@ -20,7 +21,11 @@ public final class LocalServer {
   private static final Duration STOP_LIMIT = Duration.ofSeconds(15);
 
   private final int index;
-  private final List<Address> addresses;
+  private final int stripe;
+  private final int place;
+  private final Address address;
+  private final Topology advertised;
+  private final Path data;
   private final ClusterSpec spec;
   private final LocalSecurity security;
   private final Path directory;
@@ -30,25 +35,36 @@ public final class LocalServer {
   LocalServer(
       Path clusterDirectory,
       int index,
-      List<Address> addresses,
+      ClusterProperties layout,
+      Topology advertised,
       ClusterSpec spec,
       LocalSecurity security) {
     this.security = security;
     this.index = index;
-    this.addresses = addresses;
+    this.stripe = index / layout.size();
+    this.place = index % layout.size();
+    this.address = layout.topology().servers(stripe).get(place);
+    this.advertised = advertised;
     this.spec = spec;
-    this.directory = clusterDirectory.resolve("server-" + index);
-    this.log = clusterDirectory.resolve("server-" + index + ".log");
-    this.pidFile = new PidFile(clusterDirectory.resolve("server-" + index + ".pid"));
+    this.data = clusterDirectory.resolve("server-" + place);
+    this.directory = StripeDirectories.of(data, stripe, layout.stripes());
+    String name = (layout.stripes() == 1 ? "" : "stripe-" + stripe + "-") + "server-" + place;
+    this.log = clusterDirectory.resolve(name + ".log");
+    this.pidFile = new PidFile(clusterDirectory.resolve(name + ".pid"));
   }
 
+  /** Its place among all the cluster's servers, which go stripe by stripe. */
   public int index() {
     return index;
   }
 
+  public int stripe() {
+    return stripe;
+  }
+
   /** Where the server listens. */
   public Address address() {
-    return addresses.get(index);
+    return address;
   }
 
   /** The server's disk. */
@@ -78,7 +94,8 @@ public final class LocalServer {
     String main = spec.detached() ? TetheredServer.SERVER_MAIN : TetheredServer.class.getName();
     ProcessBuilder launcher =
         spec.jvm()
-            .withDefaults(ServerJvm.options(capacityBytes(), spec.jvm().options()))
+            .withDefaults(
+                ServerJvm.options(advertised.count(), capacityBytes(), spec.jvm().options()))
             .launcher(Jvm.ownClassPath(), main, arguments())
             .redirectErrorStream(true)
             .redirectOutput(Processes.appendTo(log));
@@ -123,7 +140,13 @@ public final class LocalServer {
 
   @Override
   public String toString() {
-    return "server " + index + " (" + address() + ")";
+    String ofStripe = advertised.count() == 1 ? "" : " of stripe " + stripe;
+    return "server " + place + ofStripe + " (" + address + ")";
+  }
+
+  /** What {@code --dir} is for this server, and for those in its place in the other stripes. */
+  Path data() {
+    return data;
   }
 
   void requireFreePort() {
@@ -152,9 +175,10 @@ public final class LocalServer {
 
   private List<String> arguments() {
     List<String> arguments = new ArrayList<>();
-    arguments.add("--dir=" + directory);
-    arguments.add("--index=" + index);
-    arguments.add("--servers=" + join(Objects.requireNonNullElse(spec.advertised(), addresses)));
+    arguments.add("--dir=" + data);
+    arguments.add("--stripe=" + stripe);
+    arguments.add("--index=" + place);
+    arguments.add("--servers=" + advertised);
     arguments.add("--listen=" + address());
     arguments.add("--credentials=" + security.credentials());
     arguments.addAll(spec.arguments().apply(index));

@@ -1,6 +1,6 @@
 package io.oneheap.cluster;
 
-import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -18,10 +18,13 @@ public final class NewClusterFile {
   private NewClusterFile() {}
 
   public static void write(
-      Path file, List<Address> servers, @Nullable String credentials, @Nullable Path data) {
+      Path file, Topology topology, @Nullable String credentials, @Nullable Path data) {
     List<String> lines = new ArrayList<>();
     lines.add("# Read by servers, nodes and commands. A relative path starts from this file.");
-    lines.add("servers = " + LocalServer.join(servers));
+    for (int stripe = 0; stripe < topology.count(); stripe++) {
+      String name = topology.count() == 1 ? "servers" : "stripe." + stripe + ".servers";
+      lines.add(name + " = " + LocalServer.join(topology.servers(stripe)));
+    }
     if (credentials != null) {
       lines.add("credentials = " + quoted(credentials));
     }

@@ -1,8 +1,10 @@
 package io.oneheap.cluster;
 
+import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.backup.BackupFile;
 import io.oneheap.replication.disk.FileDirectory;
 import io.oneheap.replication.storage.DataDirectory;
+import io.oneheap.replication.storage.StripeDirectories;
 import io.oneheap.replication.storage.Survivor;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
@@ -17,26 +19,40 @@ public final class ServerDisks {
 
   private ServerDisks() {}
 
-  static void createHeap(List<Path> directories) throws IOException {
-    long heap = newHeapId();
-    for (Path path : directories) {
-      try (FileDirectory directory = FileDirectory.open(path)) {
-        DataDirectory.createHeap(directory, heap);
+  /** Creates an empty heap on every server of a local cluster. */
+  static void createHeap(List<LocalServer> servers, int stripes) throws IOException {
+    long random = newHeapId();
+    for (LocalServer server : servers) {
+      try (FileDirectory directory = FileDirectory.open(server.directory())) {
+        DataDirectory.createHeap(directory, StripeId.of(random, server.stripe(), stripes));
       }
     }
   }
 
   /**
-   * Creates an empty heap on one server, which the other two will copy, and returns its id. The id
-   * is always new, so no later call can pass an empty disk off as a copy of this heap.
+   * Creates an empty heap for one server of each stripe, which the other two will copy, and returns
+   * its id. The id is always new, so no later call can pass an empty disk off as part of this heap.
    */
-  public static long init(Path directory) {
-    try {
-      createHeap(List.of(directory));
-    } catch (IOException e) {
-      throw new ClusterException("Could not create a heap in " + directory, e);
+  public static long init(Path data, int stripes) {
+    long random = newHeapId();
+    requireNoHeap(data);
+    for (int stripe = 0; stripe < stripes; stripe++) {
+      try (FileDirectory directory =
+          FileDirectory.open(StripeDirectories.of(data, stripe, stripes))) {
+        DataDirectory.createHeap(directory, newHeapId());
+        DataDirectory.restartFromSurvivor(directory, StripeId.of(random, stripe, stripes));
+      } catch (IOException e) {
+        throw new ClusterException("Could not create a heap in " + data, e);
+      }
     }
-    return restartFrom(directory).newHeap();
+    return StripeId.of(random, 0, stripes);
+  }
+
+  private static void requireNoHeap(Path data) {
+    if (StripeDirectories.holdAnyHeap(data)) {
+      throw new ClusterException(
+          data + " already holds a server's files. Create a heap in an empty directory.");
+    }
   }
 
   /** Makes one server's directory the only source of a new heap. What it lacks is lost. */

@@ -47,16 +47,25 @@ public final class Rig {
       cluster = null;
       servers = subject.peer().start(workload, workspace, machine.servers());
     } else if (subject.servers().isEmpty()) {
-      ClusterSpec spec = ClusterSpec.defaults().withJvm(machine.servers()).withTls(subject.tls());
+      ClusterSpec spec =
+          ClusterSpec.defaults()
+              .withJvm(machine.servers())
+              .withTls(subject.tls())
+              .withStripes(subject.stripes());
       cluster =
           workspace.start(
               () -> LocalCluster.launch(workspace.directory(), spec), LocalCluster::killAll);
-      progress.accept("Starting an active and two mirrors in " + workspace.directory());
+      String each = cluster.stripes() == 1 ? "" : " for each of " + cluster.stripes() + " stripes";
+      progress.accept("Starting an active and two mirrors" + each + " in " + workspace.directory());
       cluster.awaitServing();
-      servers = new Stripe(Address.parseAll(cluster.addresses()), cluster.security());
+      servers = new HeapServers(Address.parseAll(cluster.addresses()), cluster.security());
     } else {
       cluster = null;
-      servers = Stripe.given(subject.servers(), Security.of(Configuration.load(), Party.OPERATOR));
+      servers =
+          HeapServers.given(
+              subject.servers(),
+              subject.stripes(),
+              Security.of(Configuration.load(), Party.OPERATOR));
     }
     if (subject.listen() == null) {
       Jvm jvm = machine.nodes();

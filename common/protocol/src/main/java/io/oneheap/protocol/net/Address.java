@@ -26,6 +26,10 @@ public record Address(String host, int port) {
     return Arrays.stream(text.strip().split("[,\\s]+")).map(Address::parse).toList();
   }
 
+  public boolean sharesHostWith(Address other) {
+    return host.equalsIgnoreCase(other.host);
+  }
+
   private static IllegalArgumentException malformed(String text) {
     return new IllegalArgumentException(
         "\"" + text + "\" is not an address. Write host:port, such as 127.0.0.1:7800.");

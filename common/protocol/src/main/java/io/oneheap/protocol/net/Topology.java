@@ -1,10 +1,13 @@
 package io.oneheap.protocol.net;
 
+import static java.util.stream.Collectors.joining;
+
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -28,6 +31,16 @@ public record Topology(List<List<Address>> stripes) {
 
   public static Topology oneStripe(List<Address> servers) {
     return new Topology(List.of(servers));
+  }
+
+  /** Parses each stripe's addresses, with a slash between stripes. */
+  public static Topology parse(String text) {
+    return new Topology(Arrays.stream(text.split("/", -1)).map(Address::parseAll).toList());
+  }
+
+  /** Returns every server, stripe by stripe. */
+  public List<Address> all() {
+    return stripes.stream().flatMap(List::stream).toList();
   }
 
   public int count() {
@@ -70,5 +83,13 @@ public record Topology(List<List<Address>> stripes) {
     } catch (IllegalArgumentException e) {
       throw new MalformedException("the list of servers is malformed");
     }
+  }
+
+  /** Returns what {@link #parse} reads. */
+  @Override
+  public String toString() {
+    return stripes.stream()
+        .map(servers -> servers.stream().map(Address::toString).collect(joining(",")))
+        .collect(joining("/"));
   }
 }

@@ -1,9 +1,9 @@
 package io.oneheap.protocol.operator;
 
 import io.oneheap.protocol.Input;
-import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import java.util.List;
 
 /**
@@ -11,8 +11,9 @@ import java.util.List;
  *
  * @param role {@code active}, {@code mirror}, or a word for why it is neither, such as {@code
  *     recovering}
- * @param heap the heap's identity, or 0 if the server has none yet
- * @param self this server's index in {@code servers}
+ * @param heap its {@link io.oneheap.protocol.net.StripeId}, or 0 if the server has none yet
+ * @param stripe its stripe's index in {@code topology}
+ * @param self its index in {@link #servers}
  * @param warnings what an operator should look into, such as a failing disk
  */
 public record ServerStatus(
@@ -21,8 +22,9 @@ public record ServerStatus(
     long cpuNanos,
     long heap,
     long view,
+    int stripe,
     int self,
-    List<Address> servers,
+    Topology topology,
     Log log,
     Contents contents,
     Counters counters,
@@ -58,6 +60,11 @@ public record ServerStatus(
       long garbageCycles,
       long freedObjects) {}
 
+  /** Returns all the servers of its stripe. */
+  public List<Address> servers() {
+    return topology.servers(stripe);
+  }
+
   public boolean isActive() {
     return role.equals("active");
   }
@@ -69,8 +76,7 @@ public record ServerStatus(
 
   public void write(Output out) {
     out.writeText(role).writeVar(pid).writeVar(cpuNanos);
-    out.writeFixed(heap).writeVar(view).writeVar(self);
-    Reply.writeList(out, servers, (server, to) -> to.writeText(server.toString()));
+    topology.write(out.writeFixed(heap).writeVar(view).writeVar(stripe).writeVar(self));
     out.writeVar(log.lastPosition).writeVar(log.savedPosition).writeText(log.catchUp);
     out.writeVar(contents.nodes).writeVar(contents.objects).writeVar(contents.storeBytes);
     out.writeVar(contents.capacityBytes).writeVar(contents.grants);
@@ -89,7 +95,8 @@ public record ServerStatus(
         in.readFixed(),
         in.readVar(),
         in.readInt(Integer.MAX_VALUE),
-        readAddresses(in),
+        in.readInt(Integer.MAX_VALUE),
+        Topology.read(in),
         new Log(in.readVar(), in.readVar(), in.readText()),
         new Contents(in.readVar(), in.readVar(), in.readVar(), in.readVar(), in.readVar()),
         new Counters(
@@ -103,13 +110,5 @@ public record ServerStatus(
             in.readVar(),
             in.readVar()),
         Reply.readList(in, Input::readText));
-  }
-
-  private static List<Address> readAddresses(Input in) {
-    try {
-      return Reply.readList(in, item -> Address.parse(item.readText()));
-    } catch (IllegalArgumentException e) {
-      throw new MalformedException("a server's address is malformed");
-    }
   }
 }

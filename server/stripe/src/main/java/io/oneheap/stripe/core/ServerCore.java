@@ -201,8 +201,9 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
         host.cpuNanos().getAsLong(),
         log.heap(),
         log.view(),
+        settings.stripe(),
         settings.self(),
-        settings.servers(),
+        settings.topology(),
         new ServerStatus.Log(log.end(), log.applied(), catchUp),
         new ServerStatus.Contents(
             saved.roster().live().size(),

@@ -35,14 +35,13 @@ public record StripeServers(List<Address> servers, int self, Security security) 
   }
 
   private CompletableFuture<Optional<Vitals>> askAside(Address server) {
-    return CompletableFuture.supplyAsync(
+    return Aside.run(
         () -> {
           try {
             return Optional.of(ask(server, security, OTHERS_LIMIT));
           } catch (IOException e) {
             return Optional.empty();
           }
-        },
-        task -> new Thread(task, "oneheap-ask").start());
+        });
   }
 }

@@ -6,15 +6,25 @@ import io.oneheap.junit.HeapCluster;
 import java.nio.file.Path;
 import java.util.function.UnaryOperator;
 
-/** A cluster that weaves these tests, on the JDK that the build chose. */
+/**
+ * A cluster that weaves these tests, on the JDK that the build chose. It has as many stripes as
+ * {@code -Dstripes} says, unless a test asks for its own number.
+ */
 public final class TestCluster extends HeapCluster {
+  /** Starts a heap of so many stripes. */
+  public static TestCluster ofStripes(int count) {
+    return new TestCluster(spec -> spec.withStripes(count));
+  }
+
   public TestCluster() {
     this(UnaryOperator.identity());
   }
 
   /** Starts the servers with a changed spec, such as one with a small {@code --capacity}. */
   public TestCluster(UnaryOperator<ClusterSpec> change) {
-    super("io.oneheap.systemtests,io.oneheap.junit,com.larkspur", change);
+    super(
+        "io.oneheap.systemtests,io.oneheap.junit,com.larkspur",
+        spec -> change.apply(spec.withStripes(Integer.getInteger("stripes", 1))));
   }
 
   /** A JVM that starts quickly on a small machine, from the JDK that the build chose. */

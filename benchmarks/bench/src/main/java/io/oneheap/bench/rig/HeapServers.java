@@ -12,28 +12,35 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
 
 /** OneHeap's servers, wherever they run, as their status shows them. */
-record Stripe(List<Address> servers, Security security) implements Servers {
+record HeapServers(List<Address> servers, Security security) implements Servers {
   private static final Duration STATUS_LIMIT = Duration.ofSeconds(1);
   private static final Duration SERVING_LIMIT = Duration.ofSeconds(30);
 
-  /** Waits for the stripe that a user runs, and refuses one that holds anything. */
-  static Stripe given(List<Address> seeds, Security security) {
+  /** Waits for the servers that a user runs, and refuses a heap that holds anything. */
+  static HeapServers given(List<Address> seeds, @Nullable Integer stripes, Security security) {
     ServerStatus any =
         Await.value(
-                SERVING_LIMIT, () -> new Stripe(seeds, security).statuses().stream().findFirst())
+                SERVING_LIMIT,
+                () -> new HeapServers(seeds, security).statuses().stream().findFirst())
             .orElseThrow(() -> notServing(seeds));
-    Stripe stripe = new Stripe(any.servers(), security);
-    if (!Await.within(SERVING_LIMIT, stripe::allInStep)) {
-      throw notServing(stripe.servers);
+    if (stripes != null && stripes != any.topology().count()) {
+      throw new ClusterException(
+          "The heap at %s has %d stripes. Leave out --stripes."
+              .formatted(seeds, any.topology().count()));
     }
-    if (stripe.statuses().stream().anyMatch(status -> status.contents().objects() > 0)) {
+    HeapServers heap = new HeapServers(any.topology().all(), security);
+    if (!Await.within(SERVING_LIMIT, heap::allInStep)) {
+      throw notServing(heap.servers);
+    }
+    if (heap.statuses().stream().anyMatch(status -> status.contents().objects() > 0)) {
       throw new ClusterException(
           "These servers hold objects, and a benchmark would add its own for good. Start servers"
               + " on new directories for each run.");
     }
-    return stripe;
+    return heap;
   }
 
   @Override
@@ -47,7 +54,7 @@ record Stripe(List<Address> servers, Security security) implements Servers {
         .map(
             status ->
                 new Use(
-                    status.self() + "/" + status.pid(),
+                    status.stripe() + "/" + status.self() + "/" + status.pid(),
                     status.cpuNanos(),
                     status.counters().nodeBytesSent() + status.counters().peerBytesSent()))
         .toList();
@@ -58,7 +65,7 @@ record Stripe(List<Address> servers, Security security) implements Servers {
   }
 
   private List<ServerStatus> statuses() {
-    return servers.stream().flatMap(server -> ask(server).stream()).toList();
+    return Parallel.map(servers, this::ask).stream().flatMap(Optional::stream).toList();
   }
 
   private Optional<ServerStatus> ask(Address server) {

@@ -1,0 +1,85 @@
+package io.oneheap.settings;
+
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+
+/** How a heap's servers lie on machines. Servers with the same host share a machine. */
+public final class Machines {
+  private static final int STRIPE_SIZE = 3;
+
+  private Machines() {}
+
+  /**
+   * Lays stripes over machines, each on three in a row and starting one further on than the last.
+   * With more machines than stripes, they start further apart. The servers on a machine take ports
+   * from its address's upwards.
+   */
+  public static Topology layOut(int count, List<Address> machines) {
+    if (machines.size() < STRIPE_SIZE || machines.size() > STRIPE_SIZE * count) {
+      throw new IllegalArgumentException(
+          "%d stripes need from 3 to %d machines, not %d."
+              .formatted(count, STRIPE_SIZE * count, machines.size()));
+    }
+    int[] servers = new int[machines.size()];
+    List<List<Address>> stripes = new ArrayList<>();
+    for (int stripe = 0; stripe < count; stripe++) {
+      int first = stripe * Math.max(count, machines.size()) / count;
+      List<Address> addresses = new ArrayList<>();
+      for (int index = 0; index < STRIPE_SIZE; index++) {
+        int at = (first + index) % machines.size();
+        Address machine = machines.get(at);
+        addresses.add(new Address(machine.host(), machine.port() + servers[at]++));
+      }
+      stripes.add(addresses);
+    }
+    return new Topology(stripes);
+  }
+
+  /** Returns how many stripes have a server on the machine of this one. */
+  public static int stripesBeside(Address server, Topology topology) {
+    return (int)
+        topology.stripes().stream()
+            .filter(stripe -> stripe.stream().anyMatch(server::sharesHostWith))
+            .count();
+  }
+
+  /** Throws unless every stripe has three servers or one, and no address is listed twice. */
+  public static void requireWellFormed(Topology topology) {
+    for (List<Address> stripe : topology.stripes()) {
+      if (stripe.size() != STRIPE_SIZE && stripe.size() != 1) {
+        throw new SettingsException(
+            "A stripe has three servers, or one for development, not " + stripe.size() + ".");
+      }
+    }
+    Set<Address> seen = new HashSet<>();
+    for (Address server : topology.all()) {
+      if (!seen.add(server)) {
+        throw new SettingsException("Each server needs its own address, and two have " + server);
+      }
+    }
+  }
+
+  /** Says so if losing one machine would stop a stripe. A cluster on loopback is not judged. */
+  public static Optional<String> crowding(Topology topology) {
+    for (List<Address> stripe : topology.stripes()) {
+      for (Address server : stripe) {
+        if (!isLoopback(server) && stripe.stream().filter(server::sharesHostWith).count() > 1) {
+          return Optional.of(
+              ("Stripe %d has two servers on %s, so losing that machine would stop it and could"
+                      + " lose data. Put each of a stripe's servers on its own machine.")
+                  .formatted(topology.stripes().indexOf(stripe), server.host()));
+        }
+      }
+    }
+    return Optional.empty();
+  }
+
+  private static boolean isLoopback(Address server) {
+    return server.host().matches("(?i)localhost|127(\\.\\d+){3}|\\[::1]");
+  }
+}
