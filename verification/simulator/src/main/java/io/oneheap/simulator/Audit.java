@@ -97,8 +97,8 @@ final class Audit {
 
   private List<String> troubleOnServers() {
     List<String> trouble = new ArrayList<>();
-    ServerStatus.Contents expected = simulation.active().status().contents();
     for (SimulatedServer server : simulation.servers) {
+      ServerStatus.Contents expected = server.stripe.servers.get(0).status().contents();
       ServerStatus.Contents contents = server.status().contents();
       if (contents.nodes() != 0
           || contents.grants() != 0
@@ -114,11 +114,12 @@ final class Audit {
   }
 
   private void settle(Supplier<List<String>> trouble, long extraNanos) {
-    long waitNanos = World.MILLISECOND;
+    long waitedNanos = 0;
     for (List<String> left = trouble.get(); !left.isEmpty(); left = trouble.get()) {
-      Promise.DRAINS.check(waitNanos < Simulation.PATIENCE_NANOS + extraNanos, "%s", left);
+      Promise.DRAINS.check(waitedNanos < Simulation.PATIENCE_NANOS + extraNanos, "%s", left);
+      long waitNanos = Math.max(10 * World.MILLISECOND, waitedNanos / 2);
       simulation.world.runFor(waitNanos);
-      waitNanos *= 2;
+      waitedNanos += waitNanos;
     }
   }
 }

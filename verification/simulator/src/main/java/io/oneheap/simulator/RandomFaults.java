@@ -4,6 +4,7 @@ import io.oneheap.replication.disk.Disk;
 import io.oneheap.simulator.cluster.Cues;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.cluster.SimulatedStripe;
 import io.oneheap.simulator.cluster.Wire;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.faults.SimulatedOperator;
@@ -13,7 +14,10 @@ import io.oneheap.simulator.world.World;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -28,6 +32,8 @@ final class RandomFaults {
                   + " expired leave report holds call serve answered decline lend lent patch subscribe"
                   + " offer serveShipped reply queued")
               .split(" ", -1));
+  private static final List<String> PART_CUES =
+      List.of("part", "part", "prepared", "prepared", "outcome", "decided", "seen", "reach");
   private static final List<String> DISK_CUES =
       Arrays.stream(Disk.Lane.values()).map(Disk.Lane::name).toList();
 
@@ -42,11 +48,11 @@ final class RandomFaults {
   private final RandomWorkload workload;
   private final Runnable normalNetwork;
   private final List<Blow> blows = new ArrayList<>();
-  private final List<FakeDirectory> backups = new ArrayList<>();
+  private final Map<SimulatedServer, FakeDirectory> backups = new HashMap<>();
   private final long meanGapNanos;
   private final long aimedOfFour;
   private final long rushNanos;
-  private @Nullable SimulatedServer damaged;
+  private final Map<SimulatedStripe, SimulatedServer> lastDamaged = new HashMap<>();
   private boolean relented;
   private boolean stopped;
   private boolean evicted;
@@ -60,22 +66,22 @@ final class RandomFaults {
     meanGapNanos = world.pick(List.of(150, 400, 1000)) * World.MILLISECOND;
     aimedOfFour = world.between(0, 4);
     rushNanos = world.pick(List.of(5, 20, 60)) * World.MILLISECOND;
-    simulation.servers.forEach(server -> backups.add(server.disk.files().backup()));
+    simulation.servers.forEach(server -> backups.put(server, server.disk.files().backup()));
     List<Blow> all =
         List.of(
             (node, server) -> healLater(faults.stop(server, drawDeath())),
             (node, server) -> healLater(faults.pause(server)),
-            (node, server) -> cut(server, drawSome(simulation.servers)),
+            (node, server) -> cut(server, drawSome(server.stripe.servers)),
             (node, server) -> cut(server, drawSome(everyone())),
             (node, server) -> faults.reset(server, world.pick(simulation.servers)),
             (node, server) -> damage(server), // Listed twice, since it stands for three faults.
             (node, server) -> damage(server),
             (node, server) -> healLater(faults.fillDisk(server)),
             (node, server) -> healLater(faults.jamDisk(server)),
-            (node, server) -> failOverRepeatedly(world.between(2, 4)),
+            (node, server) -> failOverRepeatedly(server.stripe, world.between(2, 4)),
             (node, server) -> stopTwoServers(server),
-            (node, server) -> cutAllPower(),
-            (node, server) -> killWithTheActive(node),
+            (node, server) -> cutPower(world.oneIn(2) ? simulation.servers : server.stripe.servers),
+            (node, server) -> killWithTheActive(node, server.stripe),
             (node, server) -> kill(node),
             (node, server) -> leave(node),
             (node, server) -> healLater(standStill(node)),
@@ -83,12 +89,23 @@ final class RandomFaults {
             (node, server) -> outlastLease(node),
             (node, server) -> aim(Cues.INSIDE_A_LOCK, (holder, any) -> outlastLease(holder)),
             (node, server) -> faults.reset(node, server),
-            (node, server) -> stall(node),
+            (node, server) -> stall(node, server.stripe),
             (node, server) -> slowNetwork(),
-            (node, server) -> SimulatedOperator.switchOver(simulation, (int) world.between(-1, 2)),
-            (node, server) -> evict(node));
+            (node, server) ->
+                SimulatedOperator.switchOver(simulation, server.stripe, (int) world.between(-1, 2)),
+            (node, server) -> evict(node, server.stripe));
+    List<Blow> acrossStripes =
+        List.of(
+            (node, server) -> healLater(cutStripes(server.stripe)),
+            (node, server) -> healLater(faults.killStripe(server.stripe.index)),
+            (node, server) -> cut(node, server.stripe.servers),
+            (node, server) -> healWithin(5500, faults.cutOff(node, server.stripe.index)),
+            (node, server) -> depose(server.stripe),
+            (node, server) -> strand(node, server.stripe),
+            (node, server) -> strand(node, server.stripe),
+            (node, server) -> simulation.stripes.forEach(this::failOver));
     for (long kinds = world.between(1, 10); kinds > 0; kinds--) {
-      blows.add(world.pick(all));
+      blows.add(world.pick(hasStripes() && world.oneIn(3) ? acrossStripes : all));
     }
     plan();
   }
@@ -129,6 +146,8 @@ final class RandomFaults {
     Blow blow = world.pick(blows);
     if (world.between(1, 4) > aimedOfFour) {
       strike(blow, "");
+    } else if (hasStripes() && world.oneIn(2)) {
+      aim(world.pick(PART_CUES), blow);
     } else if (world.oneIn(8)) {
       aim(Cues.INSIDE_A_LOCK, blow);
     } else {
@@ -145,16 +164,17 @@ final class RandomFaults {
           later(0, () -> strike(blow, host));
           SimulatedNode node = find(simulation.nodes, host);
           if (node != null && world.oneIn(2)) {
-            stall(node);
+            stall(node, simulation.drawStripe());
           }
         });
   }
 
   private void strike(Blow blow, String host) {
     SimulatedNode node = find(simulation.nodes, host);
-    SimulatedServer server = find(simulation.servers, host);
+    SimulatedServer server = simulation.serverAt(host);
     if (server == null) {
-      server = world.oneIn(3) ? world.pick(simulation.servers) : simulation.active();
+      SimulatedStripe stripe = simulation.drawStripe();
+      server = world.oneIn(3) ? world.pick(stripe.servers) : stripe.active();
     }
     workload.rush(2 * World.MILLISECOND);
     blow.strike(node != null ? node : world.pick(simulation.nodes), server);
@@ -165,11 +185,53 @@ final class RandomFaults {
     healLater(faults.cut(host, others, ways != 0, ways != 1));
   }
 
-  private void stall(SimulatedNode node) {
-    Wire wire = node.lastWire();
+  private Faults.Fault cutStripes(SimulatedStripe stripe) {
+    int count = simulation.stripes.size();
+    int other = (stripe.index + (int) world.between(1, count - 1)) % count;
+    long ways = world.between(0, 3);
+    return faults.cutStripes(stripe.index, other, ways != 0, ways != 1);
+  }
+
+  /** Leaves an active with its nodes and the other stripes, while its mirrors go on without it. */
+  private void depose(SimulatedStripe stripe) {
+    SimulatedServer active = stripe.active();
+    healLater(faults.cut(active, stripe.mirrors(), true, true));
+    for (SimulatedNode node : simulation.nodes) {
+      if (world.oneIn(3)) { // This one will not hear of the new view.
+        healLater(faults.cut(node, stripe.mirrors(), true, true));
+      }
+    }
+  }
+
+  /** Kills a node of which one stripe has heard less than the rest. They must settle its parts. */
+  private void strand(SimulatedNode node, SimulatedStripe stripe) {
+    Wire wire = node.lastWire(stripe.index);
+    if (wire != null) {
+      wire.toServer.hold(); // For good, since the node dies.
+    }
+    healWithin(10, faults.cutOff(node, stripe.index));
+    later(world.between(0, 4 * World.MILLISECOND), () -> kill(node));
+    if (world.oneIn(3)) {
+      healLater(cutStripes(stripe));
+    }
+    if (world.oneIn(3)) {
+      later(world.between(0, 4 * World.SECOND), () -> failOver(simulation.drawStripe()));
+    }
+  }
+
+  private void failOver(SimulatedStripe stripe) {
+    healLater(faults.stop(stripe.active(), drawDeath()));
+  }
+
+  private boolean hasStripes() {
+    return simulation.stripes.size() > 1;
+  }
+
+  private void stall(SimulatedNode node, SimulatedStripe stripe) {
+    Wire wire = node.lastWire(stripe.index);
     if (wire != null) {
       long ways = world.between(0, 3);
-      healLater(faults.stall(node, ways != 0, ways != 1));
+      healLater(faults.stall(node, stripe.index, ways != 0, ways != 1));
       if (!world.oneIn(3)) {
         Runnable end = world.oneIn(2) ? wire::lose : wire::breakAtNode;
         later(world.between(0, 3 * World.MILLISECOND), end);
@@ -186,9 +248,9 @@ final class RandomFaults {
     return world.oneIn(2) ? faults.pause(node) : faults.suspend(node);
   }
 
-  private void evict(SimulatedNode node) {
+  private void evict(SimulatedNode node, SimulatedStripe stripe) {
     evicted = true;
-    SimulatedOperator.evict(simulation, node);
+    SimulatedOperator.evict(simulation, stripe, node);
   }
 
   private void slowNetwork() {
@@ -196,15 +258,16 @@ final class RandomFaults {
         faults.slowNetwork(world.pick(List.of(5, 50, 400)) * World.MILLISECOND, normalNetwork));
   }
 
-  /** Saved changes survive one bad disk, so the last must have caught up before the next. */
+  /** Saved changes survive one bad disk in a stripe, so the last must have caught up first. */
   private void damage(SimulatedServer server) {
+    SimulatedServer damaged = lastDamaged.get(server.stripe);
     if (damaged != null && damaged != server && !damaged.isInStep()) {
       return;
     }
-    damaged = server;
-    FakeDirectory backup = backups.get(server.index);
+    lastDamaged.put(server.stripe, server);
+    FakeDirectory backup = Objects.requireNonNull(backups.get(server));
     if (world.oneIn(2)) {
-      backups.set(server.index, server.disk.files().backup());
+      backups.put(server, server.disk.files().backup());
     }
     healLater(
         switch ((int) world.between(0, 2)) {
@@ -215,36 +278,40 @@ final class RandomFaults {
   }
 
   /** Kills each new active as the first node checks in with it, or is welcomed. */
-  private void failOverRepeatedly(long times) {
+  private void failOverRepeatedly(SimulatedStripe stripe, long times) {
     simulation.trace.note("", "fault: failovers back to back", times);
-    Faults.Fault fault = faults.stop(simulation.active(), drawDeath());
+    Faults.Fault fault = faults.stop(stripe.active(), drawDeath());
     later(world.between(0, 50 * World.MILLISECOND), fault::heal);
     if (times > 1) {
       simulation.cues.atNext(
           world.oneIn(2) ? "checkIn" : "welcome",
-          host -> later(world.between(0, World.MILLISECOND), () -> failOverRepeatedly(times - 1)));
+          host ->
+              later(
+                  world.between(0, World.MILLISECOND),
+                  () -> failOverRepeatedly(stripe, times - 1)));
     }
   }
 
   private void stopTwoServers(SimulatedServer first) {
     simulation.trace.note("", "fault: two servers gone");
-    int other = (first.index + (int) world.between(1, 2)) % simulation.servers.size();
-    for (SimulatedServer server : List.of(first, simulation.servers.get(other))) {
+    List<SimulatedServer> servers = first.stripe.servers;
+    int other = (first.index + (int) world.between(1, 2)) % servers.size();
+    for (SimulatedServer server : List.of(first, servers.get(other))) {
       Faults.Fault fault = faults.stop(server, drawDeath());
       later(world.between(3 * World.SECOND, 7 * World.SECOND), fault::heal);
     }
   }
 
-  private void cutAllPower() {
+  private void cutPower(List<SimulatedServer> servers) {
     simulation.trace.note("", "fault: all servers lose power");
-    for (SimulatedServer server : simulation.servers) {
+    for (SimulatedServer server : servers) {
       healLater(faults.stop(server, FakeProcess.Death.POWER_LOSS));
     }
   }
 
-  private void killWithTheActive(SimulatedNode node) {
+  private void killWithTheActive(SimulatedNode node, SimulatedStripe stripe) {
     simulation.trace.note(node, "fault: node dies with the active");
-    healLater(faults.stop(simulation.active(), drawDeath()));
+    failOver(stripe);
     kill(node);
   }
 

@@ -2,8 +2,10 @@ package io.oneheap.simulator;
 
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.model.Placement;
 import io.oneheap.simulator.world.World;
 import io.oneheap.stripe.settings.GarbageSettings;
+import io.oneheap.stripe.settings.ServerSettings;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -14,9 +16,10 @@ final class RandomRun {
   private RandomRun() {}
 
   /** Returns the counts of what the run did, or throws if a promise or a core broke. */
-  static SortedMap<String, Long> run(long seed, @Nullable Consumer<String> lines) {
+  static SortedMap<String, Long> run(long seed, int stripes, @Nullable Consumer<String> lines) {
     World world = new World(seed);
-    Simulation simulation = new Simulation(world, drawSetup(world), lines);
+    boolean hasGarden = stripes == 1 && world.oneIn(2);
+    Simulation simulation = new Simulation(world, drawSetup(world, stripes, hasGarden), lines);
     simulation.trace.note("", "seeds", seed, simulation.setup);
     long delayNanos = world.pick(List.of(100, 500, 2000)) * World.MICROSECOND;
     Runnable normalNetwork = () -> simulation.network.setDelay(delayNanos / 10, delayNanos);
@@ -25,7 +28,7 @@ final class RandomRun {
       long latencyNanos = world.pick(List.of(100, 1000, 1000, 8000)) * World.MICROSECOND;
       server.disk.setLatency(latencyNanos / 10, latencyNanos);
     }
-    if (!simulation.setup.garbage().equals(GarbageSettings.DEFAULTS)) {
+    if (hasGarden) {
       simulation.garden.open();
     }
     if (world.oneIn(2)) {
@@ -58,19 +61,35 @@ final class RandomRun {
     return simulation.trace.counts();
   }
 
-  private static Setup drawSetup(World world) {
+  private static Setup drawSetup(World world, int stripes, boolean hasGarden) {
+    // Idle servers' timers would be most of a run's cost, so they often run late, as under load.
+    boolean lateTicks = !hasGarden && !world.oneIn(4);
     return new Setup(
+        Placement.scattered(stripes, world.oneIn(2) ? 0 : world.random().nextLong()),
         (int) world.between(1, 4),
         (int) world.between(1, 3),
         world.oneIn(2) ? Setup.MAX_DRIFT : 0,
+        lateTicks ? world.pick(List.of(20, 50, 50)) * World.MILLISECOND : ServerSettings.TICK_NANOS,
         world.pick(List.of(200, 1500, 30_000, 30_000)) * World.MILLISECOND,
         world.oneIn(4) ? world.between(0, 1500) : Setup.ROOMY,
         Setup.replica(
             world.pick(List.of(2 << 10, 16 << 10)), world.pick(List.of(1 << 10, 8 << 10, 1 << 20))),
-        world.oneIn(2) ? GarbageSettings.DEFAULTS : drawBriskCollection(world));
+        hasGarden ? drawBriskCollection(world) : drawGrace(world));
   }
 
-  /** Many cycles fit in a run with these, so it gets a garden. */
+  /** A stripe forgets an expired node after the grace, and the audit has to wait for that. */
+  private static GarbageSettings drawGrace(World world) {
+    GarbageSettings usual = GarbageSettings.DEFAULTS;
+    long graceNanos = world.oneIn(8) ? usual.graceNanos() : world.between(0, 4 * World.SECOND);
+    return new GarbageSettings(
+        usual.stepsPerTick(),
+        usual.restNanos(),
+        usual.restPerWork(),
+        graceNanos,
+        usual.momentNanos());
+  }
+
+  /** Many cycles fit in a run with these. */
   private static GarbageSettings drawBriskCollection(World world) {
     long restNanos = world.pick(List.of(5, 30, 100)) * World.MILLISECOND;
     long graceNanos = world.pick(List.of(0, 0, 1, 4)) * World.SECOND;

@@ -7,6 +7,7 @@ import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.model.LockedCell;
+import io.oneheap.simulator.workload.Bystander;
 import io.oneheap.simulator.world.World;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -73,6 +74,9 @@ final class RandomWorkload {
     simulation.tills.staff(node, simulation.transfers);
     simulation.transfers.staff(node);
     simulation.races.staff(node);
+    if (simulation.stripes.size() > 1) {
+      new Bystander(simulation, node, () -> stopped).rest();
+    }
     for (long count = world.between(1, 4); count > 0; count--) {
       SimulatedThread thread = node.thread();
       thread.drive(this::drawPauseNanos, () -> next(thread));
@@ -312,7 +316,7 @@ final class RandomWorkload {
     LockedCell latest = known.isEmpty() ? null : known.get(known.size() - 1);
     int allowed = Math.min(MAX_NEW_OBJECTS, 2 + programs / 20);
     if (layout.newObjectCount() < allowed && world.oneIn(2)) {
-      return node.newObject(world.oneIn(2) ? latest : null);
+      return node.newObject(world.oneIn(2) ? latest : null, simulation.drawStripe().index);
     }
     return latest == null || !world.oneIn(4) ? latest : world.pick(known);
   }

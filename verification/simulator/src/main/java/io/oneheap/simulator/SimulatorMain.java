@@ -34,6 +34,12 @@ public final class SimulatorMain implements Callable<Integer> {
   @Option(names = "--from", description = "The first seed (default: ${DEFAULT-VALUE}).")
   long from;
 
+  @Option(
+      names = "--stripes",
+      split = ",",
+      description = "How many stripes. Seeds take turns through a list such as 2,3,4 (default: 1).")
+  List<Integer> stripes = List.of(1);
+
   @Option(names = "--threads", description = "How many to run at once (default: one a core).")
   int threads = Runtime.getRuntime().availableProcessors();
 
@@ -53,7 +59,7 @@ public final class SimulatorMain implements Callable<Integer> {
   public Integer call() throws InterruptedException, ExecutionException {
     PrintWriter out = Objects.requireNonNull(spec).commandLine().getOut();
     if (replay != null) {
-      RandomRun.run(replay, out::println);
+      RandomRun.run(replay, stripesFor(replay), out::println);
       out.println("Seed " + replay + " kept every promise.");
       return 0;
     }
@@ -66,7 +72,8 @@ public final class SimulatorMain implements Callable<Integer> {
             () -> {
               for (long seed; (seed = next.getAndIncrement()) < from + seeds; ) {
                 try {
-                  RandomRun.run(seed, null).forEach((what, n) -> counts.merge(what, n, Long::sum));
+                  RandomRun.run(seed, stripesFor(seed), null)
+                      .forEach((what, n) -> counts.merge(what, n, Long::sum));
                 } catch (RuntimeException e) {
                   failures.put(seed, e);
                 }
@@ -82,7 +89,7 @@ public final class SimulatorMain implements Callable<Integer> {
     }
     counts.forEach((what, count) -> out.printf(Locale.ROOT, "%,15d  %s%n", count, what));
     if (!failures.isEmpty()) {
-      out.println(explain(failures.firstKey()));
+      out.println(explain(failures.firstKey(), stripesFor(failures.firstKey())));
       failures.entrySet().stream()
           .limit(FAILURES_LISTED)
           .forEach(failure -> out.println("Seed " + failure.getKey() + ": " + failure.getValue()));
@@ -92,17 +99,22 @@ public final class SimulatorMain implements Callable<Integer> {
     return failures.isEmpty() ? 0 : 1;
   }
 
+  private int stripesFor(long seed) {
+    return stripes.get(Math.floorMod(seed, stripes.size()));
+  }
+
   /** Runs a failing seed again, and returns the end of its trace and how to get the rest. */
-  static String explain(long seed) {
+  static String explain(long seed, int stripes) {
     List<String> lines = new ArrayList<>();
     try {
-      RandomRun.run(seed, lines::add);
+      RandomRun.run(seed, stripes, lines::add);
       lines.add("It passed this time, so something in the run does not depend on the seed alone.");
     } catch (RuntimeException e) {
       lines.add(e.toString());
     }
     lines.add(
-        "Replay: java -jar verification/simulator/target/oneheap-simulator.jar --replay " + seed);
+        "Replay: java -jar verification/simulator/target/oneheap-simulator.jar --stripes %d --replay %d"
+            .formatted(stripes, seed));
     return String.join("\n", lines.subList(Math.max(0, lines.size() - TRACE_LINES), lines.size()));
   }
 }

@@ -56,7 +56,7 @@ class GrantScenariosTest extends Story {
   @Test // L-riderefused
   void aLockDoesNotPassBehindARefusalThatANewActiveCouldOverturn() {
     beginWithAFullStore();
-    sim.capacityBytes = Setup.ROOMY;
+    sim.stripes.get(0).capacityBytes = Setup.ROOMY;
     for (SimulatedServer mirror : sim.mirrors()) {
       sim.faults.kill(mirror).heal();
       sim.awaitAllInStep();

@@ -86,9 +86,9 @@ class RandomRunTest {
     Set<String> exercised = new TreeSet<>();
     for (long seed = 0; seed < SEEDS; seed++) {
       try {
-        exercised.addAll(RandomRun.run(seed, null).keySet());
+        exercised.addAll(RandomRun.run(seed, 1, null).keySet());
       } catch (RuntimeException e) {
-        throw new AssertionError(SimulatorMain.explain(seed), e);
+        throw new AssertionError(SimulatorMain.explain(seed, 1), e);
       }
     }
     assertThat(exercised).containsAll(TROUBLES);
@@ -99,9 +99,10 @@ class RandomRunTest {
     for (long seed = 0; seed < 10; seed++) {
       List<String> first = new ArrayList<>();
       List<String> second = new ArrayList<>();
-      var counts = RandomRun.run(seed, first::add);
+      var counts = RandomRun.run(seed, 1, first::add);
       RandomRun.run(
           seed,
+          1,
           line -> {
             second.add(line);
             if (second.size() % (first.size() / 3) == 0) {
@@ -110,7 +111,7 @@ class RandomRunTest {
           });
 
       assertThat(second).as("seed %d", seed).isEqualTo(first);
-      assertThat(RandomRun.run(seed, null)).as("seed %d with no trace", seed).isEqualTo(counts);
+      assertThat(RandomRun.run(seed, 1, null)).as("seed %d with no trace", seed).isEqualTo(counts);
     }
   }
 

@@ -49,21 +49,26 @@ final class Sabotage extends ClassLoader {
     }
   }
 
-  /** Runs seeds from 0 until one breaks the promise, and returns that seed's report. */
   String firstBreach(Promise promise, int seeds) throws ReflectiveOperationException {
+    return firstBreach(promise, seeds, 1);
+  }
+
+  /** Runs seeds from 0 until one breaks the promise, and returns that seed's report. */
+  String firstBreach(Promise promise, int seeds, int stripes) throws ReflectiveOperationException {
     Class<?> main = loadClass(SimulatorMain.class.getName());
-    Method explain = main.getDeclaredMethod("explain", long.class);
+    Method explain = main.getDeclaredMethod("explain", long.class, int.class);
     Method run =
-        loadClass(RandomRun.class.getName()).getDeclaredMethod("run", long.class, Consumer.class);
+        loadClass(RandomRun.class.getName())
+            .getDeclaredMethod("run", long.class, int.class, Consumer.class);
     explain.setAccessible(true);
     run.setAccessible(true);
     List<String> others = new ArrayList<>();
     for (long seed = 0; seed < seeds; seed++) {
       try {
-        run.invoke(null, seed, null);
+        run.invoke(null, seed, stripes, null);
       } catch (InvocationTargetException e) {
         if (String.valueOf(e.getCause().getMessage()).startsWith(promise.name())) {
-          return (String) explain.invoke(null, seed);
+          return (String) explain.invoke(null, seed, stripes);
         }
         others.add(e.getCause().toString());
       }

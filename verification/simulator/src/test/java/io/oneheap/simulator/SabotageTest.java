@@ -26,15 +26,14 @@ class SabotageTest {
   void withoutFencingAnExpiredSectionOverwritesTheNextHolder() throws Exception {
     assertBreaks(
         Promise.ONE_WRITER,
-        new Sabotage.Cut("node.sections.Sections", "enter", "id", 0L),
-        new Sabotage.Cut("node.strand.SectionChecks", "throwIfFailed", "id", 0L));
+        new Sabotage.Cut("node.strand.SectionChecks", "throwIfFailed", "hasExpiredSince", false));
   }
 
   @Test
   void withoutTheLeaseCheckACutOffNodeServesStaleData() throws Exception {
     assertBreaks(
         Promise.NO_STALE_SERVICE,
-        new Sabotage.Cut("node.strand.SectionChecks", "mayGoOn", "isValid", true));
+        new Sabotage.Cut("node.strand.SectionChecks", "mayGoOn", "hasLeases", true));
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.NodeReport.Use;
+import io.oneheap.simulator.cluster.Cues;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.model.HeapLayout;
@@ -142,10 +143,12 @@ class ShippingScenariosTest extends Story {
 
   @Test
   void anOfferOnAColdLockCostsWhatARequestDoes() {
+    begin(Setup.PLAIN.withTick(50 * MILLISECOND));
     Booker booker = bookerOfAColdLock();
     sim.world.runFor(3 * SECOND);
     Booker holder = new Booker(b);
     holder.timed(() -> holder.body(holder.strand, "read", null));
+    until(Cues.TICK, sim.active()); // A tick would send the decline ahead of the grant.
     long calls = sim.trace.count("serveShipped");
     long requests = sim.trace.count("acquire");
 

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.HeapException;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
-import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.cluster.SimulatedStripe;
 import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.HeapLayout;
@@ -51,7 +51,11 @@ abstract class Story {
 
   @BeforeEach
   void beginPlainly() {
-    begin(Setup.PLAIN);
+    begin(plainSetup());
+  }
+
+  Setup plainSetup() {
+    return Setup.PLAIN;
   }
 
   @AfterEach
@@ -145,17 +149,21 @@ abstract class Story {
   }
 
   void failOver() {
-    SimulatedServer old = sim.active();
-    sim.faults.kill(old);
-    sim.poll("a new active", () -> sim.active().isInStep() && sim.active().status().isActive());
+    failOver(sim.stripes.get(0));
+  }
+
+  void failOver(SimulatedStripe stripe) {
+    sim.faults.kill(stripe.active());
+    sim.poll(
+        "a new active", () -> stripe.active().isInStep() && stripe.active().status().isActive());
   }
 
   Faults.Fault holdMessagesTo(SimulatedNode node) {
-    return sim.faults.stall(node, false, true);
+    return sim.faults.stall(node, 0, false, true);
   }
 
   Faults.Fault holdMessagesFrom(SimulatedNode node) {
-    return sim.faults.stall(node, true, false);
+    return sim.faults.stall(node, 0, true, false);
   }
 
   /** Breaks the node's connection, losing whatever is held, and waits for its next welcome. */

@@ -388,6 +388,10 @@ public final class NodeCore {
     return memberships.hasLeases(memberships.everyStripe());
   }
 
+  public boolean hasLease(int stripe) {
+    return stripe < memberships.count() && memberships.get(stripe).lease.isValid();
+  }
+
   /** Returns whether that is so of at least one stripe. */
   public boolean hasAnyLease() {
     return memberships.hasAnyLease();

@@ -54,6 +54,10 @@ public final class GarbageCollector {
   private final CollectorPace pace;
   private final RejoinGrace grace;
   private final int steps;
+
+  /** One of several stripes does not know what the others refer to. */
+  private final boolean hasWholeHeap;
+
   private final LongArrayList found = new LongArrayList();
   private final LongArrayList cleared = new LongArrayList();
   private Phase phase;
@@ -81,6 +85,7 @@ public final class GarbageCollector {
     this.log = log;
     this.furtherRoots = furtherRoots;
     this.counters = counters;
+    this.hasWholeHeap = settings.topology().count() == 1;
     this.steps = settings.garbage().stepsPerSlice();
     this.pace = new CollectorPace(settings.garbage(), settings.capacityBytes(), store.usedBytes());
     this.grace = new RejoinGrace(log, settings.garbage().graceNanos(), saved.graceNanos());
@@ -95,7 +100,7 @@ public final class GarbageCollector {
     grace.tick(elapsedNanos);
     pace.tick(elapsedNanos, saved.lastStamp(), store.past().takeOldestRead());
     while (proceed()) {} // What a quiet stripe has left of the last tick's slices.
-    if (phase == Phase.RESTING) {
+    if (phase == Phase.RESTING && hasWholeHeap) {
       rest(elapsedNanos);
     }
     slicesLeft = pace.slices(store.usedBytes(), saved.lastStamp());

@@ -58,6 +58,8 @@ public final class Caller {
   private final List<Held> held = new ArrayList<>();
   private final Map<LockedCell, LockedCell.Version> lastSeen = new HashMap<>();
   private int incarnation;
+  private long lockedAtNanos;
+  private boolean readUnderLostLock;
   private boolean sectionFailed;
   private boolean repeatingRead;
   private boolean woken;
@@ -153,17 +155,21 @@ public final class Caller {
 
   private void entered(long lock, Mode mode) {
     cluster.trace.note(name, "thread takes", lock, mode);
-    cluster.checkServersWereThere(name);
+    SimulatedStripe stripe = cluster.stripeOf(lock);
+    stripe.checkServersWereThere(name);
+    lockedAtNanos = cluster.world.nowNanos();
     if (call != null) {
       call.renews();
     }
     if (held.isEmpty()) {
       incarnation = node.incarnation();
     }
-    Claims.Hold hold = new Claims.Hold(name, node, incarnation, lock, mode);
+    Claims.Hold hold =
+        new Claims.Hold(name, node, stripe.index, node.incarnation(stripe.index), lock, mode);
     held.add(new Held(hold, viewpoint.writes()));
     cluster.claims.enter(hold);
     viewpoint.acquired(lock, node.behindLocks.getOrDefault(lock, List.of()));
+    cluster.releases.order(hold, viewpoint);
     if (mode == Mode.WRITE) {
       cluster.claims.token(hold, node.core.fencingToken(strand, node.handle(lock)));
     }
@@ -193,7 +199,9 @@ public final class Caller {
     if ((Objects.requireNonNull(leaving).mode() == Mode.WRITE && !unchanged) || held.isEmpty()) {
       Promise.HONEST_FAILURES.check(!sectionFailed, "%s failed, yet its release returned", name);
       cluster.trace.note(name, "thread's release returns");
+      Promise.ONE_WRITER.check(!readUnderLostLock, "%s read under a lock that it had lost", name);
       viewpoint.vouched();
+      cluster.releases.note(leaving, viewpoint);
       endSectionIfLast();
     }
     return true;
@@ -304,7 +312,9 @@ public final class Caller {
     }
     lastRead = slots;
     List<@Nullable Object> content = cell.contentIn(slots);
-    boolean locked = holds(cell.lock) && node.incarnation() == incarnation;
+    Held guard = find(cell.lock);
+    boolean locked = guard != null && !guard.hold.hasExpired();
+    readUnderLostLock |= guard != null && !locked;
     // The lease is checked once for each moment, and under a lock the release checks it.
     boolean checksLease =
         clean == null || (snapshot == null && (call == null ? held.isEmpty() : !call.hasRead()));
@@ -325,14 +335,26 @@ public final class Caller {
     if (moment != null) {
       moment.read(version);
     }
-    if (checksLease || !node.hasJustResumed()) {
-      long atNanos = call == null ? cluster.world.nowNanos() : call.sinceNanos();
-      cluster.checkFresh(version, name, snapshot == null ? atNanos : snapshot.openedNanos);
-    }
+    checkRecent(version, checksLease || !node.hasJustResumed());
     if (cell.kind == LockedCell.Kind.LINK || cluster.layout.isNew(cell)) {
       discover(slots.get(cell.slot + 1));
     }
     return true;
+  }
+
+  /** Just after a pause, a moment or a section may still show what it could have shown before. */
+  private void checkRecent(LockedCell.Version version, boolean knowsTheTime) {
+    if (snapshot != null) {
+      snapshot.checkFresh(version);
+    } else if (call != null) {
+      cluster.checkFresh(version, name, call.sinceNanos());
+    } else {
+      cluster.checkFresh(version, name, knowsTheTime ? cluster.world.nowNanos() : lockedAtNanos);
+    }
+    // An object that was never shared needs no server.
+    if (knowsTheTime && !cluster.layout.isNew(version.cell)) {
+      cluster.stripeOf(version.cell.object).checkServersWereThere(name);
+    }
   }
 
   /** Returns what undoes the writes from now on. */
@@ -418,6 +440,7 @@ public final class Caller {
     } else if (mine.hold.mode() == Mode.WRITE) {
       node.behindLocks.put(mine.hold.lock(), viewpoint.published(writeLocks));
     }
+    cluster.releases.note(mine.hold, viewpoint);
     held.remove(mine);
     cluster.claims.exit(mine.hold);
   }
@@ -425,6 +448,7 @@ public final class Caller {
   private void endSectionIfLast() {
     if (held.isEmpty()) {
       sectionFailed = false;
+      readUnderLostLock = false;
       viewpoint.sectionEnded();
     }
   }

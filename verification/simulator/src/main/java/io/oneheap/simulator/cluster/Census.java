@@ -49,6 +49,22 @@ public final class Census {
           "Roster.expired",
           "Incarnation.unconfirmed");
 
+  private static final ClassValue<List<Field>> FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected List<Field> computeValue(Class<?> type) {
+          List<Field> fields =
+              Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
+                  .filter(owner -> moduleOf(owner).equals(moduleOf(type)))
+                  .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()))
+                  .filter(field -> !field.getType().isPrimitive())
+                  .filter(field -> !Modifier.isStatic(field.getModifiers()))
+                  .toList();
+          fields.forEach(field -> field.setAccessible(true));
+          return fields;
+        }
+      };
+
   private final String home;
   private final Set<Object> visited = Collections.newSetFromMap(new IdentityHashMap<>());
   private final SortedSet<String> leaks = new TreeSet<>();
@@ -73,9 +89,10 @@ public final class Census {
     }
     for (Field field : referenceFields(object.getClass())) {
       Object value = valueOf(field, object);
-      if ((value instanceof Map<?, ?> map ? map.values() : value) instanceof Collection<?> items) {
+      if ((value instanceof Map<?, ?> map ? map.values() : value) instanceof Collection<?> items
+          && !items.isEmpty()) {
         String name = object.getClass().getSimpleName() + "." + field.getName();
-        if (!items.isEmpty() && !LASTING.contains(name)) {
+        if (!LASTING.contains(name)) {
           leaks.add(name);
         }
         items.forEach(this::visit);
@@ -94,16 +111,11 @@ public final class Census {
 
   /** Returns the fields in which an instance can refer to objects, inherited ones included. */
   static List<Field> referenceFields(Class<?> type) {
-    return Stream.<Class<?>>iterate(type, Objects::nonNull, Class::getSuperclass)
-        .filter(owner -> moduleOf(owner).equals(moduleOf(type)))
-        .flatMap(owner -> Arrays.stream(owner.getDeclaredFields()))
-        .filter(field -> !field.getType().isPrimitive() && !Modifier.isStatic(field.getModifiers()))
-        .toList();
+    return FIELDS.get(type);
   }
 
   static @Nullable Object valueOf(Field field, Object object) {
     try {
-      field.setAccessible(true);
       return field.get(object);
     } catch (IllegalAccessException e) {
       throw new LinkageError("The cores are on the class path, so their fields are open.", e);
@@ -112,7 +124,9 @@ public final class Census {
 
   static Object valueOf(String field, Object object) {
     try {
-      return Objects.requireNonNull(valueOf(object.getClass().getDeclaredField(field), object));
+      Field found = object.getClass().getDeclaredField(field);
+      found.setAccessible(true);
+      return Objects.requireNonNull(valueOf(found, object));
     } catch (NoSuchFieldException e) {
       throw new LinkageError("The product has changed.", e);
     }

@@ -16,10 +16,15 @@ import java.util.function.BooleanSupplier;
  * rest of its section: its node has no lease, or not the one that the section began with.
  */
 final class Claims {
-  /** A thread inside a lock. */
-  record Hold(String thread, SimulatedNode node, int incarnation, long lock, Mode mode) {
+  /** A thread inside a lock, and its node's incarnation on that lock's stripe. */
+  record Hold(
+      String thread, SimulatedNode node, int stripe, int incarnation, long lock, Mode mode) {
+    boolean hasExpired() {
+      return node.incarnation(stripe) != incarnation;
+    }
+
     boolean isLive() {
-      return node.incarnation() == incarnation && node.hasLease();
+      return !hasExpired() && node.hasLease(stripe);
     }
   }
 

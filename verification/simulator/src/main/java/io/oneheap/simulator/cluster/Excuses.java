@@ -9,12 +9,13 @@ import io.oneheap.simulator.trace.Promise;
 import io.oneheap.simulator.world.World;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
- * Decides whether the faults so far justify a failure. It adds up the time for which each node, and
- * the stripe as a whole, has been in trouble. One server's trouble is not the stripe's, and no
- * trouble among the servers justifies ending a node's lease.
+ * Decides whether the faults so far justify a failure. It adds up the time for which each stripe,
+ * and each node's route to each stripe, has been in trouble. One server's trouble is not its
+ * stripe's, and no trouble among the servers justifies ending a node's lease.
  */
 public final class Excuses {
   private static final long SAMPLE_NANOS = 100 * World.MILLISECOND;
@@ -25,39 +26,67 @@ public final class Excuses {
   /** A lease, less what it may take a node to give up on a dead connection and dial again. */
   private static final long EXPIRY_NANOS = 1500 * World.MILLISECOND;
 
-  /** The faults on one node, or on the servers. */
-  private static final class Trouble {
+  /** The faults on one route, or on one stripe's servers. */
+  private final class Trouble {
     int faults;
     long nanos;
+    long untilNanos = Long.MIN_VALUE;
+
+    Runnable begin() {
+      faults++;
+      nanos += RECOVERY_NANOS;
+      return () -> {
+        faults--;
+        untilNanos = Math.max(untilNanos, cluster.world.nowNanos());
+      };
+    }
+
+    boolean lastedPast(long atNanos) {
+      return faults > 0 || untilNanos >= atNanos;
+    }
   }
 
+  private record Route(String node, int stripe) {}
+
   private final SimulatedCluster cluster;
-  private final Map<String, Trouble> nodes = new LinkedHashMap<>();
-  private final Trouble stripe = new Trouble();
+  private final Map<Route, Trouble> routes = new LinkedHashMap<>();
+  private final List<Trouble> stripes;
 
   Excuses(SimulatedCluster cluster) {
     this.cluster = cluster;
+    this.stripes = cluster.stripes.stream().map(stripe -> new Trouble()).toList();
     sample();
   }
 
-  /** Counts a fault from now until the result is run. */
-  public Runnable blame(String host) {
-    Trouble trouble = SimulatedCluster.isServer(host) ? stripe : troubleOf(host);
-    trouble.faults++;
-    trouble.nanos += RECOVERY_NANOS;
-    return () -> trouble.faults--;
+  /** Counts a fault on one of a stripe's servers, from now until the result is run. */
+  public Runnable blame(SimulatedStripe stripe) {
+    return stripes.get(stripe.index).begin();
+  }
+
+  /** Counts a fault that keeps a node from a stripe. */
+  public Runnable blame(String node, SimulatedStripe stripe) {
+    return troubleOf(node, stripe.index).begin();
   }
 
   /** Counts a whole lease without service. */
-  public void excuseExpiry(SimulatedNode node) {
-    troubleOf(node.host()).nanos += ServerSettings.LEASE_NANOS + RECOVERY_NANOS;
+  public void excuseExpiry(SimulatedNode node, SimulatedStripe stripe) {
+    Trouble trouble = troubleOf(node.host(), stripe.index);
+    trouble.nanos += ServerSettings.LEASE_NANOS + RECOVERY_NANOS;
+    trouble.untilNanos = cluster.world.nowNanos() + ServerSettings.LEASE_NANOS;
   }
 
-  void checkExpiry(SimulatedNode node) {
+  /** Returns whether any fault has been on a stripe, or between it and a node, since a time. */
+  public boolean hasHadTrouble(SimulatedNode node, int stripe, long sinceNanos) {
+    return stripes.get(stripe).lastedPast(sinceNanos)
+        || troubleOf(node.host(), stripe).lastedPast(sinceNanos);
+  }
+
+  void checkExpiry(SimulatedNode node, int stripe) {
     Promise.NO_FAILURE_WITHOUT_CAUSE.check(
-        node.isLeaving() || troubleOf(node.host()).nanos >= EXPIRY_NANOS,
-        "the lease of %s expired",
-        node);
+        node.isLeaving() || troubleOf(node.host(), stripe).nanos >= EXPIRY_NANOS,
+        "the lease of %s on stripe %d expired",
+        node,
+        stripe);
   }
 
   /** Checks the first exception of a section, or of a call outside one. */
@@ -75,9 +104,8 @@ public final class Excuses {
       long limitNanos = cluster.setup.timeLimitNanos();
       long waitedNanos = cluster.world.nowNanos() - sinceNanos;
       boolean timedOut =
-          !node.hasLease()
-              && waitedNanos >= limitNanos * (1 - cluster.setup.drift())
-              && stripe.nanos + troubleOf(node.host()).nanos >= limitNanos;
+          waitedNanos >= limitNanos * (1 - cluster.setup.drift())
+              && cluster.stripes.stream().anyMatch(stripe -> isOut(node, stripe.index, limitNanos));
       justified =
           (failure instanceof HeapUnavailableException
                   || failure instanceof OutcomeUnknownException)
@@ -86,18 +114,26 @@ public final class Excuses {
     Promise.NO_FAILURE_WITHOUT_CAUSE.check(justified, "a thread of %s got %s", node, failure);
   }
 
-  private Trouble troubleOf(String node) {
-    return nodes.computeIfAbsent(node, unused -> new Trouble());
+  private boolean isOut(SimulatedNode node, int stripe, long forNanos) {
+    return !node.hasLease(stripe)
+        && stripes.get(stripe).nanos + troubleOf(node.host(), stripe).nanos >= forNanos;
+  }
+
+  private Trouble troubleOf(String node, int stripe) {
+    return routes.computeIfAbsent(new Route(node, stripe), unused -> new Trouble());
   }
 
   private void sample() {
-    for (Trouble trouble : nodes.values()) {
+    for (Trouble trouble : routes.values()) {
       trouble.nanos += trouble.faults > 0 ? SAMPLE_NANOS : 0;
     }
-    if (stripe.faults > 1
-        || (stripe.faults == 1
-            && cluster.servers.stream().anyMatch(SimulatedServer::isOutOfStep))) {
-      stripe.nanos += SAMPLE_NANOS;
+    for (SimulatedStripe stripe : cluster.stripes) {
+      Trouble trouble = stripes.get(stripe.index);
+      if (trouble.faults > 1
+          || (trouble.faults == 1
+              && stripe.servers.stream().anyMatch(SimulatedServer::isOutOfStep))) {
+        trouble.nanos += SAMPLE_NANOS;
+      }
     }
     cluster.world.after(SAMPLE_NANOS, this::sample);
   }

@@ -15,7 +15,7 @@ import java.util.Objects;
 final class MomentReads {
   private record Scan(long afterBucket, int limit, Page page) {}
 
-  final long openedNanos;
+  private final long openedNanos;
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final Map<LockedCell, LockedCell.Version> versions = new LinkedHashMap<>();
@@ -58,6 +58,15 @@ final class MomentReads {
     LockedCell.Version before = versions.put(version.cell, version);
     Promise.MOMENT_IS_ONE_STATE.check(
         before == null || before == version, "it shows %s and %s", before, version);
+  }
+
+  /** A snapshot shows every change that was saved before it began. */
+  void checkFresh(LockedCell.Version version) {
+    Promise.NO_STALE_SERVICE.check(
+        version.next == null || version.next.batch.savedByNanos >= openedNanos,
+        "a snapshot on %s shows %s, which had been replaced",
+        node,
+        version);
   }
 
   void scanned(long afterBucket, int limit, Page page) {

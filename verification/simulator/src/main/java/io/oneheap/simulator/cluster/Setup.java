@@ -1,19 +1,24 @@
 package io.oneheap.simulator.cluster;
 
 import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.simulator.model.Placement;
 import io.oneheap.simulator.world.World;
 import io.oneheap.stripe.settings.GarbageSettings;
+import io.oneheap.stripe.settings.ServerSettings;
 
 /**
  * The sizes and settings of one simulation.
  *
  * @param drift how far each process's clock may run fast or slow
- * @param spareBytes how much the store may grow after the first objects are made
+ * @param tickNanos how often servers run their timers
+ * @param spareBytes how much each store may grow after the first objects are made
  */
 public record Setup(
+    Placement placement,
     int groups,
     int buckets,
     double drift,
+    long tickNanos,
     long timeLimitNanos,
     long spareBytes,
     ReplicaSettings replica,
@@ -26,7 +31,15 @@ public record Setup(
   /** The product's times, with files small enough that a short run fills and recycles them. */
   public static final Setup PLAIN =
       new Setup(
-          3, 2, 0, 30 * World.SECOND, ROOMY, replica(16 << 10, 32 << 10), GarbageSettings.DEFAULTS);
+          Placement.inTurn(1),
+          3,
+          2,
+          0,
+          ServerSettings.TICK_NANOS,
+          30 * World.SECOND,
+          ROOMY,
+          replica(16 << 10, 32 << 10),
+          GarbageSettings.DEFAULTS);
 
   public static ReplicaSettings replica(int segmentBytes, long snapshotAfterBytes) {
     ReplicaSettings defaults = ReplicaSettings.DEFAULTS;
@@ -42,23 +55,60 @@ public record Setup(
         defaults.lowDiskBytes());
   }
 
+  public int stripes() {
+    return placement.stripes();
+  }
+
+  /** Gives each stripe a group at least. */
+  public Setup withStripes(int count) {
+    return withPlacement(Placement.inTurn(count)).withGroups(Math.max(groups, count));
+  }
+
+  /** Moves one object, named as in {@link Placement}. */
+  public Setup withPlace(String object, int stripe) {
+    return withPlacement(placement.with(object, stripe));
+  }
+
+  private Setup withPlacement(Placement places) {
+    return new Setup(
+        places, groups, buckets, drift, tickNanos, timeLimitNanos, spareBytes, replica, garbage);
+  }
+
   public Setup withGroups(int count) {
-    return new Setup(count, buckets, drift, timeLimitNanos, spareBytes, replica, garbage);
+    return new Setup(
+        placement, count, buckets, drift, tickNanos, timeLimitNanos, spareBytes, replica, garbage);
   }
 
   public Setup withBuckets(int count) {
-    return new Setup(groups, count, drift, timeLimitNanos, spareBytes, replica, garbage);
+    return new Setup(
+        placement, groups, count, drift, tickNanos, timeLimitNanos, spareBytes, replica, garbage);
+  }
+
+  public Setup withTick(long nanos) {
+    return new Setup(
+        placement, groups, buckets, drift, nanos, timeLimitNanos, spareBytes, replica, garbage);
   }
 
   public Setup withTimeLimit(long nanos) {
-    return new Setup(groups, buckets, drift, nanos, spareBytes, replica, garbage);
+    return new Setup(
+        placement, groups, buckets, drift, tickNanos, nanos, spareBytes, replica, garbage);
   }
 
   public Setup withSpareBytes(long bytes) {
-    return new Setup(groups, buckets, drift, timeLimitNanos, bytes, replica, garbage);
+    return new Setup(
+        placement, groups, buckets, drift, tickNanos, timeLimitNanos, bytes, replica, garbage);
   }
 
   public Setup withReplica(ReplicaSettings settings) {
-    return new Setup(groups, buckets, drift, timeLimitNanos, spareBytes, settings, garbage);
+    return new Setup(
+        placement,
+        groups,
+        buckets,
+        drift,
+        tickNanos,
+        timeLimitNanos,
+        spareBytes,
+        settings,
+        garbage);
   }
 }

@@ -1,6 +1,6 @@
 package io.oneheap.simulator.cluster;
 
-import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.simulator.model.BatchHistory;
 import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.model.LockedCell;
@@ -12,17 +12,14 @@ import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.World;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** Three servers, any number of nodes, and the checker that watches them all. */
+/** Stripes of three servers, any number of nodes, and the checker that watches them all. */
 public class SimulatedCluster {
-  public static final List<Address> ADDRESSES =
-      List.of(new Address("s0", 7800), new Address("s1", 7800), new Address("s2", 7800));
-
   /** How long anything may take once nothing is wrong: several leases. */
   public static final long PATIENCE_NANOS = 15 * World.SECOND;
 
@@ -36,13 +33,16 @@ public class SimulatedCluster {
   public final HeapLayout layout;
   public final Excuses excuses;
   final Claims claims = new Claims();
+  final Releases releases = new Releases();
   public final Cues cues = new Cues();
   final Wire.Decoder decoder = new Wire.Decoder();
-  public final List<SimulatedServer> servers = new ArrayList<>();
-  public final List<SimulatedNode> nodes = new ArrayList<>();
+  public final Topology topology;
+  public final List<SimulatedStripe> stripes;
 
-  /** What a server that starts from now on is told. */
-  public long capacityBytes = Setup.ROOMY;
+  /** Those of all stripes. */
+  public final List<SimulatedServer> servers;
+
+  public final List<SimulatedNode> nodes = new ArrayList<>();
 
   /** Starts the servers, and has a node create the layout's objects and leave. */
   public SimulatedCluster(World world, Setup setup, @Nullable Consumer<String> lines) {
@@ -51,27 +51,42 @@ public class SimulatedCluster {
     trace = new Trace(world, lines);
     ServerLog.sendTo(trace);
     network = new FakeNetwork(world);
-    history = new BatchHistory(world);
-    layout = new HeapLayout(history.origin, setup.groups(), setup.buckets());
+    history = new BatchHistory(world, setup.placement());
+    layout = new HeapLayout(history.origin, setup.placement(), setup.groups(), setup.buckets());
+    topology =
+        new Topology(
+            IntStream.range(0, setup.stripes()).mapToObj(SimulatedStripe::addresses).toList());
+    stripes =
+        IntStream.range(0, setup.stripes()).mapToObj(i -> new SimulatedStripe(this, i)).toList();
+    servers = stripes.stream().flatMap(stripe -> stripe.servers.stream()).toList();
     excuses = new Excuses(this);
     world.afterEachEvent(claims::checkOusted);
-    for (int i = 0; i < ADDRESSES.size(); i++) {
-      servers.add(new SimulatedServer(this, i));
-    }
     servers.forEach(SimulatedServer::start);
     SimulatedNode founder = node("founder");
-    finish(founder.thread().createObjects());
+    stripes.forEach(stripe -> finish(founder.thread().createObjects(stripe.index)));
     dismiss(founder);
     if (storeMayFill()) {
-      capacityBytes = active().status().contents().storeBytes() + setup.spareBytes();
-      servers.forEach(server -> server.die(FakeProcess.Death.KILL));
-      servers.forEach(SimulatedServer::start);
+      stripes.forEach(stripe -> stripe.restartWithRoom(setup.spareBytes()));
     }
     awaitAllInStep();
   }
 
-  public static boolean isServer(String host) {
-    return ADDRESSES.stream().anyMatch(address -> address.host().equals(host));
+  /** Returns the stripe that owns an object or a lock. */
+  public SimulatedStripe stripeOf(long id) {
+    return stripes.get(topology.stripeOf(id));
+  }
+
+  public SimulatedStripe drawStripe() {
+    return world.pick(stripes);
+  }
+
+  public @Nullable SimulatedServer serverAt(String host) {
+    for (SimulatedServer server : servers) {
+      if (server.host().equals(host)) {
+        return server;
+      }
+    }
+    return null;
   }
 
   public SimulatedNode node(String host) {
@@ -85,17 +100,13 @@ public class SimulatedCluster {
     return node;
   }
 
-  /** Returns the live server that believes itself active in the highest view, or else any. */
+  /** Returns the first stripe's active. */
   public SimulatedServer active() {
-    return servers.stream()
-        .filter(server -> server.isAlive() && server.status().isActive())
-        .max(Comparator.comparingLong(server -> server.status().view()))
-        .orElse(servers.get(0));
+    return stripes.get(0).active();
   }
 
   public List<SimulatedServer> mirrors() {
-    SimulatedServer active = active();
-    return servers.stream().filter(server -> server != active).toList();
+    return stripes.get(0).mirrors();
   }
 
   public boolean storeMayFill() {
@@ -141,17 +152,5 @@ public class SimulatedCluster {
         "%s read %s more than a lease after it was replaced",
         thread,
         version);
-    if (!layout.isNew(version.cell)) { // An object that was never shared needs no server.
-      checkServersWereThere(thread);
-    }
-  }
-
-  void checkServersWereThere(String thread) {
-    int gone = 0;
-    for (SimulatedServer server : servers) {
-      gone += server.stoppedNanos() > ServerSettings.LEASE_NANOS ? 1 : 0;
-    }
-    Promise.NO_STALE_SERVICE.check(
-        gone < 2, "%s was served a lease after two servers went", thread);
   }
 }

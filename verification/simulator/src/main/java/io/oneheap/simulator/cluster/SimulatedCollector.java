@@ -16,7 +16,6 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -98,11 +97,15 @@ public final class SimulatedCollector implements LocalCollector {
   }
 
   private Set<Object> reach() {
-    Set<Object> reached = Collections.newSetFromMap(new IdentityHashMap<>());
+    Set<Object> reached = Collections.newSetFromMap(new IdentityHashMap<>(1 << 10));
     for (ArrayDeque<Object> open = new ArrayDeque<>(roots); !open.isEmpty(); ) {
       Object next = open.remove();
       if (reached.add(next)) {
-        partsOf(next).stream().filter(Objects::nonNull).forEach(open::add);
+        for (Object part : partsOf(next)) {
+          if (part != null && !(part instanceof Number || part instanceof String)) {
+            open.add(part);
+          }
+        }
       }
     }
     return reached;
@@ -118,8 +121,10 @@ public final class SimulatedCollector implements LocalCollector {
     } else if (object instanceof Composite composite) {
       return composite.parts();
     }
-    return FIELDS.get(object.getClass()).stream()
-        .map(field -> Census.valueOf(field, object))
-        .toList();
+    List<@Nullable Object> parts = new ArrayList<>();
+    for (Field field : FIELDS.get(object.getClass())) {
+      parts.add(Census.valueOf(field, object));
+    }
+    return parts;
   }
 }

@@ -7,6 +7,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.simulator.model.KnownBatch;
 import io.oneheap.simulator.model.LockedCell;
@@ -55,8 +56,10 @@ public final class SimulatedNode {
   /** When a version of each object last arrived. */
   private final Map<Long, Long> receivedAtNanos = new HashMap<>();
 
-  private @Nullable Wire checkedInOn;
-  private int incarnation;
+  // For each stripe.
+  private final @Nullable Wire[] checkedInOn;
+  private final int[] incarnations;
+
   private int dials;
   private boolean leaving;
   private long blindUntilNanos;
@@ -66,6 +69,9 @@ public final class SimulatedNode {
     this.cluster = cluster;
     this.cacheBytes = cacheBytes;
     this.process = new FakeProcess(cluster.world, host, cluster.setup.drift());
+    this.checkedInOn = new Wire[cluster.stripes.size()];
+    this.incarnations = new int[cluster.stripes.size()];
+    List<Address> seeds = cluster.topology.servers(cluster.drawStripe().index);
     Network network = cluster.network.of(process);
     Network tapped =
         (address, listener) -> {
@@ -77,8 +83,7 @@ public final class SimulatedNode {
     Duration limit = Duration.ofNanos(cluster.setup.timeLimitNanos());
     core =
         new NodeCore(
-            new NodeSettings(
-                SimulatedCluster.ADDRESSES, cacheBytes, limit, limit, host, Security.LOOPBACK),
+            new NodeSettings(seeds, cacheBytes, limit, limit, host, Security.LOOPBACK),
             new Environment(
                 tapped,
                 process::clockNanos,
@@ -109,7 +114,11 @@ public final class SimulatedNode {
 
   /** Makes an object that no batch refers to yet. It may itself refer to another new object. */
   public LockedCell newObject(@Nullable LockedCell child) {
-    LockedCell cell = cluster.layout.addNewObject();
+    return newObject(child, 0);
+  }
+
+  public LockedCell newObject(@Nullable LockedCell child, int stripe) {
+    LockedCell cell = cluster.layout.addNewObject(stripe);
     create(
         cell.object,
         Slots.of(cluster.history.origin.marker, child == null ? null : handle(child.object)));
@@ -168,13 +177,31 @@ public final class SimulatedNode {
     return leaving;
   }
 
+  /** Returns whether the node has a lease from every stripe. */
   public boolean hasLease() {
-    return isAlive() && core.hasLease();
+    for (int stripe = 0; stripe < incarnations.length; stripe++) {
+      if (!hasLease(stripe)) {
+        return false;
+      }
+    }
+    return true;
   }
 
-  /** Returns how often the node has heard that it has expired. */
+  public boolean hasLease(int stripe) {
+    return isAlive() && core.hasLease(stripe);
+  }
+
+  /** Returns how often the node has heard that it has expired, from any stripe. */
   public int incarnation() {
-    return incarnation;
+    int sum = 0;
+    for (int each : incarnations) {
+      sum += each;
+    }
+    return sum;
+  }
+
+  public int incarnation(int stripe) {
+    return incarnations[stripe];
   }
 
   /** Returns whether a version of an object has arrived after a given time. */
@@ -186,9 +213,13 @@ public final class SimulatedNode {
     return dials;
   }
 
-  /** Returns the connection of the latest check-in. */
   public @Nullable Wire lastWire() {
-    return checkedInOn;
+    return lastWire(0);
+  }
+
+  /** Returns the connection of the latest check-in with a stripe. */
+  public @Nullable Wire lastWire(int stripe) {
+    return checkedInOn[stripe];
   }
 
   public void execute(Runnable task) {
@@ -202,8 +233,8 @@ public final class SimulatedNode {
   void sends(Wire wire, Wire.Message message) {
     switch (message.kind()) {
       case "checkIn" -> {
-        checkedInOn = wire;
-        grants.clear();
+        checkedInOn[wire.stripe] = wire;
+        forgetGrants(wire.stripe);
       }
       case "claim" -> grants.put(message.id(), (Mode) message.arguments().get(1));
       case "giveBack" -> grants.put(message.id(), (Mode) message.arguments().get(2));
@@ -211,7 +242,7 @@ public final class SimulatedNode {
     }
   }
 
-  void hears(Wire.Message message) {
+  void hears(Wire wire, Wire.Message message) {
     switch (message.kind()) {
       case "refused" -> storedGarbage |= message.arguments().contains(Refusal.COLLECTED);
       case "grant" -> granted(message.id(), (Mode) message.arguments().get(1));
@@ -219,9 +250,9 @@ public final class SimulatedNode {
       case "pastCopy" ->
           receivedAtNanos.put((Long) message.arguments().get(1), cluster.world.nowNanos());
       case "expired" -> {
-        incarnation++;
-        grants.clear();
-        cluster.excuses.checkExpiry(this);
+        incarnations[wire.stripe]++;
+        forgetGrants(wire.stripe);
+        cluster.excuses.checkExpiry(this, wire.stripe);
       }
       case "rejected" ->
           Promise.NO_FAILURE_WITHOUT_CAUSE.check(
@@ -230,14 +261,19 @@ public final class SimulatedNode {
     }
   }
 
+  private void forgetGrants(int stripe) {
+    grants.keySet().removeIf(lock -> cluster.topology.stripeOf(lock) == stripe);
+  }
+
   /** Finds a clash of grants at once, even if no thread would have used them together. */
   private void granted(long lock, Mode mode) {
+    int stripe = cluster.topology.stripeOf(lock);
     grants.put(lock, mode);
     for (SimulatedNode other : cluster.nodes) {
       boolean clash =
           other != this && !mode.leaves().covers(other.grants.getOrDefault(lock, Mode.NONE));
       Promise.ONE_WRITER.check(
-          !clash || !hasLease() || !other.hasLease(),
+          !clash || !hasLease(stripe) || !other.hasLease(stripe),
           "%s is granted lock %d, which %s has",
           this,
           lock,

@@ -1,6 +1,7 @@
 package io.oneheap.simulator.cluster;
 
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.storage.DataDirectory;
 import io.oneheap.simulator.world.FakeDisk;
@@ -21,23 +22,29 @@ import org.jspecify.annotations.Nullable;
 public final class SimulatedServer {
   private static final long HEAP = 0x4EA9;
 
+  public final SimulatedStripe stripe;
+
+  /** Its place in its stripe. */
   public final int index;
+
+  public final Address address;
   public final FakeDisk disk;
 
   private final SimulatedCluster cluster;
-  private final Address address;
   private @Nullable FakeProcess process;
   private @Nullable ServerCore core;
   private @Nullable ObjectStore store;
   private long stoppedAtNanos;
 
-  SimulatedServer(SimulatedCluster cluster, int index) {
+  SimulatedServer(SimulatedCluster cluster, SimulatedStripe stripe, int index) {
+    this.stripe = stripe;
     this.cluster = cluster;
     this.index = index;
-    this.address = SimulatedCluster.ADDRESSES.get(index);
+    this.address = cluster.topology.servers(stripe.index).get(index);
     this.disk = new FakeDisk(cluster.world);
     try {
-      DataDirectory.createHeap(disk.files(), HEAP);
+      DataDirectory.createHeap(
+          disk.files(), StripeId.of(HEAP, stripe.index, cluster.topology.count()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -61,9 +68,12 @@ public final class SimulatedServer {
     process = next;
     ServerSettings settings =
         new ServerSettings(
-            SimulatedCluster.ADDRESSES,
+            cluster.topology,
+            stripe.index,
             index,
-            cluster.capacityBytes,
+            stripe.capacityBytes,
+            Long.MAX_VALUE,
+            ServerSettings.LEASE_NANOS,
             cluster.setup.replica(),
             cluster.setup.garbage());
     try {
@@ -82,7 +92,7 @@ public final class SimulatedServer {
       store = (ObjectStore) Census.valueOf("store", Census.valueOf("saved", started));
       cluster.network.listen(next, address, started);
       next.afterEachPass(started::flush);
-      next.every(ServerCore.TICK_NANOS, started::tick);
+      next.every(cluster.setup.tickNanos(), () -> tick(started));
       cluster.trace.note(this, "server starts");
     } catch (IOException e) {
       cluster.trace.note(this, "server cannot start", e.getMessage());
@@ -135,6 +145,11 @@ public final class SimulatedServer {
   @Override
   public String toString() {
     return host();
+  }
+
+  private void tick(ServerCore running) {
+    running.tick();
+    cluster.cues.reach(Cues.TICK, host());
   }
 
   private void retryAfter(FakeProcess failed) {

@@ -240,15 +240,19 @@ public final class SimulatedThread {
         });
   }
 
-  /** Creates the layout's objects, in one batch. */
-  SimulatedThread createObjects() {
+  /** Creates the layout's objects on one stripe, in one batch. */
+  SimulatedThread createObjects(int stripe) {
     List<Handle> objects = new ArrayList<>();
     cluster.layout.images.forEach(
-        (id, image) -> objects.add(node.create(id, Slots.of(image.toArray()))));
-    Handle root = node.create(HeapLayout.ROOT, Slots.of(objects.toArray()));
-    return lock(HeapLayout.ROOT)
+        (id, image) -> {
+          if (cluster.topology.stripeOf(id) == stripe) {
+            objects.add(node.create(id, Slots.of(image.toArray())));
+          }
+        });
+    Handle root = node.create(HeapLayout.rootOn(stripe), Slots.of(objects.toArray()));
+    return lock(root.id())
         .step(() -> node.core.set(caller.strand, root, objects.size(), null))
-        .unlock(HeapLayout.ROOT);
+        .unlock(root.id());
   }
 
   @Override

@@ -96,7 +96,7 @@ final class WatchedDisk implements Disk {
   private void forced(String file) {
     List<KnownBatch> batches = unforced.remove(file);
     if (batches != null) {
-      batches.forEach(batch -> batch.forcedOn |= 1 << server.index);
+      batches.forEach(batch -> batch.forced(server.stripe.index, server.index));
     }
   }
 }

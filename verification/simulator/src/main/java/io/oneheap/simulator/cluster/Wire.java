@@ -13,6 +13,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
 
@@ -84,7 +85,7 @@ public final class Wire implements Connection, Connection.Listener {
   /** These would bury the rest of a trace. */
   private static final Set<String> UPKEEP = Set.of("ping", "role", "renew", "renewed");
 
-  final String server;
+  final int stripe;
   public final Valve toServer = new Valve();
   public final Valve toNode = new Valve();
 
@@ -105,8 +106,8 @@ public final class Wire implements Connection, Connection.Listener {
     this.cluster = cluster;
     this.node = node;
     this.listener = listener;
-    this.server = to.host();
-    this.name = node + "-" + server;
+    this.stripe = Objects.requireNonNull(cluster.serverAt(to.host())).stripe.index;
+    this.name = node + "-" + to.host();
     this.socket = network.dial(to, this);
   }
 
@@ -172,7 +173,7 @@ public final class Wire implements Connection, Connection.Listener {
   private void deliver(List<Message> messages, byte[] frame) {
     if (!closed && node.isAlive()) {
       note(messages);
-      messages.forEach(node::hears);
+      messages.forEach(message -> node.hears(this, message));
       listener.received(this, frame);
       node.core.flush();
     }
@@ -194,6 +195,8 @@ public final class Wire implements Connection, Connection.Listener {
   }
 
   private void reach(List<Message> messages) {
-    messages.forEach(message -> cluster.cues.reach(message.kind, node.host()));
+    for (Message message : messages) {
+      cluster.cues.reach(message.kind, node.host(), stripe);
+    }
   }
 }

@@ -3,6 +3,7 @@ package io.oneheap.simulator.faults;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.cluster.SimulatedStripe;
 import io.oneheap.simulator.cluster.Wire;
 import io.oneheap.simulator.world.FakeDirectory;
 import io.oneheap.simulator.world.FakeNetwork;
@@ -22,10 +23,38 @@ public final class Faults {
     private final List<Runnable> cures = new ArrayList<>();
 
     private Fault(String what, Object host, Runnable cure) {
-      this.what = what;
+      this.what = host + " " + what;
       cures.add(cure);
-      cures.add(cluster.excuses.blame(host.toString()));
       unhealed.add(this);
+    }
+
+    private Fault blames(SimulatedStripe stripe) {
+      cures.add(cluster.excuses.blame(stripe));
+      return this;
+    }
+
+    private Fault blames(Object node, List<SimulatedStripe> stripes) {
+      stripes.forEach(stripe -> cures.add(cluster.excuses.blame(node.toString(), stripe)));
+      return this;
+    }
+
+    /**
+     * Blames what a fault between two hosts troubles. No excuse follows from one between stripes.
+     */
+    private Fault blamesLinks(Object host, List<?> others) {
+      Set<SimulatedStripe> stripes = new LinkedHashSet<>();
+      for (Object other : others) {
+        if (other instanceof SimulatedServer server) {
+          stripes.add(server.stripe);
+        } else if (host instanceof SimulatedServer server) {
+          stripes.add(server.stripe);
+          blames(other, List.of(server.stripe));
+        }
+      }
+      if (host instanceof SimulatedServer server) {
+        return stripes.contains(server.stripe) ? blames(server.stripe) : this;
+      }
+      return blames(host, List.copyOf(stripes));
     }
 
     public void heal() {
@@ -57,7 +86,7 @@ public final class Faults {
 
   public Fault stop(SimulatedServer server, FakeProcess.Death death) {
     boolean killed = death == FakeProcess.Death.KILL;
-    Fault fault = begin(killed ? "server killed" : "server loses power", server, server::start);
+    Fault fault = harm(killed ? "server killed" : "server loses power", server, server::start);
     server.die(death);
     return fault;
   }
@@ -66,22 +95,22 @@ public final class Faults {
   public Fault damage(SimulatedServer server, String how, Consumer<FakeDirectory> change) {
     server.die(FakeProcess.Death.POWER_LOSS);
     change.accept(server.disk.files());
-    return begin("disk " + how, server, server::start);
+    return harm("disk " + how, server, server::start);
   }
 
   public Fault pause(SimulatedServer server) {
     server.pause();
-    return begin("server paused", server, server::resume);
+    return harm("server paused", server, server::resume);
   }
 
   public Fault fillDisk(SimulatedServer server) {
     server.disk.files().setFull(true);
-    return begin("disk full", server, () -> server.disk.files().setFull(false));
+    return harm("disk full", server, () -> server.disk.files().setFull(false));
   }
 
   public Fault jamDisk(SimulatedServer server) {
     server.disk.setStuck(true);
-    return begin("disk stuck", server, () -> server.disk.setStuck(false));
+    return harm("disk stuck", server, () -> server.disk.setStuck(false));
   }
 
   public void kill(SimulatedNode node, FakeProcess.Death death) {
@@ -91,12 +120,12 @@ public final class Faults {
 
   public Fault suspend(SimulatedNode node) {
     node.pause();
-    return begin("node suspended", node, node::resumeFromSuspension);
+    return begin("node suspended", node, node::resumeFromSuspension).blames(node, cluster.stripes);
   }
 
   public Fault pause(SimulatedNode node) {
     node.pause();
-    return begin("node paused", node, node::resume);
+    return begin("node paused", node, node::resume).blames(node, cluster.stripes);
   }
 
   /** Holds whatever a server or node sends to {@code others}, or they send to it, or both. */
@@ -114,47 +143,66 @@ public final class Faults {
     }
     String what = outward && inward ? "cut both ways" : "cut one way";
     Runnable cure = () -> rest.forEach(other -> network.heal(one, other));
-    Fault fault = begin(what, host, cure, outward ? "to" : "from", rest);
-    rest.stream()
-        .filter(other -> !SimulatedCluster.isServer(other))
-        .forEach(node -> fault.cures.add(cluster.excuses.blame(node)));
-    return fault;
+    return begin(what, host, cure, outward ? "to" : "from", rest).blamesLinks(host, others);
   }
 
   public Fault cutOff(SimulatedNode node) {
     return cut(node, cluster.servers, true, true);
   }
 
+  public Fault cutOff(SimulatedNode node, int stripe) {
+    return cut(node, cluster.stripes.get(stripe).servers, true, true);
+  }
+
+  /** Holds whatever one stripe sends to another, or that one sends to it, or both. */
+  public Fault cutStripes(int stripe, int other, boolean outward, boolean inward) {
+    List<Fault> cuts =
+        cluster.stripes.get(stripe).servers.stream()
+            .map(server -> cut(server, cluster.stripes.get(other).servers, outward, inward))
+            .toList();
+    return begin("stripes cut apart", "", () -> cuts.forEach(Fault::heal), stripe, other);
+  }
+
+  public Fault killStripe(int stripe) {
+    List<Fault> kills = cluster.stripes.get(stripe).servers.stream().map(this::kill).toList();
+    return begin("stripe down", "", () -> kills.forEach(Fault::heal), stripe);
+  }
+
   /** Breaks the connections between two hosts. */
   public void reset(Object host, Object other) {
-    begin("reset", host, () -> {}, other).heal();
+    begin("reset", host, () -> {}, other).blamesLinks(host, List.of(other)).heal();
     cluster.network.reset(host.toString(), other.toString());
     cluster.network.reset(other.toString(), host.toString());
   }
 
-  /** Holds up a node's connection to the active. Its other connections, and new ones, work. */
-  public Fault stall(SimulatedNode node, boolean outward, boolean inward) {
-    Wire wire = Objects.requireNonNull(node.lastWire());
+  /** Holds up a node's connection to one active. Its other connections, and new ones, work. */
+  public Fault stall(SimulatedNode node, int stripe, boolean outward, boolean inward) {
+    Wire wire = Objects.requireNonNull(node.lastWire(stripe));
     if (outward) {
       wire.toServer.hold();
     }
     if (inward) {
       wire.toNode.hold();
     }
-    return begin("connection stalled", node, wire::resume, "outward", outward, "inward", inward);
+    return begin("connection stalled", node, wire::resume, stripe, "out", outward, "in", inward)
+        .blames(node, List.of(cluster.stripes.get(stripe)));
   }
 
   /** Slows every link. Past the servers' patience with one another, that is an outage. */
   public Fault slowNetwork(long maxDelayNanos, Runnable restore) {
     cluster.network.setDelay(0, maxDelayNanos);
-    Fault fault = begin("network slow", cluster.servers.get(0), restore, maxDelayNanos);
-    fault.cures.add(cluster.excuses.blame(cluster.servers.get(1).host()));
-    cluster.nodes.forEach(node -> fault.cures.add(cluster.excuses.blame(node.host())));
+    Fault fault = begin("network slow", "", restore, maxDelayNanos);
+    cluster.stripes.forEach(stripe -> fault.blames(stripe).blames(stripe));
+    cluster.nodes.forEach(node -> fault.blames(node, cluster.stripes));
     return fault;
+  }
+
+  private Fault harm(String what, SimulatedServer server, Runnable cure) {
+    return begin(what, server, cure).blames(server.stripe);
   }
 
   private Fault begin(String what, Object host, Runnable cure, Object... details) {
     cluster.trace.note(host, "fault: " + what, details);
-    return new Fault(host + " " + what, host, cure);
+    return new Fault(what, host, cure);
   }
 }

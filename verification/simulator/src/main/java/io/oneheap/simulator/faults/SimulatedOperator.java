@@ -6,6 +6,7 @@ import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedStripe;
 import io.oneheap.simulator.world.FakeProcess;
 
 /** Gives the active one order over the network, and notes whether it was accepted. */
@@ -20,20 +21,28 @@ public final class SimulatedOperator implements Connection.Listener {
     this.order = order;
   }
 
-  /** Orders a switchover to a server, or to any for -1. */
   public static void switchOver(SimulatedCluster cluster, int successor) {
-    new SimulatedOperator(cluster, "switchover", Request.switchOver(successor)).dial();
+    switchOver(cluster, cluster.stripes.get(0), successor);
+  }
+
+  /** Orders a switchover to one of a stripe's servers, or to any for -1. */
+  public static void switchOver(SimulatedCluster cluster, SimulatedStripe stripe, int successor) {
+    new SimulatedOperator(cluster, "switchover", Request.switchOver(successor)).dial(stripe);
+  }
+
+  public static void evict(SimulatedCluster cluster, SimulatedNode node) {
+    cluster.stripes.forEach(stripe -> evict(cluster, stripe, node));
   }
 
   /** The order is the cause of the node's expiry, and of whatever its threads then get. */
-  public static void evict(SimulatedCluster cluster, SimulatedNode node) {
-    cluster.excuses.excuseExpiry(node);
-    new SimulatedOperator(cluster, "eviction", Request.evict(node.host())).dial();
+  public static void evict(SimulatedCluster cluster, SimulatedStripe stripe, SimulatedNode node) {
+    cluster.excuses.excuseExpiry(node, stripe);
+    new SimulatedOperator(cluster, "eviction", Request.evict(node.host())).dial(stripe);
   }
 
-  private void dial() {
+  private void dial(SimulatedStripe stripe) {
     FakeProcess process = new FakeProcess(cluster.world, "operator", 0);
-    cluster.network.of(process).dial(SimulatedCluster.ADDRESSES.get(cluster.active().index), this);
+    cluster.network.of(process).dial(stripe.active().address, this);
   }
 
   @Override

@@ -16,11 +16,13 @@ public final class BatchHistory {
   public final KnownBatch origin = new KnownBatch(0);
 
   private final World world;
+  private final Placement placement;
   private final Map<String, KnownBatch> batches = new HashMap<>(Map.of(origin.marker, origin));
   private final Map<Long, Floor> floorsOfLocks = new HashMap<>();
   private long instants;
 
-  public BatchHistory(World world) {
+  public BatchHistory(World world, Placement placement) {
+    this.placement = placement;
     this.world = world;
     origin.fate = KnownBatch.Fate.SAVED;
   }
@@ -30,8 +32,12 @@ public final class BatchHistory {
     return ++instants;
   }
 
-  public KnownBatch newBatch() {
+  /**
+   * Starts a batch that will store its marker in these objects, and in the cells that it writes.
+   */
+  public KnownBatch newBatch(long... markedObjects) {
     KnownBatch batch = new KnownBatch(batches.size());
+    batch.markedObjects = markedObjects;
     batches.put(batch.marker, batch);
     return batch;
   }
@@ -52,12 +58,14 @@ public final class BatchHistory {
     }
     Promise.HONEST_FAILURES.check(
         batch.fate != KnownBatch.Fate.FAILED, "%s relies on %s, which had failed", thread, batch);
-    Promise.SAVED_ON_TWO_DISKS.check(
-        Integer.bitCount(batch.forcedOn) >= 2,
-        "%s relies on %s, which %d servers have forced",
-        thread,
-        batch,
-        Integer.bitCount(batch.forcedOn));
+    for (long object : batch.markedObjects) {
+      checkForced(batch, object, thread);
+    }
+    for (LockedCell.Version version : batch.versions) {
+      if (!version.content.isEmpty()) {
+        checkForced(batch, version.cell.object, thread);
+      }
+    }
     batch.builtOn.forEach(earlier -> saved(earlier, thread));
     batch.fate = KnownBatch.Fate.SAVED;
     batch.savedByNanos = world.nowNanos();
@@ -69,6 +77,17 @@ public final class BatchHistory {
       checkNotMissed(parent);
     }
     batch.locks.forEach(lock -> floorOf(lock).raise(batch.floor));
+  }
+
+  private void checkForced(KnownBatch batch, long object, String thread) {
+    int stripe = placement.stripeOf(object);
+    Promise.SAVED_ON_TWO_DISKS.check(
+        batch.disksOn(stripe) >= 2,
+        "%s relies on %s, which %d servers of stripe %d have forced",
+        thread,
+        batch,
+        batch.disksOn(stripe),
+        stripe);
   }
 
   /** Notes that a thread was told that the batch is not saved. */

@@ -8,7 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The objects that programs work on, divided into cells. */
@@ -16,8 +16,8 @@ public final class HeapLayout {
   /** What the data that threads update under the wrong locks holds at first. */
   public static final String FIRST_RACED_VALUE = "R100000";
 
-  /** Refers to every object that is not new, and is the map of every bucket. */
-  public static final long ROOT = Ids.of(1, 0);
+  /** The map of every bucket. */
+  public static final long ROOT = rootOn(0);
 
   /** Pads lock objects and lists, since only objects of some size are refreshed by patches. */
   private static final int[] BALLAST_BYTES = {1100, 300, 0};
@@ -57,30 +57,32 @@ public final class HeapLayout {
   private final KnownBatch origin;
   private long lastSerial = 1;
 
-  public HeapLayout(KnownBatch origin, int groupCount, int bucketCount) {
+  public HeapLayout(KnownBatch origin, Placement places, int groupCount, int bucketCount) {
     this.origin = origin;
-    long[] locks = LongStream.generate(this::newId).limit(groupCount).toArray();
+    long[] locks =
+        IntStream.range(0, groupCount).mapToLong(i -> newId(places.place("lock", i))).toArray();
     for (int i = 0; i < groupCount; i++) {
       addBallast(locks[i], i + bucketCount);
     }
     for (int i = 0; i < groupCount; i++) {
       long lock = locks[i];
+      long detail = newId(places.place("detail", i));
+      long list = addBallast(newId(places.place("list", i)), i + bucketCount);
       groups.add(
           new Group(
               lock,
               append("field" + i, LockedCell.Kind.FIELD, lock, lock),
               append("neighbour" + i, LockedCell.Kind.FIELD, locks[(i + 1) % groupCount], lock),
-              append("detail" + i, LockedCell.Kind.FIELD, newId(), lock),
+              append("detail" + i, LockedCell.Kind.FIELD, detail, lock),
               append("link" + i, LockedCell.Kind.LINK, lock, lock),
-              append(
-                  "list" + i, LockedCell.Kind.LIST, addBallast(newId(), i + bucketCount), lock)));
+              append("list" + i, LockedCell.Kind.LIST, list, lock)));
     }
     for (int i = 0; i < groupCount; i++) {
       volatiles.add(append("volatile" + i, LockedCell.Kind.FIELD, locks[i], Ids.guard(locks[i])));
     }
-    long tallies = newId();
+    long tallies = newId(places.place("tallies", 0));
     for (int i = 0; i < bucketCount; i++) {
-      long id = Ids.bucket((i + 1L) << 40);
+      long id = Ids.bucket((i + 1L) << 40 | places.place("bucket", i));
       LockedCell bucket = add("bucket" + i, LockedCell.Kind.BUCKET, id, 0, id);
       bucket.tally = append("tally" + i, LockedCell.Kind.FIELD, tallies, id);
       guarded.put(id, List.of(bucket)); // The tally is only ever written with it.
@@ -89,13 +91,18 @@ public final class HeapLayout {
     List<@Nullable Object> raced = Objects.requireNonNull(images.get(locks[0]));
     racedSlot = raced.size();
     raced.add(FIRST_RACED_VALUE);
-    racedList = newId();
+    racedList = newId(places.place("raced", 0));
     images.put(racedList, new ArrayList<>(List.of(FIRST_RACED_VALUE)));
   }
 
+  /** Returns the object that refers to all of a stripe's objects that are not new. */
+  public static long rootOn(int stripe) {
+    return Ids.of(1, stripe);
+  }
+
   /** Adds the one cell of an object that a thread makes. The object's own lock guards it. */
-  public LockedCell addNewObject() {
-    long id = newId();
+  public LockedCell addNewObject(int stripe) {
+    long id = newId(stripe);
     LockedCell cell = add("new" + newObjects.size(), LockedCell.Kind.FIELD, id, 0, id);
     newObjects.put(id, cell);
     return cell;
@@ -149,7 +156,7 @@ public final class HeapLayout {
     return cell;
   }
 
-  private long newId() {
-    return Ids.of(++lastSerial, 0);
+  private long newId(int stripe) {
+    return Ids.of(++lastSerial, stripe);
   }
 }

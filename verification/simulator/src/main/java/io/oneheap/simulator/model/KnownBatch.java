@@ -13,6 +13,7 @@ public final class KnownBatch {
   public static final int MARKER_CHARS = MARK.length() + 6;
 
   private static final int NO_LEADING_ZEROS = 100_000;
+  private static final int SERVERS = 3;
 
   /** What is known of a batch, which may lag behind what has happened to it. */
   public enum Fate {
@@ -39,12 +40,24 @@ public final class KnownBatch {
   long publishedAt;
   public long savedByNanos;
 
+  /** Objects other than cells in which the marker is stored. */
+  long[] markedObjects = {};
+
   /** One bit for each server that has forced the marker to its disk. */
-  public int forcedOn;
+  private long forcedOn;
 
   KnownBatch(int number) {
     this.number = number;
     this.marker = MARK + (NO_LEADING_ZEROS + number);
+  }
+
+  public void forced(int stripe, int server) {
+    forcedOn |= 1L << (SERVERS * stripe + server);
+  }
+
+  /** Returns how many of a stripe's servers have forced the marker. */
+  int disksOn(int stripe) {
+    return Long.bitCount((forcedOn >> (SERVERS * stripe)) & ((1 << SERVERS) - 1));
   }
 
   public LockedCell.@Nullable Version versionOf(LockedCell cell) {

@@ -58,11 +58,20 @@ public final class ThreadView {
 
   /** The thread has taken a lock, behind these batches of its own node. */
   public void acquired(long lock, List<KnownBatch> behind) {
-    Floor released = history.floorOf(lock);
+    follow(history.floorOf(lock));
+    orderedAfter.addAll(behind);
+  }
+
+  /** A lock has ordered the thread after one that had seen this much. */
+  public void follow(Floor released) {
     firmFloor.raise(released);
     lockFloor.raise(released);
     floor.raise(released);
-    orderedAfter.addAll(behind);
+  }
+
+  /** Adds the saved versions that the thread has seen to a floor. */
+  public void passOn(Floor released) {
+    released.raise(firmFloor);
   }
 
   /** Returns the version that the content is. */

@@ -53,7 +53,7 @@ public final class Garden {
   private final List<Long> plants = new ArrayList<>();
   private final List<Gardener> gardeners = new ArrayList<>();
   private final Set<Long> condemned = new HashSet<>();
-  private final boolean[] wasFreeing = new boolean[SimulatedCluster.ADDRESSES.size()];
+  private final Set<SimulatedServer> freeing = new HashSet<>();
   private boolean open;
 
   public Garden(SimulatedCluster cluster) {
@@ -80,6 +80,7 @@ public final class Garden {
     Tenure tenure = new Tenure(cluster, node);
     List<Long> grown = new ArrayList<>();
     for (long count = open ? cluster.world.between(1, 2) : 0; count > 0; count--) {
+      gardeners.removeIf(gardener -> !gardener.node.isAlive());
       gardeners.add(new Gardener(cluster, this, node, tenure, shed, grown));
     }
   }
@@ -138,15 +139,14 @@ public final class Garden {
   }
 
   private void checkNewVerdict(SimulatedServer server) {
-    boolean freeing = server.isAlive() && server.store().verdict().isPassed();
-    // A server that is out of step may have loaded half a snapshot.
-    if (freeing && !wasFreeing[server.index] && server.isInStep()) {
+    if (!server.isAlive() || !server.store().verdict().isPassed()) {
+      freeing.remove(server);
+    } else if (freeing.add(server) && server.isInStep()) { // Else it may have half a snapshot.
       cluster.trace.note(server, "server condemns");
       plants.stream().filter(server.store().verdict()::condemns).forEach(condemned::add);
       checkWhole(server);
       gardeners.forEach(Gardener::checkHoldings);
     }
-    wasFreeing[server.index] = freeing;
   }
 
   /** Whatever is not condemned, reachable or not, must lack no part. */

@@ -79,6 +79,9 @@ public final class Payer extends Worker {
   private void visit() {
     if (transfers.isOpen() && !node.isLeaving()) {
       sleep(300 * World.MICROSECOND);
+      if (world.oneIn(3)) {
+        run(() -> watch(world.pick(world.oneIn(2) ? WALLETS : ACCOUNTS)));
+      }
       int account = world.oneIn(4) ? 1 : 0;
       long inner = account == 0 && world.oneIn(2) ? ACCOUNTS.get(1) : LEDGER;
       make(
@@ -87,6 +90,12 @@ public final class Payer extends Worker {
               ACCOUNTS.get(account),
               world.oneIn(4) ? inner : 0));
     }
+  }
+
+  /** Reads an object with no lock, and then the rest of the last transfer that it shows. */
+  private void watch(long id) {
+    unwinding = false;
+    read(strand, id, version -> readWhole(transfers.lastIn(version)));
   }
 
   public void make(Transfer transfer) {
@@ -154,6 +163,10 @@ public final class Payer extends Worker {
   private void returned(Transfer transfer, Body body) {
     open = null;
     Promise.CALLED_ONCE.check(body.transfer == transfer, "%s got the answer of %s", transfer, body);
+    readWhole(body);
+  }
+
+  private void readWhole(Body body) {
     transfers.tookEffect(body, node);
     for (long id : body.replaced.keySet()) {
       read(strand, id, version -> transfers.checkNotOlder(id, transfers.lastIn(version), body));

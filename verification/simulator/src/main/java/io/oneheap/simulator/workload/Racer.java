@@ -33,7 +33,7 @@ final class Racer extends Worker {
   }
 
   private static long lock(long index) {
-    return Ids.named(index << 40);
+    return Ids.named(index << 40 | index);
   }
 
   void rouse() {

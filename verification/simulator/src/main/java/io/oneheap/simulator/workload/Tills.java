@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * the calls, and {@link Cashier}s serve them.
  */
 public final class Tills {
-  /** They are buckets, which need no creation. */
+  /** They are buckets, which need no creation. They go round the stripes in turn. */
   public static final List<Long> TILLS = List.of(bucket(1), bucket(2));
 
   /** A customer may write its call's number in one of these first, and keep the lock. */
@@ -89,7 +89,7 @@ public final class Tills {
   }
 
   private static long bucket(long index) {
-    return Ids.bucket((100 + index) << 40);
+    return Ids.bucket((100 + index) << 40 | (index - 1));
   }
 
   public void open() {
@@ -135,7 +135,7 @@ public final class Tills {
 
   /** Starts a body that has read this version of its till. */
   Body newBody(Call call, Slots till) {
-    Body body = new Body(call, cluster.history.newBatch(), lastIn(call.till, till));
+    Body body = new Body(call, cluster.history.newBatch(call.till), lastIn(call.till, till));
     bodies.put(body.batch.marker, body);
     return body;
   }

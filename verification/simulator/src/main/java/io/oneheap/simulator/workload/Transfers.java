@@ -15,6 +15,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,7 +27,9 @@ import org.jspecify.annotations.Nullable;
  * that took effect must form one chain.
  */
 public final class Transfers {
-  /** They are buckets, which need no creation. Locks are taken in this order. */
+  /**
+   * They are buckets, which need no creation. Locks are taken, and stripes dealt, in this order.
+   */
   public static final List<Long> WALLETS = List.of(bucket(1), bucket(2), bucket(3), bucket(4));
 
   public static final List<Long> ACCOUNTS = List.of(bucket(5), bucket(6));
@@ -106,7 +109,7 @@ public final class Transfers {
   }
 
   private static long bucket(long index) {
-    return Ids.bucket((200 + index) << 40);
+    return Ids.bucket((200 + index) << 40 | (index - 1));
   }
 
   /** The {@link Tills} must be open too, since their cashiers run the bodies. */
@@ -151,7 +154,9 @@ public final class Transfers {
   }
 
   Body newBody(Transfer transfer) {
-    Body body = new Body(transfer, cluster.history.newBatch());
+    long[] marked =
+        LongStream.of(transfer.account, transfer.wallet).filter(id -> id != 0).toArray();
+    Body body = new Body(transfer, cluster.history.newBatch(marked));
     bodies.put(body.batch.marker, body);
     return body;
   }

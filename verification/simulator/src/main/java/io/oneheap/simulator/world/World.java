@@ -81,7 +81,9 @@ public final class World {
       events.remove();
       nowNanos = next.atNanos;
       next.action.run();
-      checks.forEach(Runnable::run);
+      for (int i = 0; i < checks.size(); i++) {
+        checks.get(i).run();
+      }
     }
     return true;
   }

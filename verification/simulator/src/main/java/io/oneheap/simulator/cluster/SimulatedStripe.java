@@ -1,0 +1,66 @@
+package io.oneheap.simulator.cluster;
+
+import io.oneheap.protocol.net.Address;
+import io.oneheap.simulator.trace.Promise;
+import io.oneheap.simulator.world.FakeProcess;
+import io.oneheap.stripe.settings.ServerSettings;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/** Three servers. Those of stripe 0 are s0 to s2, those of stripe 1 are s10 to s12, and so on. */
+public final class SimulatedStripe {
+  private static final int SERVERS = 3;
+
+  public final int index;
+  public final List<SimulatedServer> servers;
+
+  /** What a server that starts from now on is told. */
+  public long capacityBytes = Setup.ROOMY;
+
+  SimulatedStripe(SimulatedCluster cluster, int index) {
+    this.index = index;
+    this.servers =
+        IntStream.range(0, SERVERS).mapToObj(i -> new SimulatedServer(cluster, this, i)).toList();
+  }
+
+  static List<Address> addresses(int stripe) {
+    return IntStream.range(0, SERVERS)
+        .mapToObj(i -> new Address("s" + (10 * stripe + i), 7800))
+        .toList();
+  }
+
+  /** Returns the live server that believes itself active in the highest view, or else any. */
+  public SimulatedServer active() {
+    return servers.stream()
+        .filter(server -> server.isAlive() && server.status().isActive())
+        .max(Comparator.comparingLong(server -> server.status().view()))
+        .orElse(servers.get(0));
+  }
+
+  public List<SimulatedServer> mirrors() {
+    SimulatedServer active = active();
+    return servers.stream().filter(server -> server != active).toList();
+  }
+
+  /** Restarts the servers, with a store that may grow by so much. */
+  public void restartWithRoom(long spareBytes) {
+    capacityBytes = active().status().contents().storeBytes() + spareBytes;
+    servers.forEach(server -> server.die(FakeProcess.Death.KILL));
+    servers.forEach(SimulatedServer::start);
+  }
+
+  void checkServersWereThere(String thread) {
+    int gone = 0;
+    for (SimulatedServer server : servers) {
+      gone += server.stoppedNanos() > ServerSettings.LEASE_NANOS ? 1 : 0;
+    }
+    Promise.NO_STALE_SERVICE.check(
+        gone < 2, "%s was served a lease after two servers of %s went", thread, this);
+  }
+
+  @Override
+  public String toString() {
+    return "stripe " + index;
+  }
+}
