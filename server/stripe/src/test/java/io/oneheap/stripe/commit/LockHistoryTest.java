@@ -40,6 +40,18 @@ class LockHistoryTest {
     }
   }
 
+  @Test
+  void aPartThatIsAppliedLateCountsAtItsOwnStampAndHidesNoLaterOne() {
+    add(9, SHOW + 1, 0, LOCK);
+    add(3, SHOW, 0, LOCK);
+    assertThat(isExcusedAfter(2)).isTrue();
+    assertThat(isExcusedAfter(5)).isFalse();
+
+    add(10, SHOW, 0, LOCK);
+    add(4, SHOW + 2, 0, LOCK);
+    assertThat(isExcusedAfter(5)).isTrue();
+  }
+
   private void add(long stamp, long id, int slot, long lock) {
     Base base = new Base(id, 0, Scope.FIELDS, 0, Premises.bitOf(slot));
     history.add(stamp, new Premises(List.of(), List.of(base), List.of(lock), List.of()));

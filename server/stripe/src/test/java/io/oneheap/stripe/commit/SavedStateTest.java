@@ -7,9 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Part;
+import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Premises;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.metrics.Counters;
 import java.nio.ByteBuffer;
@@ -95,6 +98,31 @@ class SavedStateTest {
 
     assertThat(copy.roster().hasExpired(Roster.EXPIRED_KEPT)).isFalse();
     assertThat(copy.roster().hasExpired(Roster.EXPIRED_KEPT - 1)).isTrue();
+  }
+
+  @Test
+  void aCommitIsKeptBeyondItsWritersResultsUntilARecordForgetsIt() {
+    PartId id = new PartId(-7, 1);
+    var participants = List.of(new Participant(0, -7, 1), new Participant(1, 8, 1));
+    Part part = new Part(participants, List.of(), List.of(), 0);
+    var batch = new Records.Batch(-7, 1, 0, Premises.NONE, 10, false, edits().create(1).build());
+    apply(state, out -> Records.join(out, -7, "n"));
+    apply(state, out -> Records.part(out, batch, part, false));
+    List<Object> found = new ArrayList<>();
+    restored(state.snapshot()).parts().forEachMention(found::add);
+    apply(state, out -> Records.outcome(out, id, 11));
+    apply(state, out -> Records.expiry(out, -7));
+    state.parts().forEachAbandoned((abandoned, same) -> found.add(abandoned));
+    assertThat(found).containsExactly(id(1));
+
+    for (long incarnation = Roster.EXPIRED_KEPT; incarnation > 0; incarnation--) {
+      joinAndExpire(state, incarnation);
+    }
+    state.parts().forEachAbandoned((abandoned, same) -> found.add(abandoned));
+    assertThat(found).containsExactly(id(1), id);
+    assertThat(state.parts().outcome(id)).isEqualTo(11);
+    apply(state, out -> Records.forgetCommit(out, id));
+    assertThat(state.parts().outcome(id)).isEqualTo(Part.ABORTED);
   }
 
   @Test

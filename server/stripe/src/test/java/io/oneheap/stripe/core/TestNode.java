@@ -35,6 +35,7 @@ import java.util.function.Consumer;
 final class TestNode implements Connection.Listener, ToNode {
   private static final int LONGEST_BODY_SHOWN = 100;
 
+  final long incarnation;
   final List<Role> roles = new ArrayList<>();
   final List<Long> renewals = new ArrayList<>();
 
@@ -57,7 +58,6 @@ final class TestNode implements Connection.Listener, ToNode {
   boolean frozen;
 
   private final TestStripe stripe;
-  private final long incarnation;
   private final List<String> heard = new ArrayList<>();
   private final Map<Long, Long> tokens = new HashMap<>();
   private boolean checkedIn;

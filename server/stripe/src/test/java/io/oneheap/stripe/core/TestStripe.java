@@ -1,9 +1,7 @@
 package io.oneheap.stripe.core;
 
-import static org.assertj.core.api.Assertions.assertThat;
-
-import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.storage.DataDirectory;
@@ -15,24 +13,18 @@ import io.oneheap.stripe.settings.ServerSettings;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Queue;
-import java.util.Random;
-import java.util.stream.IntStream;
 
 /** Real cores on a fake clock. Networks take no time, and nor do disks unless they are held. */
 final class TestStripe {
   static final int LEASE_MILLIS = (int) (ServerSettings.LEASE_NANOS / 1_000_000);
   private static final long HEAP = 42;
-  private static final long RENEW_NANOS = 250_000_000;
 
   final List<MemoryServer> servers = new ArrayList<>();
-  private final List<TestNode> nodes = new ArrayList<>();
-  private final Queue<Runnable> events = new ArrayDeque<>();
-  private final Random random = new Random(1);
-  private long nowNanos;
+  final List<TestNode> nodes = new ArrayList<>();
+
+  private final TestHeap heap;
   private boolean disksHeld;
 
   TestStripe(int size) {
@@ -44,28 +36,52 @@ final class TestStripe {
   }
 
   TestStripe(int size, long capacityBytes, ReplicaSettings replica, GarbageSettings garbage) {
-    List<Address> addresses =
-        IntStream.range(0, size).mapToObj(i -> new Address("server", i + 1)).toList();
-    for (int i = 0; i < size; i++) {
+    this(new TestHeap(1, size), 0, capacityBytes, replica, garbage);
+    heap.stripes.add(this);
+    awaitServing();
+  }
+
+  /** Starts one of a heap's stripes. */
+  TestStripe(
+      TestHeap heap,
+      int index,
+      long capacityBytes,
+      ReplicaSettings replica,
+      GarbageSettings garbage) {
+    this.heap = heap;
+    for (int self = 0; self < heap.topology.servers(index).size(); self++) {
       MemoryDirectory directory = new MemoryDirectory();
       try {
-        DataDirectory.createHeap(directory, HEAP);
+        DataDirectory.createHeap(directory, StripeId.of(HEAP, index, heap.topology.count()));
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      servers.add(
-          start(new ServerSettings(addresses, i, capacityBytes, replica, garbage), directory));
+      var settings =
+          new ServerSettings(
+              heap.topology,
+              index,
+              self,
+              capacityBytes,
+              Long.MAX_VALUE,
+              ServerSettings.LEASE_NANOS,
+              replica,
+              garbage);
+      servers.add(start(settings, directory));
     }
-    awaitServing();
   }
 
   /** Starts a lone server on files that it finds. */
   TestStripe(MemoryDirectory directory) {
-    List<Address> address = List.of(new Address("server", 1));
+    heap = new TestHeap(1, 1);
     var settings =
         new ServerSettings(
-            address, 0, 1L << 30, ReplicaSettings.DEFAULTS, GarbageSettings.DEFAULTS);
+            heap.topology.servers(0),
+            0,
+            1L << 30,
+            ReplicaSettings.DEFAULTS,
+            GarbageSettings.DEFAULTS);
     servers.add(start(settings, directory));
+    heap.stripes.add(this);
     awaitServing();
   }
 
@@ -73,14 +89,14 @@ final class TestStripe {
     return new MemoryServer(
         settings,
         directory,
-        (address, listener) -> dial(servers.get(address.port() - 1), listener),
-        () -> nowNanos,
-        random,
+        (address, listener) -> heap.dial(settings.stripe(), address, listener),
+        () -> heap.nowNanos,
+        heap.random,
         ByteBuffer::allocate);
   }
 
   Pipe dial(MemoryServer server, Connection.Listener listener) {
-    return Pipe.open(events::add, listener, server.port());
+    return heap.dial(server, listener);
   }
 
   MemoryServer active() {
@@ -119,7 +135,8 @@ final class TestStripe {
     ServerSettings was = old.settings;
     var settings =
         new ServerSettings(
-            was.servers(),
+            was.topology(),
+            was.stripe(),
             was.self(),
             was.capacityBytes(),
             maxObjects,
@@ -131,10 +148,7 @@ final class TestStripe {
   }
 
   void awaitServing() {
-    for (int ticks = 0; !isServing(); ticks++) {
-      assertThat(ticks).as("ticks until the stripe serves").isLessThan(10_000);
-      tick(ServerCore.TICK_NANOS);
-    }
+    heap.await(this::isServing);
   }
 
   private boolean isServing() {
@@ -161,29 +175,22 @@ final class TestStripe {
 
   /** Lets time pass in one step, as it does for a process that is paused. */
   void tick(long nanos) {
-    boolean renewalsDue = (nowNanos + nanos) / RENEW_NANOS > nowNanos / RENEW_NANOS;
-    nowNanos += nanos;
-    servers.forEach(server -> server.core.tick());
-    settle();
-    nodes.forEach(TestNode::reportIfAsked);
-    if (renewalsDue) {
-      nodes.forEach(TestNode::keepLease);
-    }
+    heap.tick(nanos);
   }
 
   /** Runs all that can happen without time passing. */
   void settle() {
-    for (boolean busy = true; busy; ) {
-      for (Runnable event = events.poll(); event != null; event = events.poll()) {
-        event.run();
-      }
-      busy = false;
-      for (MemoryServer server : servers) {
-        server.core.flush();
-        busy |= server.core.isBehind();
-        busy |= !disksHeld && server.runDisk();
-      }
-      busy |= !events.isEmpty();
+    heap.settle();
+  }
+
+  /** Gives each server a pass, and returns whether any has more to do. */
+  boolean work() {
+    boolean busy = false;
+    for (MemoryServer server : servers) {
+      server.core.flush();
+      busy |= server.core.isBehind();
+      busy |= !disksHeld && server.runDisk();
     }
+    return busy;
   }
 }
