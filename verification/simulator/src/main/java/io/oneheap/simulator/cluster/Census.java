@@ -38,6 +38,8 @@ public final class Census {
           "Batches.recalledRefusals",
           "ServerCore.callers",
           "Neighbours.references",
+          "OtherStripes.listeners",
+          "OtherStripes.servers",
           "Shelf.byId",
           "Subscriptions.paces",
           "CallExecutors.flows",
