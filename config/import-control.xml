@@ -240,7 +240,7 @@
       <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|garbage)" regex="true"/>
     </subpackage>
     <subpackage name="commit">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|conflicts|commit)" regex="true"/>
+      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|conflicts|locks|commit)" regex="true"/>
     </subpackage>
     <subpackage name="tasks">
       <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|moments|tasks)" regex="true"/>

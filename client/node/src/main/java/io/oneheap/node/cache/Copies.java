@@ -281,6 +281,8 @@ public final class Copies {
     Slots copy = handle.followed ? handle.copy() : null;
     if (copy != null) {
       replace(handle, edit.over(copy), stamp);
+    } else { // The stream may have passed a part's stamp before its outcome was known.
+      handle.goodThrough = Math.min(handle.goodThrough, stamp - 1);
     }
   }
 
@@ -378,9 +380,9 @@ public final class Copies {
     overlays(handle).add(batch, edit);
   }
 
-  public Edit removeOldestOverlay(Handle handle) {
+  public Edit removeOverlay(Handle handle, Batch batch) {
     Overlays chain = overlays(handle);
-    Edit edit = chain.removeOldest();
+    Edit edit = chain.remove(batch);
     if (chain.isEmpty()) {
       handle.hasOverlays = false;
       overlays.remove(handle.id());

@@ -151,15 +151,15 @@ public final class Conflicts {
   }
 
   /**
-   * Explains the stripe's refusal of a batch whose edits are the oldest overlays. The change in its
-   * way has outdated this node's copy by now, so the other objects are not named.
+   * Explains the stripe's refusal of a batch whose edits are still overlays. The change in its way
+   * has outdated this node's copy by now, so the other objects are not named.
    */
   public Supplier<HeapException> explain(Batch batch, List<Handle> edited) {
     List<String> slots = new ArrayList<>();
     List<String> others = new ArrayList<>();
     for (Handle handle : edited) {
       if (handle.hasOverlays && !Ids.isBucket(handle.id())) {
-        Edit edit = copies.overlays(handle).oldest();
+        Edit edit = copies.overlays(handle).of(batch);
         boolean suspect =
             !handle.followed
                 || recent.unseen(handle, Edit.ANY_SLOT, change -> change.batch() != null) != null;

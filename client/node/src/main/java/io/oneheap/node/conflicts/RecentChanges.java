@@ -71,10 +71,9 @@ public final class RecentChanges {
   }
 
   /** Dates the result of one of this node's batches. */
-  public Change settled(Batch batch) {
+  public void settled(Batch batch) {
     time.advance();
     batch.settledAt = time.now();
-    return new Change(batch.settledAt, batch);
   }
 
   public void saved(Handle handle, Edit edit, Change change) {
@@ -225,7 +224,7 @@ public final class RecentChanges {
       entry = new Entry();
       entries.put(handle.id(), entry);
     }
-    entry.newest = change.time();
+    entry.newest = Math.max(entry.newest, change.time());
     return entry;
   }
 

@@ -4,6 +4,10 @@ import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Copies;
 import io.oneheap.node.cache.Subscriptions;
 import io.oneheap.node.commit.Batches;
+import io.oneheap.node.commit.Drafting;
+import io.oneheap.node.commit.Results;
+import io.oneheap.node.commit.SpanningBatches;
+import io.oneheap.node.commit.Windows;
 import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.conflicts.RecentChanges;
 import io.oneheap.node.delegation.BroughtCopies;
@@ -53,6 +57,9 @@ final class NodeAssembly {
   final ChangeClock changes = new ChangeClock();
   final RecentChanges recent;
   final Conflicts conflicts;
+  final Drafting drafting;
+  final Windows windows = new Windows();
+  final SpanningBatches spanning;
   final Batches batches;
   final Occupants occupants;
   final Locks locks;
@@ -88,20 +95,29 @@ final class NodeAssembly {
     occupants = new Occupants(clock);
     recent = new RecentChanges(cache, changes, timeline, occupants.strands());
     conflicts = new Conflicts(cache, copies, recent);
-    batches = new Batches(link, cache, copies, dependents, recent, conflicts);
     locks = new Locks(memberships, cache, occupants, dependents, changes, clock, this::servesCalls);
+    drafting = new Drafting(copies);
+    Results results =
+        new Results(memberships, copies, locks, drafting, dependents, recent, conflicts);
+    spanning =
+        new SpanningBatches(
+            memberships, checks, stalls, copies, windows, results, environment.random());
+    batches =
+        new Batches(memberships, cache, copies, drafting, recent, conflicts, results, spanning);
     hotLocks = new HotLocks(clock.getAsLong());
     moments = new Moments(link, cache, copies, timeline, lease, checks);
     scans = new Scans(memberships, cache, moments);
     gcReporter = new GcReporter(link, cache, environment.collector(), this::letGo);
     taskOrder = new TaskOrder(checks);
     taskMoments = new TaskMoments(checks, moments, dependents);
-    sections = new Sections(memberships, checks, stalls, cache, locks, batches, taskOrder);
-    objects = new ObjectAccess(checks, stalls, copies, moments, locks, batches);
+    sections =
+        new Sections(memberships, checks, stalls, cache, locks, batches, drafting, taskOrder);
+    objects = new ObjectAccess(checks, stalls, copies, moments, locks, drafting, spanning);
     innerLocks = new InnerLocks(checks, locks, sections, clock);
     CarriedDrafts carried = new CarriedDrafts(cache, copies, objects);
     RunBatches runs =
-        new RunBatches(checks, batches, taskOrder, dependents, changes, carried, innerLocks);
+        new RunBatches(
+            checks, batches, drafting, taskOrder, dependents, changes, carried, innerLocks);
     SetAsideCalls setAside = new SetAsideCalls(memberships, checks, locks, sections, objects);
     BroughtCopies brought = new BroughtCopies(cache, copies, this::letGo);
     executors =
@@ -119,7 +135,7 @@ final class NodeAssembly {
             occupants,
             changes,
             clock);
-    offers = new Offers(memberships, checks, conflicts, batches, sections, calls);
+    offers = new Offers(memberships, checks, conflicts, batches, drafting, sections, calls);
   }
 
   private static Membership membership(
@@ -136,6 +152,7 @@ final class NodeAssembly {
         membership.tick();
         hideCopiesIfLapsed(membership);
       }
+      spanning.tick();
       stalls.wakeOverdue();
       moments.tick();
       cache.tick();

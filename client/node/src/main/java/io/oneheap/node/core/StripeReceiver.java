@@ -1,10 +1,10 @@
 package io.oneheap.node.core;
 
+import io.oneheap.node.commit.Window;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.StripeLink;
 import io.oneheap.node.locks.Occupants;
 import io.oneheap.protocol.Input;
-import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Shipment;
@@ -17,11 +17,13 @@ final class StripeReceiver implements ToNode {
   private final NodeAssembly node;
   private final Membership membership;
   private final StripeLink link;
+  private final Window window;
 
   StripeReceiver(NodeAssembly node, Membership membership) {
     this.node = node;
     this.membership = membership;
     this.link = membership.link;
+    this.window = node.windows.open(membership);
   }
 
   @Override
@@ -33,7 +35,7 @@ final class StripeReceiver implements ToNode {
         role.view(),
         stripe -> {
           node.locks.claimAll(membership, stripe);
-          node.batches.resendAll(stripe);
+          window.resendAll(stripe);
         });
     node.locks.requestAgain(membership);
     node.copies.fetchAgain(membership);
@@ -57,7 +59,7 @@ final class StripeReceiver implements ToNode {
     membership.onWelcome(leaseNanos);
     unfollowAll();
     through(through);
-    node.batches.settleThrough(lastBatch);
+    window.onWelcome(lastBatch, through);
   }
 
   @Override
@@ -73,7 +75,8 @@ final class StripeReceiver implements ToNode {
     membership.lease.end();
     node.hideCopiesIfLapsed(membership);
     unfollowAll();
-    node.batches.onExpired(lastBatch);
+    node.spanning.onExpired(membership);
+    window.onExpired(lastBatch, membership.timeline.through());
     node.locks.onExpired(membership);
     node.calls.onExpired(lastBatch == FORGOTTEN);
     node.executors.forgetQueues();
@@ -95,23 +98,25 @@ final class StripeReceiver implements ToNode {
   @Override
   public void saved(long number, long stamp) {
     through(stamp);
-    node.batches.onSaved(number, stamp);
+    window.onSaved(number, stamp);
   }
 
   @Override
   public void refused(long number, Refusal reason) {
     link.expectActive();
-    node.batches.onRefused(number, reason, membership.isWelcomed());
+    window.onRefused(number, reason);
   }
 
   @Override
   public void prepared(long number, long vote) {
-    throw new MalformedException("a vote on no part");
+    shown(vote);
+    window.onPrepared(number, vote);
   }
 
   @Override
   public void decided(long number, long stamp) {
-    throw new MalformedException("an outcome of no part");
+    shown(stamp);
+    window.onDecided(number, stamp);
   }
 
   @Override

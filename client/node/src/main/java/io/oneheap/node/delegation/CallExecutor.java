@@ -1,6 +1,7 @@
 package io.oneheap.node.delegation;
 
 import io.oneheap.HeapException;
+import io.oneheap.node.commit.EncodedBatch;
 import io.oneheap.node.delegation.SetAsideCalls.Lack;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.sections.Sections;
@@ -209,10 +210,9 @@ final class CallExecutor {
       if (runs.isVoid(strand)) { // Nothing has left, and the executor lets go of the lock next.
         again = Stream.concat(run.answered.stream(), again.stream()).toList();
       } else if (!run.answered.isEmpty()) {
-        if (!runs.isReady(strand)) {
+        if (!runs.isReady(strand) || !publishNow(run)) {
           return false;
         }
-        publishNow(run);
       }
     } catch (HeapException e) {
       run.answered.forEach(this::decline);
@@ -229,17 +229,23 @@ final class CallExecutor {
     executors.replies.decline(call.caller, call.number);
   }
 
-  private void publishNow(Run run) {
+  private boolean publishNow(Run run) {
     if (runs.needsBatch(run)) {
-      Batch batch = runs.publish(run);
+      EncodedBatch encoded = runs.encode(run);
+      if (encoded == null) {
+        return false;
+      }
+      Batch batch = runs.publish(strand, encoded);
       if (batch == null) {
         run.answered.forEach(this::decline);
-        return;
+        return true;
       }
       unsettled.add(new Unsettled(batch, run));
     } else {
+      checks.finish(strand, true);
       executors.replies.sendAll(run.answers.toInput());
     }
     executors.served(run.answered.size());
+    return true;
   }
 }

@@ -8,10 +8,11 @@ import io.oneheap.node.locks.Occupants;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Creation;
+import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Lock;
 import io.oneheap.node.strand.ChangeClock;
 import io.oneheap.node.strand.Failures;
+import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
@@ -21,7 +22,6 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.message.ToStripe;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -48,12 +48,9 @@ public final class Calls {
     boolean isOffer;
 
     private final Strand caller;
-    private final Batch fate = new Batch(0, 0);
+    private final Batch fate = new Batch(0, Batch.SEVERAL, 0);
     private @Nullable Object[] answer = Parcels.DECLINED;
     private boolean outlivedConnection;
-
-    /** The locks of a caller that has given up waiting. The call may yet write under them. */
-    private List<Lock> pinned = List.of();
 
     private Call(Strand caller, Handle lock, @Nullable Object[] arguments) {
       this.caller = caller;
@@ -155,7 +152,8 @@ public final class Calls {
   boolean staysHere(Strand strand, Handle lock) {
     boolean stays =
         !strand.section.awaitingResult
-            && (strand.isAtomic()
+            && (memberships.count() > 1
+                || strand.isAtomic()
                 || strand.body() != null
                 || strand.shipped != null
                 || executors.runsHere(lock));
@@ -192,10 +190,10 @@ public final class Calls {
     strand.restartMoment();
     stalls.done(strand);
     if (!call.fate.isSettled()) {
-      strand.section.owed = call.fate;
-      call.pinned = strand.holds.all().stream().map(hold -> hold.lock).toList();
-      for (Lock lock : call.pinned) {
-        locks.pin(lock);
+      strand.section.owed = Dependencies.on(call.fate);
+      // The call may yet write under these locks.
+      for (Hold hold : strand.holds.all()) {
+        call.fate.pin(hold.lock);
       }
       throw checks.fail(strand, Failures.outcomeUnknown(checks.why()));
     }
@@ -237,9 +235,7 @@ public final class Calls {
       call.caller.waiter.hasCalled = false;
     }
     call.fate.settle(failure);
-    for (Lock lock : call.pinned) {
-      locks.unpin(lock);
-    }
+    locks.unpin(call.fate);
   }
 
   public void onAnswersForgotten() {

@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.cache.Wants;
 import io.oneheap.node.commit.Batches;
+import io.oneheap.node.commit.Drafting;
+import io.oneheap.node.commit.EncodedBatch;
 import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.PartlySaved;
@@ -42,6 +44,7 @@ public final class Offers {
   private final SectionChecks checks;
   private final Conflicts conflicts;
   private final Batches batches;
+  private final Drafting drafting;
   private final Sections sections;
   private final Calls calls;
   private final Footprints footprints = new Footprints();
@@ -57,12 +60,14 @@ public final class Offers {
       SectionChecks checks,
       Conflicts conflicts,
       Batches batches,
+      Drafting drafting,
       Sections sections,
       Calls calls) {
     this.memberships = memberships;
     this.checks = checks;
     this.conflicts = conflicts;
     this.batches = batches;
+    this.drafting = drafting;
     this.sections = sections;
     this.calls = calls;
     this.creator = new Strand(() -> {}, memberships);
@@ -79,7 +84,7 @@ public final class Offers {
       if (calls.staysHere(strand, lock)) {
         return DECLINED;
       } else if (!sections.awaitDependencies(strand)
-          || (strand.hasDrafts() && !checks.finish(strand, batches.isReady(strand)))) {
+          || (strand.hasDrafts() && !checks.finish(strand, batches.hasBases(strand)))) {
         return null;
       }
       List<Unseen> unseen = new ArrayList<>(0);
@@ -169,10 +174,11 @@ public final class Offers {
    */
   private long create(List<Handle> unsaved) {
     // An empty draft makes the batch carry the creation.
-    unsaved.forEach(handle -> batches.draft(creator, handle, Slots.of()));
-    boolean sent = batches.isReady(creator) && batches.publish(creator) == null;
+    unsaved.forEach(handle -> drafting.draft(creator, handle, Slots.of()));
+    EncodedBatch batch = batches.encode(creator, null);
+    boolean sent = batch != null && batches.publish(batch) == null;
     long number = sent ? requireNonNull(creator.dependencies.newestUnsettled()).number : -1;
-    batches.dropDrafts(creator);
+    drafting.dropDrafts(creator);
     creator.dependencies = Dependencies.NONE;
     return number;
   }
@@ -193,7 +199,7 @@ public final class Offers {
         type -> footprints.learn(section, type),
         (id, slot) -> strand.reads.shippedWrites.add(id, slot, call.answeredAt));
     if (receipt.isSaved()) {
-      batches.dropDrafts(strand);
+      drafting.dropDrafts(strand);
       PartlySaved.shipped(memberships, strand, call.lock, String.valueOf(section));
     }
   }

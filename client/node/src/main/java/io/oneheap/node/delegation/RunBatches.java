@@ -2,6 +2,9 @@ package io.oneheap.node.delegation;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.commit.Batches;
+import io.oneheap.node.commit.Callers;
+import io.oneheap.node.commit.Drafting;
+import io.oneheap.node.commit.EncodedBatch;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.ChangeClock;
@@ -14,6 +17,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Shipment;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -21,6 +25,7 @@ import org.jspecify.annotations.Nullable;
 public final class RunBatches {
   private final SectionChecks checks;
   private final Batches batches;
+  private final Drafting drafting;
   private final TaskOrder taskOrder;
   private final Dependents dependents;
   private final ChangeClock changes;
@@ -30,6 +35,7 @@ public final class RunBatches {
   public RunBatches(
       SectionChecks checks,
       Batches batches,
+      Drafting drafting,
       TaskOrder taskOrder,
       Dependents dependents,
       ChangeClock changes,
@@ -39,6 +45,7 @@ public final class RunBatches {
     this.innerLocks = innerLocks;
     this.checks = checks;
     this.batches = batches;
+    this.drafting = drafting;
     this.taskOrder = taskOrder;
     this.dependents = dependents;
     this.changes = changes;
@@ -72,7 +79,7 @@ public final class RunBatches {
       strand.drafts.keepUndoable(); // They hide what it must not read.
       return false;
     }
-    batches.undo(strand);
+    drafting.undo(strand);
     return true;
   }
 
@@ -91,9 +98,17 @@ public final class RunBatches {
     innerLocks.releaseSettled(strand);
   }
 
-  /** Returns false if the run must wait for the lease, or for room. */
+  /** Returns false if the run must wait for the lease. */
   boolean isReady(Strand strand) {
-    return checks.finish(strand, checks.mayGoOn(strand) && batches.isReady(strand));
+    return checks.mayGoOn(strand) || checks.finish(strand, false);
+  }
+
+  /** Returns null if the run's batch must wait. */
+  @Nullable EncodedBatch encode(Run run) {
+    EncodedBatch batch =
+        batches.encode(run.strand(), new Callers(0, run.answers, callersLocks(run), List.of()));
+    checks.finish(run.strand(), batch != null);
+    return batch;
   }
 
   /** Returns whether the run has written, or has read what is not yet saved. */
@@ -101,15 +116,14 @@ public final class RunBatches {
     Strand strand = run.strand();
     for (@Nullable Object[] result : run.results) {
       // An empty draft makes the batch carry the creation.
-      Parcels.unsavedIn(result).forEach(made -> batches.draft(strand, made, Slots.of()));
+      Parcels.unsavedIn(result).forEach(made -> drafting.draft(strand, made, Slots.of()));
     }
     return strand.hasDrafts() || strand.dependencies.newestUnsettled() != null;
   }
 
   /** Returns the run's batch, or null if it is refused here. */
-  @Nullable Batch publish(Run run) {
-    Strand strand = run.strand();
-    if (batches.publish(strand, run.answers, callersLocks(run)) != null) {
+  @Nullable Batch publish(Strand strand, EncodedBatch batch) {
+    if (batches.publish(batch) != null) {
       return null;
     }
     taskOrder.published(strand);
@@ -135,6 +149,6 @@ public final class RunBatches {
   /** Drops whatever the run wrote and did not publish. */
   void end(Strand strand) {
     TaskOrder.dropped(strand);
-    batches.dropDrafts(strand);
+    drafting.dropDrafts(strand);
   }
 }

@@ -150,7 +150,7 @@ public final class Locks {
     advance(hold.lock);
     shareNewEntry(hold.lock);
     hold.lock.wakeAhead();
-    if (hold.lock.isInMidTurn()) {
+    if (hold.lock.isInMidTurn() && hold.lock.pins == 0) {
       // Sent now, the batch would start a save that the turn's last one must then wait behind.
       linkOf(hold.lock).expectMore();
     }
@@ -162,7 +162,8 @@ public final class Locks {
         && lock.granted() == Mode.WRITE
         && !lock.isInUse()
         && !servesCalls.test(lock.handle.id())
-        && (lock.handle.hasOverlays || !isEmpty(lock.handle))) {
+        && (lock.handle.hasOverlays || !isEmpty(lock.handle))
+        && mayLeave(lock)) {
       giveBack(lock, Mode.READ);
     }
   }
@@ -182,15 +183,13 @@ public final class Locks {
     dependents.addHeir(to);
   }
 
-  /** Keeps a held lock on this node, and closed to threads, even once its holder has left. */
-  public void pin(Lock lock) {
-    lock.pins++;
-  }
-
-  public void unpin(Lock lock) {
-    lock.pins--;
-    lock.handedOnAt = changes.now();
-    advance(lock);
+  /** Frees the locks that a batch or a call has pinned, now that it is settled. */
+  public void unpin(Batch batch) {
+    for (Lock lock : batch.pinned()) {
+      lock.pins--;
+      lock.handedOnAt = changes.now();
+      advance(lock);
+    }
   }
 
   /** Lets readers in, on every node, while the strand keeps writers out. */
@@ -309,7 +308,7 @@ public final class Locks {
   /** Returns an idle grant so that its handle can be evicted; false if the lock is in use. */
   public boolean letGo(Handle handle) {
     Lock lock = handle.lock;
-    if (lock != null && !lock.isInUse()) {
+    if (lock != null && !lock.isInUse() && mayLeave(lock)) {
       if (lock.granted() != Mode.NONE) {
         giveBack(lock, Mode.NONE);
       }
@@ -392,9 +391,9 @@ public final class Locks {
   private void advance(Lock lock) {
     lock.handle.disturb();
     Mode keep = lock.isRecalled() ? lock.dueBack(clock.getAsLong()) : null;
-    if (keep != null) {
+    if (keep != null && mayLeave(lock)) {
       answerRecall(lock, keep);
-    } else if (lock.isSpent() && !servesCalls.test(lock.handle.id())) {
+    } else if (lock.isSpent() && !servesCalls.test(lock.handle.id()) && mayLeave(lock)) {
       giveBack(lock, Mode.NONE);
     }
     lock.wakeBlockedProbers();
@@ -441,6 +440,18 @@ public final class Locks {
       Affinity.recalled(handle);
     }
     giveBack(lock, keep);
+  }
+
+  /**
+   * Returns whether a return could ride behind all that the lock depends on. If not, the lock is
+   * pinned until the batch in the way is settled.
+   */
+  private static boolean mayLeave(Lock lock) {
+    Batch elsewhere = lock.dependencies().unsettledBeyond(lock.stripe);
+    if (elsewhere != null) {
+      elsewhere.pin(lock);
+    }
+    return elsewhere == null;
   }
 
   /** The return is sent behind the lock's unacknowledged batches, which saves a round trip. */

@@ -3,7 +3,8 @@ package io.oneheap.node.sections;
 import io.oneheap.HeapException;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.node.cache.Copies;
-import io.oneheap.node.commit.Batches;
+import io.oneheap.node.commit.Drafting;
+import io.oneheap.node.commit.SpanningBatches;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.moments.MomentLostException;
 import io.oneheap.node.moments.Moments;
@@ -27,7 +28,8 @@ public final class ObjectAccess {
   private final Copies copies;
   private final Moments moments;
   private final Locks locks;
-  private final Batches batches;
+  private final Drafting drafting;
+  private final SpanningBatches spanning;
 
   public ObjectAccess(
       SectionChecks checks,
@@ -35,13 +37,15 @@ public final class ObjectAccess {
       Copies copies,
       Moments moments,
       Locks locks,
-      Batches batches) {
+      Drafting drafting,
+      SpanningBatches spanning) {
     this.checks = checks;
     this.stalls = stalls;
     this.copies = copies;
     this.moments = moments;
     this.locks = locks;
-    this.batches = batches;
+    this.drafting = drafting;
+    this.spanning = spanning;
   }
 
   /**
@@ -83,7 +87,10 @@ public final class ObjectAccess {
   private @Nullable Slots readBeneathDraft(Strand strand, Handle handle, int slot) {
     strand.parents.prepareToRead(handle);
     try {
-      Slots version = checks.mayGoOn(strand, handle) ? moments.read(strand, handle) : null;
+      Slots version =
+          checks.mayGoOn(strand, handle) && spanning.mayRead(strand, handle)
+              ? moments.read(strand, handle)
+              : null;
       if (version == Slots.COLLECTED) {
         throw checks.fail(strand, Failures.COLLECTED);
       }
@@ -122,6 +129,6 @@ public final class ObjectAccess {
       return null;
     }
     strand.writes().add();
-    return batches.draft(strand, handle, base);
+    return drafting.draft(strand, handle, base);
   }
 }

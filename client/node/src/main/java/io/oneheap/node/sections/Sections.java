@@ -3,6 +3,8 @@ package io.oneheap.node.sections;
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.commit.Batches;
+import io.oneheap.node.commit.Drafting;
+import io.oneheap.node.commit.EncodedBatch;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.locks.PartlySaved;
@@ -28,6 +30,7 @@ public final class Sections {
   private final Cache cache;
   private final Locks locks;
   private final Batches batches;
+  private final Drafting drafting;
   private final TaskOrder taskOrder;
 
   public Sections(
@@ -37,6 +40,7 @@ public final class Sections {
       Cache cache,
       Locks locks,
       Batches batches,
+      Drafting drafting,
       TaskOrder taskOrder) {
     this.memberships = memberships;
     this.checks = checks;
@@ -44,6 +48,7 @@ public final class Sections {
     this.cache = cache;
     this.locks = locks;
     this.batches = batches;
+    this.drafting = drafting;
     this.taskOrder = taskOrder;
   }
 
@@ -156,13 +161,14 @@ public final class Sections {
     if ((writes || leaving == null) && !taskOrder.mayPublish(strand)) {
       return false;
     }
-    if (writes && !batches.isReady(strand)) {
+    EncodedBatch batch = writes ? batches.encode(strand, null) : null;
+    if (writes && batch == null) {
       return false;
     }
     if (writes && leaving != null) {
       PartlySaved.publishing(memberships, strand, leaving);
     }
-    Supplier<HeapException> refused = writes ? batches.publish(strand) : null;
+    Supplier<HeapException> refused = batch == null ? null : batches.publish(batch);
     if (refused != null) {
       throw checks.fail(strand, refused);
     }
@@ -205,10 +211,9 @@ public final class Sections {
   private void endIfLast(Strand strand) {
     if (strand.holds.count() == 0) {
       TaskOrder.endSection(strand);
-      batches.dropDrafts(strand);
-      Batch newest = strand.dependencies.newestUnsettled();
-      if (newest != null) {
-        strand.section.owed = newest;
+      drafting.dropDrafts(strand);
+      if (strand.dependencies.newestUnsettled() != null) {
+        strand.section.owed = strand.dependencies;
       }
       strand.dependencies = Dependencies.NONE;
       strand.section.failure = null;

@@ -41,14 +41,14 @@ public final class Batch {
   /** When its result came, by the node's count of changes. */
   public long settledAt;
 
+  /** The set of stripes that have prepared their part of the present attempt. */
+  public long votedStripes;
+
+  private List<Lock> pinned = List.of();
   private @Nullable List<Waiter> waiters;
   private final List<Lock> leftLocks = new ArrayList<>(1);
   private boolean settled;
   private @Nullable Supplier<HeapException> failure;
-
-  public Batch(long order, long number) {
-    this(order, 0, number);
-  }
 
   public Batch(long order, int stripe, long number) {
     this.order = order;
@@ -77,6 +77,20 @@ public final class Batch {
     if (!waiters.contains(waiter)) {
       waiters.add(waiter);
     }
+  }
+
+  /** Keeps a lock on this node, and closed to further threads, until the batch is settled. */
+  public void pin(Lock lock) {
+    if (pinned.isEmpty()) {
+      pinned = new ArrayList<>(2);
+    }
+    pinned.add(lock);
+    lock.pins++;
+    lock.handle.disturb();
+  }
+
+  public List<Lock> pinned() {
+    return pinned;
   }
 
   /** Notes a lock whose next holder would depend on this and on nothing newer. */

@@ -47,7 +47,7 @@ public final class Lock {
   /** Whether this is a bucket that had no entry when its grant came. */
   public boolean cameEmpty;
 
-  /** Counts the open calls whose callers held the lock. It neither leaves nor admits a thread. */
+  /** Counts the batches and calls that it must wait for. It neither leaves nor admits a thread. */
   public int pins;
 
   /** Whether the stripe has queued this node for a thread that has yet to ask for the lock. */

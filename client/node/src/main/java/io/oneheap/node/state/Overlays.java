@@ -15,13 +15,29 @@ public final class Overlays {
     chain.add(new Overlay(batch, edit));
   }
 
-  /** Results come in order, so the batch that has one is always the oldest. */
-  public Edit removeOldest() {
-    return chain.remove(0).edit();
+  /** It is the oldest, unless another stripe has refused it. */
+  public Edit remove(Batch batch) {
+    return chain.remove(indexOf(batch)).edit();
   }
 
-  public Edit oldest() {
-    return chain.get(0).edit();
+  public Edit of(Batch batch) {
+    return chain.get(indexOf(batch)).edit();
+  }
+
+  private int indexOf(Batch batch) {
+    int index = 0;
+    while (chain.get(index).batch() != batch) {
+      index++;
+    }
+    return index;
+  }
+
+  public Batch newest() {
+    return chain.get(chain.size() - 1).batch();
+  }
+
+  public int size() {
+    return chain.size();
   }
 
   /** Returns a change to a slot, or to any, that is not {@code seen} and may yet be saved. */

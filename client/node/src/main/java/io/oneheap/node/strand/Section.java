@@ -1,7 +1,7 @@
 package io.oneheap.node.strand;
 
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Dependencies;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -13,8 +13,8 @@ public final class Section {
   /** Once set, everything up to and including the section's last release throws this. */
   public @Nullable Supplier<HeapException> failure;
 
-  /** A batch that the strand gave up waiting for. It goes no further until that is settled. */
-  public @Nullable Batch owed;
+  /** The batches that the strand gave up waiting for. It goes no further until they are settled. */
+  public @Nullable Dependencies owed;
 
   /** Whether the release that is being repeated has only its result to wait for. */
   public boolean awaitingResult;

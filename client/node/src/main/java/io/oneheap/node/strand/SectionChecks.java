@@ -35,9 +35,10 @@ public final class SectionChecks {
   /** Also checks the leases of a set of stripes. */
   public boolean mayGoOn(Strand strand, long stripes) {
     throwIfFailed(strand);
-    Batch owed = strand.section.owed;
-    if (owed != null && !owed.isSettled()) {
-      owed.wakeWhenSettled(strand.waiter);
+    Dependencies owed = strand.section.owed;
+    Batch awaited = owed == null ? null : owed.newestUnsettled();
+    if (awaited != null) {
+      awaited.wakeWhenSettled(strand.waiter);
       return false;
     } else if (owed != null) {
       strand.section.owed = null;

@@ -51,8 +51,12 @@ public final class Stalls {
   }
 
   private boolean isOverdue(Strand strand) {
+    return isOverdue(strand.stall.sinceNanos);
+  }
+
+  /** Returns whether a wait that began at this time has reached the limit. */
+  public boolean isOverdue(long sinceNanos) {
     long now = clock.getAsLong();
-    return Math.min(now - memberships.firstLeaseEndNanos(), now - strand.stall.sinceNanos)
-        >= limitNanos;
+    return Math.min(now - memberships.firstLeaseEndNanos(), now - sinceNanos) >= limitNanos;
   }
 }

@@ -1,0 +1,208 @@
+package io.oneheap.node.commit;
+
+import static io.oneheap.protocol.Invariants.check;
+
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.state.Batch;
+import io.oneheap.node.strand.Failures;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.message.ToNode;
+import io.oneheap.protocol.message.ToStripe;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The batches and parts that the node has sent to one stripe. Each is kept, and resent on every new
+ * connection, until the stripe answers it. Answers come in order.
+ */
+public final class Window {
+  /** With more than this under way, results come so often that a batch can leave on the next. */
+  private static final int BUSY_BATCHES = 8;
+
+  /** The most answers that {@link #holdBackFor} leaves unconfirmed. */
+  private static final int MAX_HELD_BACK = 1 << 16;
+
+  final Membership membership;
+
+  private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
+
+  /** By number, from the oldest that some stripe may yet be asked about. */
+  private final Long2ObjectLinkedOpenHashMap<SentPart> parts = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** What is retold ahead of a welcome or an expiry. It waits until no copy is followed. */
+  private final Map<Long, Consumer<Sent>> retold = new HashMap<>();
+
+  private final Map<Share, Long> heldBack = new HashMap<>();
+  private final Set<Strand> waitingForRoom = new LinkedHashSet<>();
+  private long unansweredBytes;
+  private long lastNumber;
+  private long done;
+
+  Window(Membership membership) {
+    this.membership = membership;
+  }
+
+  long nextNumber() {
+    return lastNumber + 1;
+  }
+
+  long confirmed() {
+    long confirmed = lastNumber - unanswered.size();
+    if (!heldBack.isEmpty()) {
+      long least = Math.max(confirmed - MAX_HELD_BACK, Collections.min(heldBack.values()));
+      confirmed = Math.min(confirmed, least);
+    }
+    return confirmed;
+  }
+
+  /**
+   * Confirms no more until the share is released. It builds on this node's unanswered batches, and
+   * in a later attempt the stripe must still tell those from another node's.
+   */
+  void holdBackFor(Share share) {
+    heldBack.put(share, confirmed());
+  }
+
+  void release(Share share) {
+    heldBack.remove(share);
+  }
+
+  /** Returns the number up to which the stripe may forget this node's parts. */
+  long done() {
+    return done;
+  }
+
+  /** Hears that one of the parts' attempts is over. */
+  void advanceDone() {
+    while (!parts.isEmpty() && parts.get(parts.firstLongKey()).attempt.isOver()) {
+      done = parts.removeFirst().number;
+    }
+  }
+
+  boolean hasRoom() {
+    return unansweredBytes < Limits.WINDOW_BYTES;
+  }
+
+  void wakeWithRoom(Strand strand) {
+    waitingForRoom.add(strand);
+  }
+
+  void add(Sent sent) {
+    lastNumber++;
+    unanswered.add(sent);
+    unansweredBytes += sent.share.bytes;
+    if (sent instanceof SentPart part) {
+      parts.put(part.number, part);
+    }
+  }
+
+  boolean isBusy() {
+    return unanswered.size() > BUSY_BATCHES;
+  }
+
+  /** The stripe will refuse the batches that were sent behind a failed one. */
+  void doomDependents(Batch failed) {
+    for (Sent later : unanswered) {
+      if (later instanceof SentBatch sent && sent.batch.dependencies.contains(failed)) {
+        sent.batch.doom(Failures.refused(Refusal.DEPENDS_ON_REFUSED));
+      }
+    }
+  }
+
+  public void resendAll(ToStripe stripe) {
+    retold.clear();
+    parts.values().forEach(part -> part.sendOutcome(stripe));
+    unanswered.forEach(sent -> sent.send(stripe));
+  }
+
+  public void onSaved(long number, long stamp) {
+    if (answered(number) instanceof SentBatch sent) {
+      sent.onSaved(stamp, true);
+    } else {
+      check(false, "only a whole batch is saved, and once");
+    }
+  }
+
+  public void onRefused(long number, Refusal reason) {
+    hear(number, sent -> sent.onRefused(reason));
+  }
+
+  public void onPrepared(long number, long vote) {
+    hear(number, sent -> ((SentPart) sent).onPrepared(vote));
+  }
+
+  public void onDecided(long number, long stamp) {
+    boolean followed = membership.isWelcomed();
+    hear(number, sent -> ((SentPart) sent).onDecided(stamp, followed));
+  }
+
+  private void hear(long number, Consumer<Sent> answer) {
+    if (!membership.isWelcomed()) {
+      retold.put(number, answer);
+      return;
+    }
+    Sent sent = answered(number);
+    if (sent != null) {
+      answer.accept(sent);
+    }
+  }
+
+  /** Returns what an answer is about, or null if the node is through with that. */
+  private @Nullable Sent answered(long number) {
+    Sent next = unanswered.peek();
+    if (next == null || number < next.number) {
+      return parts.get(number);
+    }
+    check(number == next.number, "results come in order");
+    unanswered.remove();
+    unansweredBytes -= next.share.bytes;
+    if (!waitingForRoom.isEmpty() && hasRoom()) {
+      waitingForRoom.forEach(Strand::wake);
+      waitingForRoom.clear();
+    }
+    return next;
+  }
+
+  /** Settles what lost its answer with a connection. No copy is followed now. */
+  public void onWelcome(long lastBatch, long through) {
+    for (Sent sent : open()) {
+      if (sent.number <= lastBatch) {
+        answered(sent.number);
+        retold.getOrDefault(sent.number, counted -> counted.onCounted(through)).accept(sent);
+      }
+    }
+    retold.clear();
+  }
+
+  /** A stripe decides a node's parts before it tells that node of its expiry. */
+  public void onExpired(long lastBatch, long through) {
+    onWelcome(lastBatch, through);
+    for (Sent sent : open()) {
+      check(sent.number > lastBatch, "an expiry follows the outcomes");
+      answered(sent.number);
+      sent.onLost(lastBatch == ToNode.FORGOTTEN);
+    }
+    parts.clear();
+    lastNumber = 0;
+    done = 0;
+  }
+
+  /** Returns all that awaits a word from the stripe, in order. */
+  private List<Sent> open() {
+    List<Sent> open = new ArrayList<>();
+    parts.values().stream().filter(part -> part.vote != 0 && !part.isOver).forEach(open::add);
+    open.addAll(unanswered);
+    return open;
+  }
+}
