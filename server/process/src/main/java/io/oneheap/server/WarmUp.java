@@ -1,5 +1,6 @@
 package io.oneheap.server;
 
+import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.settings.ServerJvm;
 import io.oneheap.stripe.warmup.ScratchStripe;
@@ -39,6 +40,7 @@ final class WarmUp {
   private long checkedNanos = System.nanoTime();
   private long batches;
   private boolean due;
+  private boolean oneOfSeveral;
   private volatile boolean cancelled;
 
   /** The scratch stripe will run for {@code ticks}. */
@@ -76,6 +78,7 @@ final class WarmUp {
       cancelled = true;
     } else if (busy && due && now.isInStep()) {
       due = false;
+      oneOfSeveral = StripeId.count(now.heap()) > 1;
       thread.setDaemon(true);
       thread.start();
     }
@@ -100,7 +103,7 @@ final class WarmUp {
   }
 
   private void exercise() throws IOException {
-    ScratchStripe stripe = new ScratchStripe();
+    ScratchStripe stripe = new ScratchStripe(oneOfSeveral);
     for (int tick = 1; tick < ticks && !cancelled; tick++) {
       long startNanos = System.nanoTime();
       stripe.tick();

@@ -25,9 +25,28 @@ public record Vitals(
     long activations,
     long leaseExpiries,
     long unfinishedSections,
+    Parts parts,
     Durations saves,
     Durations lockWaits,
     List<Queued> hotLocks) {
+
+  /**
+   * The parts of batches over several stripes. The first three count this server's work as active.
+   *
+   * @param resolved those that it decided by asking other stripes
+   * @param commitsKept those that are committed, and that a node or a stripe may yet ask about
+   */
+  public record Parts(
+      long prepared, long aborted, long resolved, long undecided, long commitsKept) {
+    private void write(Output out) {
+      out.writeVar(prepared).writeVar(aborted).writeVar(resolved);
+      out.writeVar(undecided).writeVar(commitsKept);
+    }
+
+    private static Parts read(Input in) {
+      return new Parts(in.readVar(), in.readVar(), in.readVar(), in.readVar(), in.readVar());
+    }
+  }
 
   /** A lock that nodes have queued for: how often, and how long in all, within the last period. */
   public record Queued(long lock, long handOffs, long waitNanos, long periodNanos) {
@@ -48,6 +67,7 @@ public record Vitals(
         .writeVar(activations)
         .writeVar(leaseExpiries)
         .writeVar(unfinishedSections);
+    parts.write(out);
     saves.write(out);
     lockWaits.write(out);
     Reply.writeList(out, hotLocks, Queued::write);
@@ -64,6 +84,7 @@ public record Vitals(
         in.readVar(),
         in.readVar(),
         in.readVar(),
+        Parts.read(in),
         Durations.read(in),
         Durations.read(in),
         Reply.readList(in, Queued::read));

@@ -82,6 +82,10 @@ public final class SavedParts {
     undecided().forEach(part -> ObjectStore.forEachMention(part.batch.changes(), to));
   }
 
+  public long commitsKept() {
+    return commits.values().stream().mapToLong(TreeMap::size).sum();
+  }
+
   long reservedBytes() {
     return reservedBytes;
   }

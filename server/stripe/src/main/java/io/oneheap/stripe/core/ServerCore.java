@@ -215,8 +215,13 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
         warnings(log));
   }
 
-  private Vitals vitals() {
-    return meters.vitals(status(), replica.status(), active == null ? 0 : replica.unsavedBytes());
+  Vitals vitals() {
+    return meters.vitals(
+        status(),
+        replica.status(),
+        active == null ? 0 : replica.unsavedBytes(),
+        saved.parts().undecided().size(),
+        saved.parts().commitsKept());
   }
 
   /** Says whether the owner's thread has all the work that it can do. */

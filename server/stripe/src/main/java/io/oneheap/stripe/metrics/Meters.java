@@ -69,7 +69,12 @@ public final class Meters {
     contention.tick(nowNanos());
   }
 
-  public Vitals vitals(ServerStatus status, ReplicaStatus log, long unsavedBytes) {
+  public Vitals vitals(
+      ServerStatus status,
+      ReplicaStatus log,
+      long unsavedBytes,
+      long undecidedParts,
+      long commitsKept) {
     return new Vitals(
         status,
         log.mirrorsInStep(),
@@ -80,6 +85,7 @@ public final class Meters {
         activations,
         leaseExpiries,
         unfinishedSections,
+        new Vitals.Parts(partsPrepared, partsAborted, partsResolved, undecidedParts, commitsKept),
         saves,
         lockWaits,
         contention.hottest());

@@ -9,12 +9,6 @@ abstract class QuietNode implements ToNode {
   public void renewed(long sentAt) {}
 
   @Override
-  public void prepared(long number, long vote) {}
-
-  @Override
-  public void decided(long number, long stamp) {}
-
-  @Override
   public void inspect(long ticket, boolean threads) {}
 
   @Override

@@ -42,8 +42,9 @@ final class SampleData {
     return Ids.of(Ids.WELL_KNOWN_SERIALS + (long) item * PARTS + part, 0);
   }
 
+  /** Like every other id here, it is on the first of two stripes. */
   static long bucket(int item) {
-    return BucketLayout.bucketOf(head(item) * 0x9E37_79B9_7F4A_7C15L);
+    return BucketLayout.bucketOf(head(item) * 0x9E37_79B9_7F4A_7C15L & ~1L);
   }
 
   static int itemOf(long head) {

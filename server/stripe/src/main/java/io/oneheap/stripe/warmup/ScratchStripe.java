@@ -2,6 +2,8 @@ package io.oneheap.stripe.warmup;
 
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.storage.DataDirectory;
 import io.oneheap.stripe.core.ServerCore;
@@ -19,8 +21,12 @@ import java.util.Queue;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 
-/** Three servers under synthetic load, on one thread and a clock of their own. */
+/**
+ * Three servers under synthetic load, on one thread and a clock of their own. To stand for a heap
+ * of several stripes, they get parts too, and a lone fourth server is their other stripe.
+ */
 public final class ScratchStripe {
+  private static final int SERVERS = 3;
   private static final int PASSES_PER_TICK = 10;
   private static final long CAPACITY_BYTES = 32 << 20;
   private static final int MIB = 1 << 20;
@@ -43,13 +49,13 @@ public final class ScratchStripe {
       new GarbageSettings(GarbageSettings.DEFAULTS.stepsPerTick(), 500_000_000, 1, 0, 0);
 
   private static final List<Address> ADDRESSES =
-      IntStream.rangeClosed(1, 3).mapToObj(port -> new Address("scratch", port)).toList();
+      IntStream.rangeClosed(1, SERVERS + 1).mapToObj(port -> new Address("scratch", port)).toList();
 
   private final SplittableRandom random = new SplittableRandom(1);
   private final Queue<Runnable> events = new ArrayDeque<>();
   private final List<MemoryServer> servers = new ArrayList<>();
-  private final List<SyntheticNode> nodes =
-      IntStream.range(0, SyntheticNode.COUNT).mapToObj(i -> new SyntheticNode(i, random)).toList();
+  private final List<SyntheticNode> nodes;
+  private final Topology topology;
 
   /** The server that the nodes are connected to, or -1 during an election. */
   private int active = -1;
@@ -57,10 +63,18 @@ public final class ScratchStripe {
   private int dialled;
   private long nowNanos;
 
-  public ScratchStripe() throws IOException {
-    for (int index = 0; index < ADDRESSES.size(); index++) {
+  public ScratchStripe(boolean oneOfSeveral) throws IOException {
+    List<Address> first = ADDRESSES.subList(0, SERVERS);
+    topology =
+        new Topology(
+            oneOfSeveral ? List.of(first, List.of(ADDRESSES.get(SERVERS))) : List.of(first));
+    nodes =
+        IntStream.range(0, SyntheticNode.COUNT)
+            .mapToObj(i -> new SyntheticNode(i, oneOfSeveral, random))
+            .toList();
+    for (int index = 0; index < (oneOfSeveral ? SERVERS + 1 : SERVERS); index++) {
       MemoryDirectory directory = new MemoryDirectory();
-      DataDirectory.createHeap(directory, 1);
+      DataDirectory.createHeap(directory, StripeId.of(1, index / SERVERS, topology.count()));
       servers.add(start(index, directory));
     }
   }
@@ -103,8 +117,13 @@ public final class ScratchStripe {
     return nodes.stream().mapToLong(SyntheticNode::savedBatches).sum();
   }
 
+  /** Returns how many of their parts have been committed. */
+  public long savedParts() {
+    return nodes.stream().mapToLong(SyntheticNode::savedParts).sum();
+  }
+
   private void findActive() {
-    for (int index = 0; index < servers.size() && active < 0; index++) {
+    for (int index = 0; index < SERVERS && active < 0; index++) {
       if (servers.get(index).core.status().isActive()) {
         active = index;
         dialled = 0;
@@ -114,7 +133,15 @@ public final class ScratchStripe {
 
   private MemoryServer start(int index, MemoryDirectory directory) {
     return new MemoryServer(
-        new ServerSettings(ADDRESSES, index, CAPACITY_BYTES, REPLICA, GARBAGE),
+        new ServerSettings(
+            topology,
+            index / SERVERS,
+            index % SERVERS,
+            CAPACITY_BYTES,
+            Long.MAX_VALUE,
+            ServerSettings.LEASE_NANOS,
+            REPLICA,
+            GARBAGE),
         directory,
         this::dial,
         () -> nowNanos,

@@ -9,6 +9,8 @@ import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Part;
+import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Shipment;
@@ -41,6 +43,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   private static final int CALLS_PER_CONFIRMATION = 64;
 
   private final int index;
+  private final boolean sendsParts;
   private final RandomGenerator random;
   private final SampleData data;
 
@@ -61,8 +64,10 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   private long confirmed;
   private long lastCall;
   private long savedBatches;
+  private long savedParts;
 
-  SyntheticNode(int index, RandomGenerator random) {
+  SyntheticNode(int index, boolean sendsParts, RandomGenerator random) {
+    this.sendsParts = sendsParts;
     this.index = index;
     this.random = random;
     this.data = new SampleData(random);
@@ -71,6 +76,10 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
 
   long savedBatches() {
     return savedBatches;
+  }
+
+  long savedParts() {
+    return savedParts;
   }
 
   /** Makes a few requests, and sends all that it has to say. */
@@ -98,7 +107,8 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   private void use(int item) {
     if (tokens.containsKey(head(item))) {
       read(item);
-      publish(data.change(item), head(item));
+      boolean asPart = sendsParts && random.nextInt(4) == 0;
+      publish(data.change(item), head(item), asPart ? nextPart(head(item)) : null);
     } else if (!requested.get(item)) {
       requested.set(item);
       if (random.nextBoolean()) {
@@ -171,8 +181,21 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
     }
   }
 
-  /** {@code based} is the object whose version the changes rely on, or 0. */
+  /** The second stripe never gets its part. It only answers, if the first comes to ask. */
+  private Part nextPart(long lock) {
+    List<Participant> participants =
+        List.of(
+            new Participant(0, index + 1L, lastBatch + 1),
+            new Participant(1, index + 1L, lastBatch + 1));
+    return new Part(participants, List.of(lock), List.of(), confirmed);
+  }
+
   private void publish(Output changes, long based) {
+    publish(changes, based, null);
+  }
+
+  /** {@code based} is the object whose version the changes rely on, or 0. */
+  private void publish(Output changes, long based, @Nullable Part part) {
     boolean depends = lastBatch > confirmed && random.nextInt(16) == 0;
     Premises premises =
         new Premises(
@@ -182,7 +205,10 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
                 : List.of(new Premises.Base(based, through, Premises.Scope.FIELDS, 0)));
     long number = ++lastBatch;
     long confirmedThen = confirmed;
-    Runnable send = () -> stripe().batch(number, confirmedThen, premises, changes.toInput());
+    Runnable send =
+        part == null
+            ? () -> stripe().batch(number, confirmedThen, premises, changes.toInput())
+            : () -> stripe().part(number, confirmedThen, part, premises, changes.toInput());
     send.run();
     latestBatches.add(send);
     while (latestBatches.size() > lastBatch - confirmed) {
@@ -260,6 +286,17 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
     confirmed = number;
     through = stamp;
     savedBatches++;
+  }
+
+  @Override
+  public void prepared(long number, long vote) {
+    confirmed = Math.max(confirmed, number);
+    stripe().outcome(number, vote + random.nextInt(2));
+  }
+
+  @Override
+  public void decided(long number, long stamp) {
+    savedParts += welcomed && stamp != Part.ABORTED ? 1 : 0;
   }
 
   @Override

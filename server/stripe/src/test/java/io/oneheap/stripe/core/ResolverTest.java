@@ -8,8 +8,14 @@ import static io.oneheap.stripe.core.TestStripe.LEASE_MILLIS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.protocol.message.ToStripeCodec;
+import io.oneheap.protocol.operator.Vitals;
 import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.stripe.memory.MemoryServer;
+import io.oneheap.stripe.memory.Pipe;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.util.ArrayList;
 import java.util.List;
@@ -41,6 +47,7 @@ class ResolverTest {
     assertThat(next(writer[0])).containsExactly("decided 2 at 502");
     assertThat(next(writer[1])).containsExactly("decided 1 at 502");
     assertThat(next(writer[2])).containsExactly("decided 1 at 502");
+    assertThat(partsOnFirst()).isEqualTo(new Vitals.Parts(1, 0, 1, 0, 1));
   }
 
   @Test
@@ -49,6 +56,7 @@ class ResolverTest {
     TestAttempt attempt = prepareOn(0, 1);
     assertThat(next(writer[0])).containsExactly("decided 2 at 0");
     assertThat(next(writer[1])).containsExactly("decided 1 at 0");
+    assertThat(partsOnFirst()).isEqualTo(new Vitals.Parts(1, 1, 1, 0, 0));
 
     heap.stripe(2).failOver();
     writer[2].checkIn(s -> {});
@@ -137,6 +145,48 @@ class ResolverTest {
     TestNode late = first.node();
     late.fetch(id(1), NO_COPY);
     late.hears(saved ? "copy #1 [new]" : "copy #1 [old]");
+  }
+
+  @Test
+  void aForgottenWritersCommitIsKeptUntilNoOtherStripeIsUndecided() {
+    heap.holdLinks(true);
+    TestAttempt attempt = prepareOn(0, 1, 2);
+    attempt.decide(attempt.stamp);
+    writer[0].say(ToStripe::leave);
+    expireManyOthers();
+    writer[0].heard();
+    writer[0].checkIn(s -> {});
+    writer[0].hears("expired and forgotten");
+    first.pass(11_000);
+    assertThat(partsOnFirst().commitsKept()).isEqualTo(1);
+
+    heap.holdLinks(false);
+    assertThat(next(writer[1])).containsExactly("decided 1 at " + attempt.stamp);
+    heap.await(() -> partsOnFirst().commitsKept() == 0);
+    writer[2].hears("decided 1 at " + attempt.stamp);
+  }
+
+  /** As many as the first stripe keeps results for. */
+  private void expireManyOthers() {
+    MemoryServer active = first.active();
+    long view = active.core.status().view();
+    for (int incarnation = 1; incarnation <= 100_000; incarnation++) {
+      TestNode node = new TestNode(first, -incarnation);
+      Pipe pipe = first.dial(active, node);
+      pipe.send(Greeting.NODE.frame());
+      ToStripeCodec codec = new ToStripeCodec(pipe);
+      codec.checkIn(new CheckIn(view, node.incarnation, true, 1, 0, "n"));
+      codec.checkedIn();
+      codec.leave();
+      codec.flush();
+      if (incarnation % 100 == 0) {
+        first.settle();
+      }
+    }
+  }
+
+  private Vitals.Parts partsOnFirst() {
+    return first.active().core.vitals().parts();
   }
 
   private TestAttempt attempt() {

@@ -9,7 +9,7 @@ class ScratchStripeTest {
   /** A synthetic node that broke the protocol would be cut off, and warm nothing from then on. */
   @Test
   void theLoadGoesOnThroughAFailover() throws IOException {
-    ScratchStripe stripe = new ScratchStripe();
+    ScratchStripe stripe = new ScratchStripe(false);
     for (int view = 0; view < 2; view++) {
       run(stripe, 100);
       long before = stripe.savedBatches();
@@ -17,6 +17,20 @@ class ScratchStripeTest {
 
       // Four nodes make about 3,000 requests in ten ticks.
       assertThat(stripe.savedBatches() - before).isGreaterThan(2_200);
+      stripe.failOver();
+    }
+  }
+
+  @Test
+  void asOneOfSeveralItCommitsPartsTooThroughAFailover() throws IOException {
+    ScratchStripe stripe = new ScratchStripe(true);
+    for (int view = 0; view < 2; view++) {
+      run(stripe, 150);
+      long batches = stripe.savedBatches();
+      long parts = stripe.savedParts();
+      run(stripe, 10);
+      assertThat(stripe.savedBatches() - batches).isGreaterThan(1_600);
+      assertThat(stripe.savedParts() - parts).isGreaterThan(400);
       stripe.failOver();
     }
   }

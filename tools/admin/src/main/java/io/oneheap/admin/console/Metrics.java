@@ -84,6 +84,15 @@ final class Metrics {
     counter("freed_objects", "Objects freed as garbage.", counters.freedObjects());
     histogram("save_seconds", "From logging a batch to saving it.", vitals.saves());
     histogram("lock_wait_seconds", "A node's time in a lock's queue.", vitals.lockWaits());
+    addParts(vitals.parts());
+  }
+
+  private void addParts(Vitals.Parts parts) {
+    counter("parts_prepared", "Parts of batches over several stripes.", parts.prepared());
+    counter("parts_aborted", "Parts whose batches were aborted.", parts.aborted());
+    counter("parts_resolved", "Parts decided by asking other stripes.", parts.resolved());
+    gauge("parts_undecided", "Prepared parts that await their outcomes.", parts.undecided());
+    gauge("parts_kept", "Committed parts that may yet be asked about.", parts.commitsKept());
   }
 
   private void gauge(String name, String help, Number value) {
