@@ -33,6 +33,9 @@ public final class Agent {
       Definitions.connect();
       Boot.leaveAtExit();
       retransformer.start(new Transformer(installation, instrumentation, weaver));
+      if (SeenClasses.hasBootClassPath()) {
+        inBackground(() -> SeenClasses.watchBootClassPath(instrumentation), "oneheap-boot-classes");
+      }
     } catch (HeapSetupException e) {
       // An exception from here would bury the message under the JVM's own crash report.
       System.err.println(e.getMessage());

@@ -37,6 +37,7 @@ enum Bridge {
   FIND_CLASS(BiFunction.class),
   WEAVE_HIDDEN(Function.class),
   DEFINING(Consumer.class),
+  FINDING(Consumer.class),
   DEFINED(Consumer.class),
   HAND_OVER(BiConsumer.class),
   FORK(Consumer.class),

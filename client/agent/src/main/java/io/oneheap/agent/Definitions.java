@@ -12,10 +12,13 @@ import static org.objectweb.asm.Opcodes.SWAP;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Reach;
 import io.oneheap.node.threads.StackRoom;
+import java.lang.ref.Reference;
+import java.util.List;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FrameNode;
@@ -29,12 +32,13 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * The classes that one thread is defining. When the JVM has no stack or memory to call a
- * transformer, it loads the class unwoven. So {@code ClassLoader.defineClass} checks for stack
- * before, and afterwards that the transformer has answered.
+ * transformer, it loads the class unwoven. So each call that can load one checks for stack before,
+ * and afterwards that the transformer has answered.
  */
 final class Definitions {
   private static final ThreadLocal<Definitions> CURRENT = ThreadLocal.withInitial(Definitions::new);
 
+  private static final String LOADER = "java/lang/ClassLoader";
   private static final byte[] UNWOVEN =
       ("OneHeap ends this process: memory ran out as a class loaded, so the class is not woven and"
               + " its writes would be lost. Raise -Xmx, and restart.\n")
@@ -45,9 +49,21 @@ final class Definitions {
     boolean awaitsTransformer;
     @Nullable Error failure;
 
+    /** For a class that may have been loaded before: its name, and what a shortage clears. */
+    @Nullable String sought;
+
+    @Nullable Reference<?> reserve;
+
     Definition(@Nullable Definition outer, boolean awaitsTransformer) {
       this.outer = outer;
       this.awaitsTransformer = awaitsTransformer;
+    }
+
+    boolean hasMissed(Class<?> type) {
+      return awaitsTransformer
+          && !type.isHidden()
+          && (reserve == null
+              || (reserve.refersTo(null) && SeenClasses.lack(type, requireNonNull(sought))));
     }
   }
 
@@ -63,8 +79,12 @@ final class Definitions {
     begin("Sample");
     current().endTransform(null);
     end(Object.class);
+    beginSearch("Sample");
+    end(Object.class);
+    SeenClasses.lack(Object.class, "Sample");
+    Bridge.FINDING.set((Consumer<@Nullable String>) Definitions::beginSearch);
     Bridge.DEFINING.set((Consumer<@Nullable String>) Definitions::begin);
-    Bridge.DEFINED.set((Consumer<Object>) Definitions::end);
+    Bridge.DEFINED.set((Consumer<@Nullable Object>) Definitions::end);
   }
 
   static Definitions current() {
@@ -98,18 +118,34 @@ final class Definitions {
     thread.innermost = new Definition(thread.innermost, requireRoomFor(name));
   }
 
-  /** Takes the new class, or what its definition threw. */
-  private static void end(Object outcome) {
+  /** The JVM loads a class from an archive or the boot class path when it is merely sought. */
+  private static void beginSearch(@Nullable String name) {
+    Definitions thread = current();
+    Definition search = new Definition(thread.innermost, name != null && requireRoomFor(name));
+    search.sought = name;
+    search.reserve = SeenClasses.reserve();
+    thread.innermost = search;
+  }
+
+  /** Takes the class, what its definition threw, or null if none was found. */
+  private static void end(@Nullable Object outcome) {
     Definitions thread = current();
     Definition definition = requireNonNull(thread.innermost);
     thread.innermost = definition.outer;
     if (outcome instanceof ClassFormatError && definition.failure != null) {
       throw definition.failure; // Unlike a ClassFormatError, this lets a later use load the class.
-    } else if (outcome instanceof Class && definition.awaitsTransformer && !isExiting()) {
+    } else if (outcome instanceof Class<?> type && definition.hasMissed(type)) {
+      haltForUnwovenClass();
+    }
+  }
+
+  /** A class cannot be unloaded, and other threads can use it. */
+  static void haltForUnwovenClass() {
+    if (!isExiting()) {
       try {
         System.err.write(UNWOVEN, 0, UNWOVEN.length);
       } finally {
-        Runtime.getRuntime().halt(1); // A class cannot be unloaded, and other threads can use it.
+        Runtime.getRuntime().halt(1);
       }
     }
   }
@@ -124,15 +160,22 @@ final class Definitions {
     }
   }
 
-  /** Puts the hooks around each native call with which {@link ClassLoader} defines a class. */
+  /**
+   * Puts the hooks around each native call with which a class of the JDK defines or seeks a class.
+   */
   static byte[] weave(byte[] classFile) {
     ClassNode loader = new ClassNode();
     new ClassReader(classFile).accept(loader, ClassReader.EXPAND_FRAMES);
     for (MethodNode method : loader.methods) {
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
-        if (instruction instanceof MethodInsnNode call
-            && (call.name.equals("defineClass1") || call.name.equals("defineClass2"))) {
-          surround(method, call);
+        if (instruction instanceof MethodInsnNode call && call.owner.equals(LOADER)) {
+          switch (call.name) {
+            case "defineClass0", "defineClass1", "defineClass2" ->
+                surround(method, call, pass(nameIn(method), Bridge.DEFINING));
+            case "findLoadedClass0", "findBootstrapClass" ->
+                surround(method, call, pass(new InsnNode(DUP), Bridge.FINDING));
+            default -> {}
+          }
         }
       }
     }
@@ -141,12 +184,18 @@ final class Definitions {
     return writer.toByteArray();
   }
 
-  private static void surround(MethodNode method, MethodInsnNode call) {
+  /** Each method that defines a class has its name as the first string, after only references. */
+  private static VarInsnNode nameIn(MethodNode method) {
+    int place = List.of(Type.getArgumentTypes(method.desc)).indexOf(Type.getType(String.class));
+    return new VarInsnNode(ALOAD, 1 + place);
+  }
+
+  private static void surround(MethodNode method, MethodInsnNode call, InsnList begin) {
     LabelNode start = new LabelNode();
     LabelNode end = new LabelNode();
     LabelNode handler = new LabelNode();
     InsnList code = method.instructions;
-    code.insertBefore(call, pass(new VarInsnNode(ALOAD, 1), Bridge.DEFINING));
+    code.insertBefore(call, begin);
     code.insertBefore(call, start);
     code.insert(call, end);
     code.insert(end, pass(new InsnNode(DUP), Bridge.DEFINED));

@@ -77,6 +77,7 @@ final class Transformer implements ClassFileTransformer {
     String name = given;
     try {
       name = given != null ? given : new ClassReader(classFile).getClassName();
+      SeenClasses.add(loader, name);
       Set<String> names = seen;
       if (names != null) {
         names.add(name);
@@ -112,7 +113,7 @@ final class Transformer implements ClassFileTransformer {
       return TaskWeaver.weave(classFile);
     }
     return redefined == JdkInternals.DEFINER_OF_HIDDEN_CLASSES
-        ? HiddenClasses.weaveDefiner(classFile)
+        ? Definitions.weave(HiddenClasses.weaveDefiner(classFile))
         : null;
   }
 
@@ -125,6 +126,7 @@ final class Transformer implements ClassFileTransformer {
           && instrumentation.isModifiableClass(type)
           && !woven.contains(name)) {
         early.add(type);
+        SeenClasses.add(type.getClassLoader(), name);
         weaver.noteEarly(name);
       }
     }

@@ -99,6 +99,17 @@ public final class JdkInternals {
                 .invoke(new Thread[] {new Thread(null, null, "oneheap-unstarted", 0, false)}));
   }
 
+  /** Returns a system property that the JDK hides from programs. */
+  public static @Nullable String savedProperty(String name) {
+    MethodType type = methodType(String.class, String.class);
+    return JdkInternals.<@Nullable String>call(
+        () ->
+            (String)
+                INSIDER
+                    .findStatic(Class.forName("jdk.internal.misc.VM"), "getSavedProperty", type)
+                    .invoke(name));
+  }
+
   /** Defines a class that every loader sees. */
   public static Class<?> defineInBootLoader(byte[] code) {
     MethodHandle define =
