@@ -105,3 +105,8 @@ thread with no carrier. One JVM cannot hang so, because there a monitor's waiter
 | Keep the carrier in every wait for the heap, by sleeping in `Object.wait` | Chosen. The JDK then adds spare carriers itself. Waits for explicit locks, queues and conditions still give theirs up |
 
 The cost, on JDK 21 to 23 only, is that at most 256 virtual threads wait for the heap at once.
+
+## A lock that was still held after its unlock
+
+`isLocked` was once true after an unlock. If a lock is shared while it is held, a thread of the runtime holds the shared lock until the plain
+one is free, and it let go a moment after `unlock` had returned. The last plain holder now waits for that.

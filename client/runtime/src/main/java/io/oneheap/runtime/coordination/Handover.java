@@ -21,6 +21,7 @@ final class Handover implements Passes.Issuer {
   private final Node node;
   private final LockCore core;
   private final Handle handle;
+  private final CompletableFuture<Handover> ended = new CompletableFuture<>();
   private volatile @Nullable Strand proxy;
   private volatile @Nullable HeapException failure;
 
@@ -57,7 +58,11 @@ final class Handover implements Passes.Issuer {
           Passes.add(this);
           reveal.run();
           started.complete(this);
-          finish(strand);
+          try {
+            finish(strand);
+          } finally {
+            ended.complete(this);
+          }
         });
     started.join();
   }
@@ -78,6 +83,11 @@ final class Handover implements Passes.Issuer {
     } catch (HeapException e) {
       failure = e; // The lock is free anyway, and a holder that wrote has had its own exception.
     }
+  }
+
+  /** Returns once the shared lock is free too. No thread may be keeping the plain one. */
+  void awaitEnd() {
+    ended.join();
   }
 
   /** Throws if the shared lock has been lost. */

@@ -203,13 +203,23 @@ final class LockCore implements Assembly {
       }
       return;
     }
+    // Once the lock is shared, no further thread keeps the plain one.
+    boolean wasShared = shared != null;
+    Handover current = handover;
     try {
-      if (handover != null && mode == Mode.WRITE && plainHolds(mode) == 1) {
-        requireNonNull(handover).publish();
+      if (current != null && mode == Mode.WRITE && plainHolds(mode) == 1) {
+        current.publish();
       }
     } finally {
       plain(mode).unlock();
     }
+    if (wasShared && current != null && plainHolds() == 0 && !hasPlainReaders()) {
+      current.awaitEnd(); // Or isLocked and tryLock would still find the lock in use.
+    }
+  }
+
+  private boolean hasPlainReaders() {
+    return readWrite != null && readWrite.getReadLockCount() > 0;
   }
 
   /** Returns what stands in for this thread, which holds the plain lock of a shared one. */

@@ -19,6 +19,7 @@ import io.oneheap.systemtests.coordination.Scene.Started;
 import java.io.Serializable;
 import java.util.List;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
@@ -137,6 +138,24 @@ abstract class LockCases {
           assertThat(room.lock.tryLock()).isTrue();
           assertThat(room.count).isEqualTo(400);
           room.lock.unlock();
+        });
+  }
+
+  @Test
+  void aLockThatWasSharedWhileHeldIsFreeOnceItIsUnlocked() {
+    alice.run(
+        heap -> {
+          for (int round = 0; round < 30; round++) {
+            Room room = new Room();
+            Lock held = round % 2 == 0 ? room.lock : room.readWrite.readLock();
+            held.lock();
+            try {
+              heap.root(UUID.randomUUID().toString(), () -> room);
+            } finally {
+              held.unlock();
+            }
+            assertThat(room.lock.isLocked() || room.readWrite.isWriteLocked()).isFalse();
+          }
         });
   }
 
