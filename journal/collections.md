@@ -145,3 +145,11 @@ The last two are the cost of moving the later slots.
 `ConformanceIT` took 50 s for 11 collections. With 15, and the suites that wait for disks cut into 12 slices, it
 took 44, 63 and 68 s as the machine's load varied. A second node for those suites gave 42 s, which is within that
 noise, so it was not kept. The node used over two minutes of CPU time; `TreeMap` alone has 59,124 tests, run twice.
+
+## Entries that follow their map
+
+An entry was a copy, so it missed a later `put`. Reading the map at each `getValue` would let other threads' changes into an
+iteration. So an entry reads again only after its thread has written, or under a lock that it has taken since.
+
+Programs copy the entries, clear the map and put them back, and the JDK's old entries then keep their values. A hashed map's marks
+show that, and a sorted map counts its clears. A sorted map's entry follows a key that is removed alone and put back; `TreeMap` leaves that case open.

@@ -27,6 +27,8 @@ public final class Contents {
   /** Plain, because a thread relies only on seeing the edits that it made itself. */
   private Edits edits = Edits.NONE;
 
+  private int clears;
+
   /** Errors call the collection by {@code name}. */
   public Contents(Handle handle, String name) {
     this(handle, name, null);
@@ -59,6 +61,16 @@ public final class Contents {
 
   public Edits edits() {
     return edits;
+  }
+
+  /** Counts this node's calls of {@link #cleared}. A thread sees at least its own. */
+  public int clears() {
+    return clears;
+  }
+
+  /** Notes that a map has let go of all its entries, if its slots do not show that later. */
+  public void cleared() {
+    clears++;
   }
 
   public Slots read() {

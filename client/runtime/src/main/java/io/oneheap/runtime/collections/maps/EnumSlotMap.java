@@ -7,6 +7,7 @@ import io.oneheap.runtime.collections.contents.PlainContents;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.EnumTypes;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Spliterator;
@@ -131,6 +132,11 @@ public final class EnumSlotMap<K extends Enum<K>, V extends @Nullable Object>
     @Override
     public V value() {
       return contents.get(version, entry + VALUE);
+    }
+
+    @Override
+    public Map.Entry<K, V> entry(SharedMap<K, V> written) {
+      return new LiveEntry<>((SlotMap<K, V>) written, key(), value(), version, entry);
     }
 
     @Override

@@ -73,6 +73,11 @@ public class HashedMap<K extends @Nullable Object, V extends @Nullable Object>
     return ABSENT;
   }
 
+  @Override
+  final boolean hasStayed(Slots before, int entryBefore, Slots now, int entryNow) {
+    return Objects.equals(before.get(entryBefore + MARK), now.get(entryNow + MARK));
+  }
+
   private boolean holds(Slots version, int entry, @Nullable Object key) {
     return entry < version.length() && Objects.equals(key, contents.get(version, entry));
   }

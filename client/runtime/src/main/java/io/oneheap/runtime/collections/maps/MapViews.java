@@ -238,7 +238,7 @@ public final class MapViews {
 
     @Override
     Map.Entry<K, V> element(Cursor<K, V> cursor) {
-      return new WriteThrough<>(written, cursor.key(), cursor.value());
+      return cursor.entry(written);
     }
 
     @Override
@@ -265,8 +265,9 @@ public final class MapViews {
     }
   }
 
+  /** A concurrent map's entry. As in the JDK, it keeps the value that it was made with. */
   @SuppressWarnings("serial")
-  private static final class WriteThrough<K extends @Nullable Object, V extends @Nullable Object>
+  static final class WriteThrough<K extends @Nullable Object, V extends @Nullable Object>
       extends AbstractMap.SimpleEntry<K, V> {
     private final SharedMap<K, V> map;
 

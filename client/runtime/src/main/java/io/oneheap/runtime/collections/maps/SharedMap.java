@@ -37,6 +37,11 @@ public abstract class SharedMap<K extends @Nullable Object, V extends @Nullable 
 
     V value();
 
+    /** Returns the entry as the program gets it. Its {@code setValue} changes {@code written}. */
+    default Map.Entry<K, V> entry(SharedMap<K, V> written) {
+      return new MapViews.WriteThrough<>(written, key(), value());
+    }
+
     /** Removes the entry that the cursor last moved to; called at most once for each. */
     void remove();
   }

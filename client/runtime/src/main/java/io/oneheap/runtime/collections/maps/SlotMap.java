@@ -45,6 +45,11 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
   /** Removes an entry, and returns where the one after it now is, or {@link #ABSENT}. */
   abstract int delete(Slots version, int entry);
 
+  /** Returns false if the slots show that a key was removed and put back between two versions. */
+  boolean hasStayed(Slots before, int entryBefore, Slots now, int entryNow) {
+    return true;
+  }
+
   int first(Slots version) {
     return version.length() > headerSlots ? headerSlots : ABSENT;
   }
@@ -282,6 +287,11 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
     @Override
     public V value() {
       return values.get(version, entry + VALUE);
+    }
+
+    @Override
+    public Map.Entry<K, V> entry(SharedMap<K, V> written) {
+      return new LiveEntry<>((SlotMap<K, V>) written, key(), value(), version, entry);
     }
 
     @Override

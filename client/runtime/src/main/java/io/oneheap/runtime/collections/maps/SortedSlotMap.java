@@ -166,6 +166,9 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
     int slots = size(version) * ENTRY_SLOTS;
     if (slots > 0) {
       contents.splice(start(version), slots, 0);
+      if (range.equals(KeyRange.ALL)) {
+        contents.cleared();
+      }
     }
   }
 

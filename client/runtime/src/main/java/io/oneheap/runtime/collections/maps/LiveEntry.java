@@ -1,0 +1,118 @@
+package io.oneheap.runtime.collections.maps;
+
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Hold;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.runtime.collections.contents.Edits;
+import java.io.Serializable;
+import java.util.AbstractMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An entry of a {@link SlotMap}. As in the JDK, it shows later puts until its key is removed. It
+ * looks again only after its thread has written or taken a lock, so an iteration that does neither
+ * still sees one version.
+ */
+@SuppressWarnings("serial") // No field is ever written.
+final class LiveEntry<K extends @Nullable Object, V extends @Nullable Object>
+    implements Map.Entry<K, V>, Serializable {
+  private final SlotMap<K, V> map;
+  private final K key;
+  private final Slots firstVersion;
+  private final int firstSlot;
+  private final int clearsAtFirst;
+  private V value;
+
+  // What the thread had done when it last read the value.
+  private Edits edits;
+  private long writes;
+  private @Nullable Hold newestHold;
+
+  LiveEntry(SlotMap<K, V> map, K key, V value, Slots version, int slot) {
+    Strand strand = map.contents.node().strand();
+    this.map = map;
+    this.key = key;
+    this.value = value;
+    firstVersion = version;
+    firstSlot = slot;
+    clearsAtFirst = map.contents.clears();
+    edits = map.contents.edits();
+    writes = strand.writes().count();
+    newestHold = newestHoldOf(strand);
+  }
+
+  @Override
+  public K getKey() {
+    return key;
+  }
+
+  @Override
+  public V getValue() {
+    Strand strand = map.contents.node().strand();
+    Edits latest = map.contents.edits();
+    Hold hold = newestHoldOf(strand);
+    boolean mayHavePut =
+        latest != edits && (latest.isByThisThread() || writes != strand.writes().count());
+    if (mayHavePut || (hold != null && hold != newestHold)) {
+      readAgain();
+      edits = latest;
+      writes = strand.writes().count();
+      newestHold = hold;
+    }
+    return value;
+  }
+
+  @Override
+  public V setValue(V next) {
+    boolean isInMap = readAgain();
+    V previous = value;
+    if (isInMap) {
+      map.setValue(key, next);
+    }
+    value = next;
+    return previous;
+  }
+
+  /** Returns false if the key has been removed, even if it is back. */
+  private boolean readAgain() {
+    Slots version = map.contents.read();
+    int slot = map.find(version, key);
+    boolean isInMap =
+        slot >= 0
+            && clearsAtFirst == map.contents.clears()
+            && map.hasStayed(firstVersion, firstSlot, version, slot);
+    if (isInMap) {
+      value = map.contents.get(version, slot + SlotMap.VALUE);
+    }
+    return isInMap;
+  }
+
+  private static @Nullable Hold newestHoldOf(Strand strand) {
+    List<Hold> holds = strand.holds.all();
+    return holds.isEmpty() ? null : holds.get(holds.size() - 1);
+  }
+
+  @Override
+  public boolean equals(@Nullable Object other) {
+    return other instanceof Map.Entry<?, ?> entry
+        && Objects.equals(key, entry.getKey())
+        && Objects.equals(getValue(), entry.getValue());
+  }
+
+  @Override
+  public int hashCode() {
+    return Objects.hashCode(key) ^ Objects.hashCode(getValue());
+  }
+
+  @Override
+  public String toString() {
+    return key + "=" + getValue();
+  }
+
+  private Object writeReplace() {
+    return new AbstractMap.SimpleEntry<>(this);
+  }
+}
