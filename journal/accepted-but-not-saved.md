@@ -60,5 +60,5 @@ room for a mark, so one bad part refuses that key's class on that node.
 
 ## What is left
 
-Native code that finds an object by itself, and `Method.invoke` called through itself. A table that hashes
+Native code that finds an object by itself. A table that hashes
 in a helper of another class, under a name without "hash", is not recognised as one.

@@ -48,8 +48,13 @@ The prefix was checked by hand against a small C library on JDK 17 and 25, linke
 `RegisterNatives`. The build has no C compiler, so its tests stop at the guard.
 
 What remains cannot be seen from Java: native code that follows a reference by itself, `Unsafe` with
-a guessed offset, and frames and hidden classes from before the agent. The JDK's own reflection could
-be seen, by a hook inside `Method.invoke`, but is not.
+a guessed offset, and frames and hidden classes from before the agent.
+
+Native code may follow an argument's references, so the guard does too: through arrays, the JDK's collections and the
+program's objects. It stops at a library's object, or each call into RocksDB or Netty would walk a large graph. A native
+method that implements an interface had no guard at all, so the program's native instance methods are now always wrapped.
+
+A hook inside `Method.invoke` would also run for the JDK's own calls. The hook at the woven caller unwraps nested calls instead.
 
 ## Races
 

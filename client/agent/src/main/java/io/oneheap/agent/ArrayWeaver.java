@@ -23,6 +23,7 @@ import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.shipping.ShippingWeaver;
 import io.oneheap.runtime.arrays.ArrayAccess;
 import io.oneheap.runtime.arrays.ArrayCalls;
+import io.oneheap.runtime.fields.NativeCalls;
 import io.oneheap.runtime.sharing.ArrayMirror;
 import java.util.ArrayList;
 import java.util.List;
@@ -117,7 +118,7 @@ final class ArrayWeaver {
       call.owner = Type.getInternalName(ArrayCalls.class);
       return;
     } else if (ArrayCallees.returnsKeptArray(call.owner, call.name)) {
-      method.instructions.insert(call, handOver(call, "giveAway"));
+      method.instructions.insert(call, handOver(call, ArrayCalls.class, "giveAway"));
       return;
     } else if (hierarchy.callsNative(call)) {
       weaveNativeCall(call);
@@ -166,18 +167,18 @@ final class ArrayWeaver {
       before.insert(operand.store());
       before.add(operand.load());
       if (Code.isReference(type)) {
-        before.add(handOver(call, "giveToNative"));
+        before.add(handOver(call, NativeCalls.class, "give"));
       }
     }
     method.instructions.insertBefore(call, before);
   }
 
   /** Tells a hook of the value on the stack, and names the callee. */
-  private static InsnList handOver(MethodInsnNode call, String hook) {
+  private static InsnList handOver(MethodInsnNode call, Class<?> hooks, String hook) {
     return Code.listOf(
         new InsnNode(DUP),
         new LdcInsnNode(call.owner.replace('/', '.') + "." + call.name),
-        Code.hook(ArrayCalls.class, hook, VOID_TYPE, OBJECT, STRING));
+        Code.hook(hooks, hook, VOID_TYPE, OBJECT, STRING));
   }
 
   private void replace(MethodInsnNode call) {

@@ -4,7 +4,7 @@ import static org.objectweb.asm.Opcodes.CHECKCAST;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
-import io.oneheap.runtime.arrays.GuardedHandles;
+import io.oneheap.runtime.fields.GuardedHandles;
 import java.lang.invoke.MethodHandle;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;

@@ -12,6 +12,8 @@ import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.arrays.ArrayCalls;
+import io.oneheap.runtime.fields.NativeCalls;
+import java.nio.charset.StandardCharsets;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassVisitor;
 import org.objectweb.asm.ClassWriter;
@@ -20,31 +22,40 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.GeneratorAdapter;
 
 /**
- * Wraps the native methods whose callers cannot tell that an array crosses: those that take or
- * return an {@code Object}, or return an array. The JVM links a method that has {@link #PREFIX} as
- * if it had not. Other native methods keep their names, since JNA binds them by name.
+ * Wraps the native methods whose callers cannot tell what crosses: those that take or return an
+ * {@code Object}, or return an array, and the instance methods of the named packages, which may be
+ * called through an interface. The JVM links a method that has {@link #PREFIX} as if it had not.
+ * Other native methods keep their names, since JNA binds them by name.
  */
 final class NativeWeaver extends ClassVisitor {
   static final String PREFIX = "oneheap$native$";
 
   private static final Type STRING = Type.getType(String.class);
 
+  private final boolean wrapsInstanceMethods;
   private String owner = "";
 
-  private NativeWeaver(ClassVisitor next) {
+  private NativeWeaver(ClassVisitor next, boolean wrapsInstanceMethods) {
     super(ASM9, next);
+    this.wrapsInstanceMethods = wrapsInstanceMethods;
   }
 
-  static boolean wraps(String descriptor) {
+  private static boolean hidesArrays(String descriptor) {
     return descriptor.contains("Ljava/lang/Object;") || descriptor.contains(")[");
   }
 
-  static byte[] weave(byte[] classFile, Hierarchy hierarchy) {
+  /** Returns the same array if there is nothing to wrap. {@code original} is the unwoven class. */
+  static byte[] weave(byte[] classFile, ClassReader original, Hierarchy hierarchy) {
+    boolean isNamed = hierarchy.isNamed(original.getClassName());
+    if (!Survey.hasNative(original, descriptor -> isNamed || hidesArrays(descriptor))) {
+      return classFile;
+    }
+    boolean usesJna = new String(classFile, StandardCharsets.ISO_8859_1).contains("com/sun/jna/");
     ClassReader reader = new ClassReader(classFile);
     ClassWriter writer = new ClassWriter(reader, ClassWriter.COMPUTE_MAXS);
     Outline outline = hierarchy.outlineOfLoading(reader.getClassName(), classFile);
-    reader.accept(
-        new SerializationWeaver(hierarchy, outline).keepingVersionUid(new NativeWeaver(writer)), 0);
+    NativeWeaver wrapper = new NativeWeaver(writer, isNamed && !usesJna);
+    reader.accept(new SerializationWeaver(hierarchy, outline).keepingVersionUid(wrapper), 0);
     return writer.toByteArray();
   }
 
@@ -58,7 +69,8 @@ final class NativeWeaver extends ClassVisitor {
   @Override
   public MethodVisitor visitMethod(
       int access, String name, String descriptor, String signature, String[] thrown) {
-    if ((access & ACC_NATIVE) == 0 || !wraps(descriptor)) {
+    boolean wraps = hidesArrays(descriptor) || (wrapsInstanceMethods && (access & ACC_STATIC) == 0);
+    if ((access & ACC_NATIVE) == 0 || !wraps) {
       return super.visitMethod(access, name, descriptor, signature, thrown);
     }
     int hidden = ACC_PRIVATE | ACC_SYNTHETIC | ACC_NATIVE | (access & ACC_STATIC);
@@ -78,28 +90,28 @@ final class NativeWeaver extends ClassVisitor {
     boolean isStatic = (code.getAccess() & ACC_STATIC) != 0;
     if (!isStatic) {
       code.loadThis();
-      tell(code, "giveToNative");
+      tell(code, NativeCalls.class, "give");
     }
     Type[] parameters = code.getArgumentTypes();
     for (int i = 0; i < parameters.length; i++) {
       code.loadArg(i);
       if (Code.isReference(parameters[i])) {
-        tell(code, "giveToNative");
+        tell(code, NativeCalls.class, "give");
       }
     }
     code.visitMethodInsn(
         isStatic ? INVOKESTATIC : INVOKESPECIAL, owner, PREFIX + code.getName(), descriptor, false);
     if (Code.isReference(code.getReturnType())) {
-      tell(code, "takenFromNative");
+      tell(code, ArrayCalls.class, "takenFromNative");
     }
     code.returnValue();
     code.endMethod();
   }
 
   /** Tells a hook of the value on the stack. */
-  private void tell(GeneratorAdapter code, String hook) {
+  private void tell(GeneratorAdapter code, Class<?> hooks, String hook) {
     code.dup();
     code.push(owner.replace('/', '.') + "." + code.getName());
-    Code.hook(ArrayCalls.class, hook, Type.VOID_TYPE, Code.OBJECT, STRING).accept(code);
+    Code.hook(hooks, hook, Type.VOID_TYPE, Code.OBJECT, STRING).accept(code);
   }
 }

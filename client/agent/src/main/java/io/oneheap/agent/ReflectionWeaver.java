@@ -1,6 +1,7 @@
 package io.oneheap.agent;
 
 import static io.oneheap.agent.classfile.Code.OBJECT;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.POP;
@@ -9,7 +10,7 @@ import static org.objectweb.asm.Type.VOID_TYPE;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
-import io.oneheap.runtime.arrays.ArrayCalls;
+import io.oneheap.runtime.fields.Invocations;
 import io.oneheap.runtime.fields.Lookups;
 import io.oneheap.runtime.fields.ReflectiveAccess;
 import io.oneheap.runtime.sharing.ArrayMirror;
@@ -17,7 +18,6 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.util.List;
 import java.util.Set;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -41,8 +41,6 @@ final class ReflectionWeaver {
   /** The JDK's own stand-in for {@code Method.invoke}. It takes the same from the stack. */
   private static final String METHOD_UTIL = "sun/reflect/misc/MethodUtil";
 
-  private static final Pattern ACCESS =
-      Pattern.compile("[gs]et(Boolean|Byte|Char|Short|Int|Long|Float|Double)?");
   private static final Set<String> LOOKUP_METHODS =
       Set.of(
           "findGetter",
@@ -56,7 +54,8 @@ final class ReflectionWeaver {
 
   static boolean hooks(MethodInsnNode call) {
     return switch (call.owner) {
-      case "java/lang/reflect/Field", ARRAY -> ACCESS.matcher(call.name).matches();
+      case "java/lang/reflect/Field", ARRAY ->
+          Invocations.FIELD_ACCESS.matcher(call.name).matches();
       case METHOD, METHOD_UTIL -> call.name.equals("invoke");
       case CONSTRUCTOR -> call.name.equals("newInstance");
       case LOOKUP -> LOOKUP_METHODS.contains(call.name) || HandleWeaver.hooks(call);
@@ -110,19 +109,23 @@ final class ReflectionWeaver {
   }
 
   private static void weaveInvocation(MethodNode method, MethodInsnNode call) {
+    Type executable = Type.getType(Executable.class);
     Temporary arguments = Temporary.in(method, Type.getType(Object[].class));
+    Temporary callee = Temporary.in(method, executable);
     InsnList code =
         call.owner.equals(CONSTRUCTOR)
-            ? Code.listOf(arguments.store(), new InsnNode(DUP))
-            : Code.listOf(arguments.store(), new InsnNode(DUP2), new InsnNode(POP));
+            ? Code.listOf(arguments.store(), new InsnNode(DUP), new InsnNode(ACONST_NULL))
+            : Code.listOf(arguments.store(), new InsnNode(DUP2));
     code.add(arguments.load());
     code.add(
-        Code.hook(
-            ArrayCalls.class,
-            "invoking",
-            VOID_TYPE,
-            Type.getType(Executable.class),
-            arguments.type()));
+        Code.hook(Invocations.class, "invoking", VOID_TYPE, executable, OBJECT, arguments.type()));
+    if (!call.owner.equals(CONSTRUCTOR)) {
+      code.add(Code.listOf(new InsnNode(DUP2), new InsnNode(POP), callee.store()));
+      method.instructions.insert(
+          call,
+          Code.listOf(
+              callee.load(), Code.hook(Invocations.class, "invoked", OBJECT, OBJECT, executable)));
+    }
     code.add(arguments.load());
     method.instructions.insertBefore(call, code);
   }

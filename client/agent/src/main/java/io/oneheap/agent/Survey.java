@@ -32,6 +32,7 @@ import static org.objectweb.asm.Opcodes.TABLESWITCH;
 import io.oneheap.agent.classfile.ArrayCallees;
 import java.util.HashSet;
 import java.util.Set;
+import java.util.function.Predicate;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.tree.MethodInsnNode;
 
@@ -104,12 +105,12 @@ final class Survey {
     return false;
   }
 
-  /** Tells whether a class has a method for the {@link NativeWeaver}. */
-  static boolean hasNativeToWrap(ClassReader reader) {
+  /** Tells whether a class has a native method with such a descriptor. */
+  static boolean hasNative(ClassReader reader, Predicate<String> descriptors) {
     int at = methodsOf(reader) + 2;
     for (int left = reader.readUnsignedShort(at - 2); left > 0; left--) {
       if ((reader.readUnsignedShort(at) & ACC_NATIVE) != 0
-          && NativeWeaver.wraps(reader.readUTF8(at + 4, new char[reader.getMaxStringLength()]))) {
+          && descriptors.test(reader.readUTF8(at + 4, new char[reader.getMaxStringLength()]))) {
         return true;
       }
       at = endOfMember(reader, at);

@@ -115,8 +115,8 @@ final class Weaver {
             : new ClassWeaver(
                     hierarchy, hierarchy.outlineOfLoading(reader.getClassName(), classFile))
                 .weave(classFile);
-    if (!hierarchy.keepsMembers() && Survey.hasNativeToWrap(reader)) {
-      woven = NativeWeaver.weave(woven, hierarchy);
+    if (!hierarchy.keepsMembers()) {
+      woven = NativeWeaver.weave(woven, reader, hierarchy);
     }
     woven = RenderingWeaver.weave(reader.getClassName(), woven);
     if (loader == null && woven != classFile) {

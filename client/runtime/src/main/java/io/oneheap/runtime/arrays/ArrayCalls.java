@@ -9,16 +9,8 @@ import io.oneheap.runtime.sharing.Elements;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.SharedSorts;
-import io.oneheap.runtime.sharing.Unwoven;
-import io.oneheap.runtime.spi.KindWithFields;
-import io.oneheap.runtime.spi.Shareable;
-import io.oneheap.runtime.types.Kinds;
 import java.io.Serializable;
 import java.lang.reflect.Array;
-import java.lang.reflect.Constructor;
-import java.lang.reflect.Executable;
-import java.lang.reflect.Field;
-import java.lang.reflect.Modifier;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.List;
@@ -111,63 +103,11 @@ public final class ArrayCalls {
     }
   }
 
-  /** Precedes a native call, which would find a shared object's real fields dead too. */
-  public static void giveToNative(@Nullable Object value, String callee) {
-    if (value instanceof Shareable && Kinds.of(value.getClass()) instanceof KindWithFields) {
-      Unwoven.refuse(value, "the native method " + callee + ". Pass an unshared copy");
-    }
-    giveAway(value, callee);
-  }
-
-  /** Precedes a call by reflection, which may lead to the JDK or to native code. */
-  public static void invoking(
-      @Nullable Executable callee, @Nullable Object @Nullable [] arguments) {
-    if (callee == null || arguments == null) {
-      return;
-    }
-    if (callee.getDeclaringClass() == Field.class
-        && arguments.length > 0
-        && !callee.getName().equals("equals")) {
-      Unwoven.refuse(
-          arguments[0], nameOf(callee) + " by reflection. Call it directly, or use an accessor");
-    }
-    boolean isJdk = isJdk(callee);
-    boolean isNative = Modifier.isNative(callee.getModifiers());
-    for (int i = 0; (isJdk || isNative) && i < arguments.length; i++) {
-      if (!isJdk) {
-        giveToNative(arguments[i], nameOf(callee));
-      } else if (handleOf(arguments[i]) != null
-          && i < callee.getParameterCount()
-          && (looksInside(callee) || callee.getParameterTypes()[i].isArray())) {
-        refuseIfShared(arguments[i], nameOf(callee) + " by reflection");
-      }
-    }
-  }
-
-  static boolean isJdk(Executable callee) {
-    Class<?> declarer = callee.getDeclaringClass();
-    ClassLoader loader = declarer.getClassLoader();
-    return declarer.getModule().isNamed()
-        && (loader == null || loader == ClassLoader.getPlatformClassLoader());
-  }
-
-  /** Tells whether a JDK method may use the elements of an array that it takes as an object. */
-  static boolean looksInside(Executable callee) {
-    return Modifier.isNative(callee.getModifiers())
-        || callee.getName().equals("deepEquals")
-        || callee.getDeclaringClass().getName().endsWith(".Unsafe");
-  }
-
   /** Follows a native call, which may have kept an array that it made. */
   public static void takenFromNative(@Nullable Object result, String callee) {
     if (result != null && result.getClass().isArray() && handleOf(result) == null) {
       KeptArrays.note(result, callee);
     }
-  }
-
-  static String nameOf(Executable callee) {
-    String name = callee instanceof Constructor ? "<init>" : callee.getName();
-    return callee.getDeclaringClass().getName() + "." + name;
   }
 
   public static void arraycopy(Object source, int from, Object target, int to, int count) {

@@ -2,6 +2,7 @@ package io.oneheap.systemtests.objects;
 
 import static java.lang.invoke.MethodType.methodType;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.UnshareableException;
@@ -21,6 +22,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Array;
+import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.net.URL;
@@ -31,6 +33,7 @@ import java.nio.IntBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.function.Consumer;
 import java.util.logging.Level;
@@ -283,14 +286,95 @@ class UnwovenCodeIT extends TwoNodes {
     root.locked(alice, box -> assertThat(box.value).isEqualTo(42));
   }
 
-  /** Has the JDK call {@code Method.invoke}, where no hook is. */
+  /** Has the runtime, which is not woven, call the JDK. */
   private static void copyUnseen(Object from, Object to) throws Exception {
-    Method arraycopy =
-        System.class.getMethod(
-            "arraycopy", Object.class, int.class, Object.class, int.class, int.class);
-    Method.class
-        .getMethod("invoke", Object.class, Object[].class)
-        .invoke(arraycopy, null, new Object[] {from, 0, to, 0, 1});
+    Class.forName("io.oneheap.runtime.collections.contents.ReflectiveCalls")
+        .getMethod("invoke", Object.class, Method.class, Object[].class)
+        .invoke(null, null, arraycopy(), new Object[] {from, 0, to, 0, 1});
+  }
+
+  @Test
+  void reflectionThatIsReachedByReflectionIsCheckedToo() {
+    share(() -> new Box(new byte[1]))
+        .locked(
+            bob,
+            box -> {
+              Method invoke = Method.class.getMethod("invoke", Object.class, Object[].class);
+              Method create = Constructor.class.getMethod("newInstance", Object[].class);
+              Method set = Field.class.getMethod("set", Object.class, Object.class);
+              Method unreflect = Lookup.class.getMethod("unreflect", Method.class);
+              Method setter = Lookup.class.getMethod("unreflectSetter", Field.class);
+              Lookup lookup = MethodHandles.lookup();
+              Field count = Box.class.getField("count");
+              Object[] copying = {new byte[] {1}, 0, box.value, 0, 1};
+              Object[] setting = {box, 1};
+              List<ThrowingCallable> uses =
+                  List.of(
+                      () -> invoke.invoke(arraycopy(), null, copying),
+                      () -> invoke.invoke(set, count, setting),
+                      () -> invoke.invoke(invoke, set, new Object[] {count, setting}),
+                      () ->
+                          create.invoke(
+                              String.class.getConstructor(byte[].class),
+                              (Object) new Object[] {box.value}),
+                      () -> lookup.unreflect(set).invoke(count, box, 1),
+                      () ->
+                          lookup
+                              .bind(
+                                  count,
+                                  "set",
+                                  lookup.unreflect(set).type().dropParameterTypes(0, 1))
+                              .invoke(box, 1),
+                      () -> lookup.unreflect(invoke).invoke(set, count, setting),
+                      () -> ((MethodHandle) unreflect.invoke(lookup, set)).invoke(count, box, 1),
+                      () -> ((MethodHandle) setter.invoke(lookup, count)).invoke(box, 1));
+              for (ThrowingCallable use : uses) {
+                assertThatThrownBy(use).isInstanceOf(UnshareableException.class);
+              }
+
+              Box unshared = new Box();
+              invoke.invoke(set, count, new Object[] {unshared, 1});
+              assertThatCode(
+                      () -> lookup.unreflect(set).invoke(count, unshared, unshared.count + 1))
+                  .doesNotThrowAnyException();
+              Method woven = Box.class.getDeclaredMethod("set", Object.class);
+              woven.setAccessible(true);
+              invoke.invoke(woven, box, new Object[] {"woven"});
+              assertThat(List.of(unshared.count, box.value)).containsExactly(2, "woven");
+            });
+  }
+
+  /** Has no code behind it, so a call that gets past OneHeap throws UnsatisfiedLinkError. */
+  static final class Device implements Runnable {
+    Object buffer;
+
+    @Override
+    public native void run();
+
+    static native void flush(Device device);
+  }
+
+  @Test
+  void nativeCodeGetsNothingThatLeadsToASharedObject() {
+    share(() -> new Object[] {new Device(), new int[1]})
+        .on(
+            bob,
+            shared -> {
+              Device local = new Device();
+              assertThatThrownBy(local::run).isInstanceOf(UnsatisfiedLinkError.class);
+              local.buffer = new ArrayList<>(List.of(Map.of("samples", shared[1])));
+              List<ThrowingCallable> uses =
+                  List.of(
+                      () -> ((Runnable) shared[0]).run(),
+                      () -> ((Runnable) local).run(),
+                      () -> Device.flush(local),
+                      () -> Library.inspectNatively(new Object[] {shared[0]}));
+              for (ThrowingCallable use : uses) {
+                assertThatThrownBy(use)
+                    .isInstanceOf(UnshareableException.class)
+                    .hasMessageContainingAll("native method", "unshared cop");
+              }
+            });
   }
 
   @Test

@@ -1,7 +1,8 @@
-package io.oneheap.runtime.arrays;
+package io.oneheap.runtime.fields;
 
 import static java.lang.invoke.MethodType.methodType;
 
+import io.oneheap.runtime.arrays.ArrayCalls;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
@@ -18,11 +19,19 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * What woven code calls when it makes a method handle. One that leads to the JDK or to native code
- * gets a guard on its arrays, which holds however it is adapted and called. Not for programs.
+ * gets a guard on its arguments, which holds however it is adapted and called. Not for programs.
  */
 public final class GuardedHandles {
-  private static final MethodHandle REFUSE = hook("refuseIfShared");
-  private static final MethodHandle GIVE_TO_NATIVE = hook("giveToNative");
+  private static final MethodType ON_ARGUMENT = methodType(void.class, Object.class, String.class);
+  private static final MethodHandle REFUSE = hook(ArrayCalls.class, "refuseIfShared", ON_ARGUMENT);
+  private static final MethodHandle GIVE_TO_NATIVE = hook(NativeCalls.class, "give", ON_ARGUMENT);
+  private static final MethodHandle INVOKING =
+      hook(
+          Invocations.class,
+          "invoking",
+          methodType(void.class, Executable.class, Object.class, Object[].class));
+  private static final MethodHandle INVOKED =
+      hook(Invocations.class, "invoked", methodType(Object.class, Object.class, Executable.class));
 
   /** What each guarded handle was made from. */
   private static final Map<Object, MethodHandle> ORIGINALS =
@@ -30,12 +39,11 @@ public final class GuardedHandles {
 
   private GuardedHandles() {}
 
-  private static MethodHandle hook(String name) {
+  private static MethodHandle hook(Class<?> owner, String name, MethodType type) {
     try {
-      return MethodHandles.lookup()
-          .findStatic(ArrayCalls.class, name, methodType(void.class, Object.class, String.class));
+      return MethodHandles.lookup().findStatic(owner, name, type);
     } catch (ReflectiveOperationException e) {
-      throw new LinkageError("ArrayCalls lacks " + name, e);
+      throw new LinkageError(owner + " lacks " + name, e);
     }
   }
 
@@ -52,9 +60,11 @@ public final class GuardedHandles {
   }
 
   private static MethodHandle guard(MethodHandle direct, Executable callee) {
-    boolean isJdk = ArrayCalls.isJdk(callee);
+    boolean isJdk = Invocations.isJdk(callee);
     if (!isJdk && !Modifier.isNative(callee.getModifiers())) {
       return direct;
+    } else if (Invocations.reflects(callee)) {
+      return guardReflection(direct, callee, null);
     }
     // The receiver, if there is one, comes before the parameters.
     int first = Math.max(0, direct.type().parameterCount() - callee.getParameterCount());
@@ -62,13 +72,34 @@ public final class GuardedHandles {
     for (int i = 0; i < direct.type().parameterCount(); i++) {
       Class<?> type = direct.type().parameterType(i);
       if (!isJdk && !type.isPrimitive()) {
-        guarded = guard(guarded, i, GIVE_TO_NATIVE, ArrayCalls.nameOf(callee));
+        guarded = guard(guarded, i, GIVE_TO_NATIVE, Invocations.nameOf(callee));
       } else if (type.isArray()
-          || (type == Object.class && i >= first && ArrayCalls.looksInside(callee))) {
-        guarded = guard(guarded, i, REFUSE, ArrayCalls.nameOf(callee) + " by a method handle");
+          || (type == Object.class && i >= first && Invocations.looksInside(callee))) {
+        guarded = guard(guarded, i, REFUSE, Invocations.nameOf(callee) + " by a method handle");
       }
     }
     return guarded;
+  }
+
+  /** Has a handle to the JDK's reflection make the checks of a call by reflection. */
+  private static MethodHandle guardReflection(
+      MethodHandle target, Executable callee, @Nullable Object boundReceiver) {
+    MethodType type = target.type();
+    MethodHandle check = INVOKING.bindTo(callee);
+    if (type.parameterCount() == callee.getParameterCount()) {
+      check = check.bindTo(boundReceiver);
+    }
+    check = check.asCollector(Object[].class, callee.getParameterCount());
+    MethodHandle guarded =
+        MethodHandles.foldArguments(target, check.asType(type.changeReturnType(void.class)));
+    Class<?> result = type.returnType();
+    if (!result.isPrimitive()) {
+      guarded =
+          MethodHandles.filterReturnValue(
+              guarded,
+              MethodHandles.insertArguments(INVOKED, 1, callee).asType(methodType(result, result)));
+    }
+    return guarded.withVarargs(target.isVarargsCollector());
   }
 
   /** Guards a handle from {@link Lookup#bind}, which does not tell what it calls. */
@@ -78,7 +109,9 @@ public final class GuardedHandles {
     for (Method callee : receiver.getClass().getMethods()) {
       if (callee.getName().equals(name)
           && List.of(callee.getParameterTypes()).equals(type.parameterList())) {
-        return guard(guarded, callee);
+        return Invocations.reflects(callee)
+            ? guardReflection(guarded, callee, receiver)
+            : guard(guarded, callee);
       }
     }
     return guarded;
