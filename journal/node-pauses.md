@@ -96,3 +96,17 @@ All but the last were measured on the prototype, or weighed on paper.
   then displaced one another (3,145 in `CacheTest`, against a limit of 2,500), which is what makes pauses long. So those three points are still to win.
 - That counting to six uses was free. Each counted use takes the mutex once for each object, and every round of the main
   queue started the count again. It stops at three there.
+
+## Strings and ==
+
+Reading each value from the bytes made `letter.text == letter.text` false. These were weighed on paper.
+
+| Option | Against |
+|---|---|
+| Keep the decoded string | That is what made pauses long |
+| `intern` each read | A weak table entry for each, which every young collection visits |
+| A ring of recent strings | Right only until the ring turns |
+| Compare all strings by content | It changes code that shares nothing, such as a `new String` sentinel |
+| **Mark each decoded string, and compare by content if either is marked** | Chosen. The mark is a state of the string's two hash fields that the JDK never makes, so decoding also hashes |
+
+Libraries and `IdentityHashMap` still see two strings. A box has no spare field, so two reads of a large `Long` may still differ under `==`.

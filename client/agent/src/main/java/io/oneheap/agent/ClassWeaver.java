@@ -130,6 +130,7 @@ final class ClassWeaver {
       MonitorWeaver.weave(method);
     }
     CollectionWeaver.weave(method);
+    ComparisonWeaver.weave(method);
   }
 
   /** Replaces a method's body with a throw, and so leaves the rest of its class usable. */
