@@ -67,3 +67,5 @@ removed 64 to 112 of those bytes before, and 16 to 32 after.
   Such a block now has no twin.
 - My first hash of a constant map went by its entries, so it took an unmodifiable view of a local
   `HashMap` for immutable. I found that by reading, and `ShippingIT` now has the case.
+- `%h` hashes an argument that the guard took to be only printed, and each JVM shuffles a `Set.of`. Trapping wherever a section
+  meets such a set would keep every price table in place. So the guard is on the calls that show an order, and lookups still ship.

@@ -24,6 +24,8 @@ import io.oneheap.agent.classfile.Reach;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ConstantDynamic;
 import org.objectweb.asm.Handle;
@@ -44,9 +46,25 @@ final class Checks {
 
   /** The JDK's methods that may call {@code toString} or {@code hashCode} on an argument. */
   private static final Set<String> PRINTING =
-      Set.of("toString", "deepToString", "valueOf", "append", "insert", "format", "formatted");
+      Set.of("toString", "deepToString", "valueOf", "append", "insert");
 
   private static final Set<String> HASHING = Set.of("hashCode", "deepHashCode", "hash");
+
+  /** The types behind which a set or a map can stand, and their methods that show its order. */
+  private static final Pattern MAYBE_UNORDERED =
+      Pattern.compile(
+          "java/(lang/Iterable|util/(Collection|(Abstract|Hash)?(Set|Map)|concurrent/Concurrent(Hash)?Map))");
+
+  private static final Set<String> ITERATING =
+      Set.of(
+          "iterator",
+          "spliterator",
+          "stream",
+          "forEach",
+          "toArray",
+          "keySet",
+          "values",
+          "entrySet");
 
   /** How compilers begin the names of an enum's array of constants, and of a switch's table. */
   private static final List<String> ENUM_TABLES =
@@ -172,7 +190,8 @@ final class Checks {
     } else if (!isNamed && !allows(declarer.name(), call)) {
       return calls(declarer.name(), call);
     }
-    boolean isKnown = isNamed ? !declarer.isInterface() : call.owner.startsWith("java/lang/String");
+    boolean isKnown =
+        isNamed ? !declarer.isInterface() : declarer.name().startsWith("java/lang/String");
     String hook = call.name.equals("hashCode") ? "hashing" : "printing";
     return isKnown ? null : new Check.Operands(hook, List.of(Code.OBJECT));
   }
@@ -187,12 +206,24 @@ final class Checks {
       return new Check.Operands("locking", List.of(Code.OBJECT));
     } else if (!allows(declarer, call)) {
       return calls(declarer, call);
+    } else if (ITERATING.contains(call.name) && MAYBE_UNORDERED.matcher(call.owner).matches()) {
+      return new Check.Operands(
+          "ordering", erased(Stream.concat(Stream.of(Code.OBJECT), parameters.stream()).toList()));
+    } else if (parameters.stream().anyMatch(Checks::mayBeUnordered)) {
+      return new Check.Operands("ordering", erased(parameters));
     } else if (!call.desc.substring(0, call.desc.indexOf(')')).contains("L" + OBJECT + ";")) {
       return null;
+    } else if (call.name.startsWith("format")) {
+      return new Check.Operands("formatting", parameters);
     } else if (PRINTING.contains(call.name)) {
       return new Check.Operands("printing", parameters);
     }
     return HASHING.contains(call.name) ? new Check.Operands("hashing", parameters) : null;
+  }
+
+  private static boolean mayBeUnordered(Type type) {
+    return type.getSort() == Type.OBJECT
+        && MAYBE_UNORDERED.matcher(type.getInternalName()).matches();
   }
 
   private static boolean readsClock(String declarer, MethodInsnNode call) {

@@ -7,6 +7,13 @@ import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.EnumHashes;
 import io.oneheap.runtime.types.Kinds;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
 import org.jspecify.annotations.Nullable;
 
@@ -42,6 +49,30 @@ final class Identity {
         || (!(value instanceof Enum) && Kinds.of(value.getClass()) instanceof ValueKind);
   }
 
+  /** Tells whether a value is a {@code Set.of} or {@code Map.of}, which each JVM shuffles. */
+  static boolean hasOrderOfItsJvm(Object value) {
+    return value.getClass().getNestHost() == Set.of().getClass().getNestHost()
+        && ((value instanceof Set<?> set && set.size() > 1)
+            || (value instanceof Map<?, ?> map && map.size() > 1));
+  }
+
+  /**
+   * A shared collection has one order everywhere. An unshared one's may rest on its keys' hashes.
+   */
+  static void trapIfOrderVaries(Object value, Body body) {
+    if (hasOrderOfItsJvm(value)) {
+      throw body.trap("goes through a Set.of or Map.of, whose order differs between nodes");
+    } else if (Shared.handleOf(value) != null
+        || value instanceof LinkedHashSet
+        || value instanceof LinkedHashMap) {
+      return;
+    } else if (value instanceof HashSet<?> keys) {
+      keys.forEach(key -> HASH.trapIfShownBy(key, body));
+    } else if (value instanceof HashMap || value instanceof ConcurrentHashMap) {
+      ((Map<?, ?>) value).keySet().forEach(key -> HASH.trapIfShownBy(key, body));
+    }
+  }
+
   void trapIfShownBy(@Nullable Object value, Body body) {
     check(value, body, 0);
   }
@@ -57,6 +88,9 @@ final class Identity {
   private void check(@Nullable Object value, Body body, int depth) {
     if (value == null || Shared.isSlotValue(value)) {
       return;
+    }
+    if (this == TEXT) {
+      trapIfOrderVaries(value, body);
     }
     Class<?> declarer = declarers.get(value.getClass());
     boolean varies =

@@ -19,8 +19,6 @@ import io.oneheap.runtime.types.Kinds;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -166,7 +164,7 @@ final class Parcel {
       return value;
     }
     Object kind = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
-    if (!onlyRecords && hasOrderOfItsJvm(value)) {
+    if (!onlyRecords && Identity.hasOrderOfItsJvm(value)) {
       throw new CannotSend("a Set.of or Map.of, whose order differs between nodes");
     } else if (kind instanceof ValueKind valueKind) {
       @Nullable Object[] parts = packAll(valueKind.parts(value), depth);
@@ -180,12 +178,6 @@ final class Parcel {
       return new Composite(MARKED, new Object[] {ELEMENTS, Kinds.typeOf(container), elements});
     }
     throw new CannotSend("an unshared " + value.getClass().getTypeName());
-  }
-
-  private static boolean hasOrderOfItsJvm(Object value) {
-    return value.getClass().getNestHost() == Set.of().getClass().getNestHost()
-        && ((value instanceof Set<?> set && set.size() > 1)
-            || (value instanceof Map<?, ?> map && map.size() > 1));
   }
 
   private boolean canCopy(Object value, Layout layout) {

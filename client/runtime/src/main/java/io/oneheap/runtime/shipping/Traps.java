@@ -82,6 +82,25 @@ public final class Traps {
     }
   }
 
+  /** A format prints an argument, or with {@code %h} hashes it. */
+  public static void formatting(@Nullable Object value) {
+    printing(value);
+    hashing(value);
+  }
+
+  public static void formattingParts(@Nullable Object arguments) {
+    printingParts(arguments);
+    hashingParts(arguments);
+  }
+
+  /** Precedes a call that may go through a set or a map in its order. */
+  public static void ordering(@Nullable Object value) {
+    Body body = Body.current();
+    if (body != null && value != null) {
+      Identity.trapIfOrderVaries(value, body);
+    }
+  }
+
   /** Starts a catch clause. */
   public static void catching(Throwable thrown) {
     Body body = Body.current();

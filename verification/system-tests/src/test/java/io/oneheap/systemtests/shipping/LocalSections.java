@@ -4,6 +4,8 @@ import io.oneheap.systemtests.shipping.Store.Coupon;
 import io.oneheap.systemtests.shipping.Store.Order;
 import io.oneheap.systemtests.shipping.Store.Size;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
@@ -293,6 +295,51 @@ final class LocalSections {
     synchronized (store) {
       store.nextId++;
       return "" + store.label;
+    }
+  }
+
+  static Object formatsAnIdentityHash(Store store) {
+    String here = "%h".formatted(store.sign);
+    synchronized (store) {
+      store.nextId++;
+      return String.format("%h", store.sign).equals(here);
+    }
+  }
+
+  static Object iteratesAConstantMap(Store store) {
+    synchronized (store) {
+      store.nextId++;
+      return Store.PRICES.keySet().iterator().next();
+    }
+  }
+
+  static Object copiesAStoredSet(Store store) {
+    synchronized (store) {
+      store.nextId++;
+      return new ArrayList<>(store.tags);
+    }
+  }
+
+  static Object printsANewSetInAList(Store store) {
+    synchronized (store) {
+      store.nextId++;
+      return "" + List.of(Collections.unmodifiableSet(Set.of("tea", "bun", "jam")));
+    }
+  }
+
+  static Object ordersByIdentity(Store store) {
+    List<Object> keys = List.of(store.cart, store.sign);
+    Object here = new HashSet<>(keys).iterator().next();
+    synchronized (store) {
+      store.nextId++;
+      return new HashSet<>(List.of(store.cart, store.sign)).iterator().next() == here;
+    }
+  }
+
+  static Object printsARegisteredConstant(Store store) {
+    synchronized (store) {
+      store.nextId++;
+      return "" + Store.LABEL;
     }
   }
 }

@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Objects;
 
 /** Textbook sections that can be shipped. Each returns what its caller could observe. */
@@ -295,5 +296,43 @@ final class Sections {
     cart.items.clear();
     cart.items.addAll(List.of("tea", "bun"));
     return cart.items.iterator();
+  }
+
+  static Object throwsWithSuppressionOff(Store store) {
+    try {
+      synchronized (store) {
+        if (++store.nextId > 0) {
+          throw new Store.Closed();
+        }
+      }
+      return "open";
+    } catch (Store.Closed e) {
+      e.addSuppressed(new Exception());
+      return e.getSuppressed().length;
+    }
+  }
+
+  static Object looksIntoImmutableSets(Store store) {
+    synchronized (store) {
+      store.nextId++;
+      return store.tags.contains("hot") && Store.PRICES.containsKey("tea");
+    }
+  }
+
+  static Object namesACountry(Store store) {
+    synchronized (store) {
+      store.nextId++;
+      return Locale.GERMANY.getDisplayCountry();
+    }
+  }
+
+  static Object asksWhetherTheLockIsFreeAgain(Store store) {
+    store.lock.lock();
+    try {
+      store.tickets++;
+    } finally {
+      store.lock.unlock();
+    }
+    return store.lock.isLocked();
   }
 }

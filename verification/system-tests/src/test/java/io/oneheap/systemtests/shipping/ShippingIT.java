@@ -137,6 +137,13 @@ class ShippingIT {
   }
 
   @Test
+  void aNodeWithAnotherDisplayLanguageKeepsItsSections() {
+    TestNode abroad = cluster.node("-Duser.language.display=fi");
+    abroad.run(ShippingIT::registerLabel);
+    assertThat(compare(Sections.class, "namesACountry", abroad).shipped()).isZero();
+  }
+
+  @Test
   void aSectionThatKeepsItsLockMovingIsReportedWithItsCause() {
     assertReported(
         "countLocally", "uses the static field " + Store.class.getName() + ".localCount");

@@ -8,6 +8,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -25,6 +26,7 @@ final class Store {
   static final Map<String, Integer> RATES = new HashMap<>();
   static final Map<String, Integer> RATES_VIEW = Collections.unmodifiableMap(RATES);
   static final ThreadLocal<String> USER = ThreadLocal.withInitial(() -> "nobody");
+  static final Label LABEL = new Label("jam");
   static int localCount;
 
   record Order(String item, int count) {}
@@ -77,6 +79,22 @@ final class Store {
     int total;
   }
 
+  /** Has a text of its own, and an identity hash. */
+  static final class Sign {
+    @Override
+    public String toString() {
+      return "open";
+    }
+  }
+
+  static final class Closed extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Closed() {
+      super("closed", null, false, true);
+    }
+  }
+
   static final class Borrowed implements Noisy {}
 
   final ReentrantLock lock = new ReentrantLock();
@@ -92,6 +110,8 @@ final class Store {
   final Supplier<Object> borrowed = new Borrowed();
   final Function<Object, String> printer = Object::toString;
   final Label label = new Label("tea");
+  final Set<String> tags = Set.of("hot", "cold", "sweet");
+  final Sign sign = new Sign();
   Object latest = "";
   long nextId;
   long tickets;
