@@ -51,6 +51,14 @@ tools know it.
 An error in the weaver used to become a `ClassFormatError`, which the JVM remembers for good. Now
 the definition throws the original error.
 
+Three routes had no check. `UnwovenClassIT` takes each with a class file of 24 MB that the heap has no room to copy.
+
+| Route | Check |
+|---|---|
+| `Lookup.defineClass` | The same as for a loader |
+| An archive, or the boot class path, when a loader seeks the class | The class may have been loaded long ago. So it counts as missed only if a soft reference was cleared during the call, and the transformer has never seen its name |
+| One class on the boot class path loads another | No Java code runs. After a shortage, a thread compares the boot loader's classes with those names. It exists only with `-Xbootclasspath/a` |
+
 ## What the tests found
 
 `OverflowIT` runs each kind of call in every frame from the end of the stack until it fits. With a
@@ -84,9 +92,16 @@ three. The node left all three times, because its own threads ran out too, but n
 A thread that ends with an explicit lock is only reported. Freeing the lock at once could expose
 work that is half saved, and one JVM would not free it either.
 
-## What is left
+## The runtime's own locks
 
-The locks that `atomically` and a map's `compute` hold have no real monitor as a witness. Giving
-them one would pin a virtual thread while the program's code runs.
+The locks of `atomically`, `compute` and their kin have no real monitor as a witness.
 
-No test reaches the halt.
+| Option | Against |
+|---|---|
+| Give them one | It pins a virtual thread while the program's code runs |
+| After a shortage, look for the call in the thread's stack | Until then the thread's later writes would return unsaved |
+| A weak reference to an object that only the frame holds | One for each call, and it needs a collection |
+| **Run beneath a method of over 8,000 bytes** | Chosen. HotSpot never compiles it, so it cannot drop it. A call cost 78 to 108 ns on JDK 17 and 25, at a load of 8 on 32 cores |
+
+HotSpot names the failure in its error, and the node leaves when that passes the method. A small program forced the real
+failure on JDK 17 and 25: its own `finally` was skipped, and the handler saw that message. The test throws such an error itself.

@@ -10,6 +10,7 @@ import io.oneheap.node.threads.StackRoom;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.fields.Guard;
+import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,7 +64,7 @@ final class AdderKind extends AtomicKind<LongAdder> {
         add(adder, (Long) requireNonNull(first));
         yield null;
       }
-      case "sum" -> sum(adder);
+      case "sum" -> DroppedFrames.watch(() -> sum(adder));
       case "reset", "sumThenReset" -> sumThenReset(adder);
       default -> throw unknown(method);
     };

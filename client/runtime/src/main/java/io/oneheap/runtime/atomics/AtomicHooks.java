@@ -5,8 +5,10 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Shared;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
@@ -61,7 +63,12 @@ public final class AtomicHooks {
               .formatted(method, kind.name()));
     }
     Handle handle = requireNonNull(Shared.handleByIdentity(atomic));
-    return kind.call(handle, method, call[3], call[4]);
+    if (kind.onlyReads(method)) {
+      return kind.call(handle, method, call[3], call[4]);
+    }
+    return DroppedFrames.watch(
+            () -> Optional.ofNullable(kind.call(handle, method, call[3], call[4])))
+        .orElse(null);
   }
 
   /** Returns the object whose real fields serialization should write for this one. */

@@ -10,10 +10,12 @@ import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.CollectionCatalog;
 import io.oneheap.runtime.coordination.CoordinationCatalog;
 import io.oneheap.runtime.fields.LayoutCatalog;
+import io.oneheap.runtime.fields.StringCopies;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.sharing.Constants;
+import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.shipping.CodeDigest;
 import io.oneheap.runtime.shipping.Offers;
@@ -75,6 +77,7 @@ public final class Boot {
     if (heap != null) {
       return heap;
     }
+    StringCopies.start();
     Heap joined = start(Node.connect(NodeSettings.load()));
     if (Configuration.load().find(Setting.SHIPPING).orElse(true)) {
       Offers.enable();
@@ -85,6 +88,7 @@ public final class Boot {
 
   /** Hands the runtime its node, and returns the heap as a program sees it. */
   static synchronized Heap start(Node node) {
+    DroppedFrames.prepare();
     node.names(new HeapNames());
     Heap started = new ConnectedHeap(node);
     node.serveCalls(ExecutorThread::new, Serving::serve);

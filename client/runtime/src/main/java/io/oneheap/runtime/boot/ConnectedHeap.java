@@ -8,6 +8,7 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.collections.buckets.BucketTable;
 import io.oneheap.runtime.coordination.LockOperations;
+import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.RegisteredValue;
@@ -52,7 +53,7 @@ final class ConnectedHeap implements Heap {
 
   @Override
   public <T extends @Nullable Object> T snapshot(Supplier<T> body) {
-    return node.snapshot(node.strand(), body);
+    return DroppedFrames.watch(() -> node.snapshot(node.strand(), body));
   }
 
   @Override
@@ -60,7 +61,7 @@ final class ConnectedHeap implements Heap {
     if (locks.isEmpty()) {
       throw new IllegalArgumentException("atomically needs at least one shared object to lock.");
     }
-    return LockOperations.atomically(locks, body);
+    return DroppedFrames.watch(() -> LockOperations.atomically(locks, body));
   }
 
   @Override

@@ -7,6 +7,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.Waiters;
+import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.Sharing;
@@ -94,6 +95,10 @@ final class Gauge implements Assembly {
         local.unlock();
       }
     }
+    return DroppedFrames.watch(() -> underSharedLock(mode, body));
+  }
+
+  private <T extends @Nullable Object> T underSharedLock(Mode mode, Supplier<T> body) {
     try (Hold hold = new Hold(settle(), mode)) {
       hold.written(true); // A body may throw after its change.
       T result = body.get();

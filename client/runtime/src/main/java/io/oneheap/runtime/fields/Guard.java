@@ -5,6 +5,7 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
 import org.jspecify.annotations.Nullable;
@@ -40,9 +41,13 @@ public final class Guard extends Hold {
 
   /** Writes one slot, and returns when that and the thread's earlier writes are saved. */
   public static void set(Handle object, int slot, @Nullable Object value, String what) {
-    try (Guard guard = take(object, what)) {
-      guard.set(slot, value);
-    }
+    DroppedFrames.watch(
+        () -> {
+          try (Guard guard = take(object, what)) {
+            guard.set(slot, value);
+          }
+          return true;
+        });
   }
 
   public Slots version() {

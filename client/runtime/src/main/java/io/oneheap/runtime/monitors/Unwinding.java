@@ -3,6 +3,9 @@ package io.oneheap.runtime.monitors;
 import io.oneheap.HeapException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.JoinedHeap;
 import java.util.function.Supplier;
@@ -39,8 +42,17 @@ public final class Unwinding {
     }
   }
 
-  /** Runs the program's code under a lock that the thread has just taken, and then releases it. */
-  public static <T extends @Nullable Object> T releasing(
+  /** Runs the program's code under one of the runtime's locks. */
+  public static <T extends @Nullable Object> T locked(
+      Node node, Strand strand, Handle lock, Mode mode, Supplier<T> work) {
+    return DroppedFrames.watch(
+        () -> {
+          node.acquire(strand, lock, mode);
+          return releasing(strand, lock, work);
+        });
+  }
+
+  private static <T extends @Nullable Object> T releasing(
       Strand strand, Handle lock, Supplier<T> work) {
     RuntimeException thrown = null;
     try {

@@ -7,6 +7,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
@@ -38,7 +39,7 @@ final class Delegation {
     @Nullable Object[] message = staysHere ? null : pack(parcel, site, inputs);
     @Nullable Object[] answer = message == null ? null : Shared.node().delegate(lock, message);
     return answer == null || answer.length == 0
-        ? runInPlace(lock, site, inputs)
+        ? DroppedFrames.<Locals, Throwable>watch(() -> runInPlace(lock, site, inputs))
         : Answer.open(parcel, site, answer);
   }
 

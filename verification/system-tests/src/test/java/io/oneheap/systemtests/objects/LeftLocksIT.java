@@ -7,17 +7,38 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.Heap;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.junit.TestNode;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Supplier;
 import java.util.logging.Logger;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A lock that its thread will never release does not stay stuck. */
 class LeftLocksIT extends TwoNodes {
   static final class Account {
     final ReentrantLock lock = new ReentrantLock();
+    final Map<String, Integer> limits = new ConcurrentHashMap<>();
+    final AtomicReference<Integer> rating = new AtomicReference<>();
     int balance = 100;
+
+    void failIn(Heap heap, String call, String message) {
+      Supplier<Integer> failing =
+          () -> {
+            throw new OutOfMemoryError(message);
+          };
+      switch (call) {
+        case "atomically" -> heap.atomically(List.of(this), failing);
+        case "compute" -> limits.compute("day", (key, old) -> failing.get());
+        default -> rating.updateAndGet(old -> failing.get());
+      }
+    }
   }
 
   @Test
@@ -109,6 +130,27 @@ class LeftLocksIT extends TwoNodes {
           pay(account);
         });
     assertThat(alice.<Integer>call(heap -> account(heap, "patient").balance)).isEqualTo(20);
+  }
+
+  /** The real failure fills the heap, after which the node's own threads make it leave anyway. */
+  @ParameterizedTest
+  @ValueSource(strings = {"atomically", "compute", "updateAndGet"})
+  void aFrameThatTheJvmDropsUnderOneOfTheRuntimesLocksMakesTheNodeLeave(String call) {
+    CLUSTER
+        .node()
+        .run(
+            heap -> {
+              Account account = account(heap, call);
+              assertThatThrownBy(() -> account.failIn(heap, call, "Java heap space"))
+                  .isInstanceOf(OutOfMemoryError.class);
+              pay(account);
+              String dropped = "Java heap space: failed reallocation of scalar replaced objects";
+              assertThatThrownBy(() -> account.failIn(heap, call, dropped))
+                  .isInstanceOf(OutOfMemoryError.class);
+              assertThatThrownBy(() -> pay(account))
+                  .isInstanceOf(HeapUnavailableException.class)
+                  .hasMessageContainingAll(dropped, "Restart");
+            });
   }
 
   private static void pay(Account account) {

@@ -16,6 +16,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.monitors.Unwinding;
+import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.types.StableHash;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -23,7 +24,6 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -164,10 +164,8 @@ public final class BucketTable {
 
   /** Runs {@code change} under a bucket's write lock, and publishes what the strand has written. */
   <T extends @Nullable Object> T write(Strand strand, Handle bucket, Function<Slots, T> change) {
-    // First, since running out of memory just after the acquire would leak the lock.
-    Supplier<T> body = () -> change.apply(readLocked(strand, bucket));
-    node.acquire(strand, bucket, Mode.WRITE);
-    return Unwinding.releasing(strand, bucket, body);
+    return Unwinding.locked(
+        node, strand, bucket, Mode.WRITE, () -> change.apply(readLocked(strand, bucket)));
   }
 
   /**
@@ -178,6 +176,14 @@ public final class BucketTable {
    * @param buckets ids, since so many handles at once would flush the cache
    */
   void writeAll(Strand strand, long[] buckets, Change change) {
+    DroppedFrames.watch(
+        () -> {
+          writeInWindows(strand, buckets, change);
+          return true;
+        });
+  }
+
+  private void writeInWindows(Strand strand, long[] buckets, Change change) {
     List<Handle> requested = new ArrayList<>();
     for (int done = 0; done < buckets.length; ) {
       int window = Math.min(buckets.length - done, ReadAhead.maxWindow(node));

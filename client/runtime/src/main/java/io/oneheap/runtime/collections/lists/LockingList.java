@@ -68,8 +68,7 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
     Node node = contents().node();
     Strand strand = node.strand();
     Handle lock = node.guardOf(contents().handle());
-    node.acquire(strand, lock, mode);
-    return Unwinding.releasing(strand, lock, call);
+    return Unwinding.locked(node, strand, lock, mode, call);
   }
 
   private List<E> now() {
