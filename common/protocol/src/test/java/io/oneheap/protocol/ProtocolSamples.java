@@ -145,7 +145,8 @@ final class ProtocolSamples {
     to.closeMoment(17);
     to.fetchAt(18, 25, new long[] {19, 20});
     to.scanAt(21, 25, 22, ID, Ids.bucket(23), 24);
-    to.holds(new long[] {26, 27}, true);
+    to.holds(22, new long[] {26, 27}, true);
+    to.revalidate(new long[] {25});
     to.call(ID, 28, new Input(encode("argument")));
     to.offer(ID, 51, List.of(new Want(52, 53)), shipment(), new Input(encode("input")));
     to.reply(-54, 55, new Input(encode("cause")));
@@ -181,7 +182,8 @@ final class ProtocolSamples {
     to.momentOpened(17);
     to.pastCopy(19, ID, 20, 21, new Input(body()));
     to.momentLost(22);
-    to.report(23, 24);
+    to.report(22, 23, 24);
+    to.collected(new long[] {25});
     to.unreachable(new long[] {25, 26});
     to.serve(ID, -27, 28, new Input(encode("argument")));
     to.answered(29, new Input(encode("result")));

@@ -39,7 +39,7 @@ class StoreGarbageTest {
       }
       apply(batch.on(ROOT).create(1, values(slots)));
 
-      store.marking().begin();
+      store.marking().begin(null);
       do {
         batch = new TestBatch().on(ROOT);
         for (int steps = random.nextInt(4); steps > 0; steps--) {
@@ -109,7 +109,7 @@ class StoreGarbageTest {
   }
 
   private Set<Long> markAndDoubt() {
-    store.marking().begin();
+    store.marking().begin(null);
     assertThat(store.marking().advance(Integer.MAX_VALUE)).isTrue();
     return doubtUnmarked();
   }

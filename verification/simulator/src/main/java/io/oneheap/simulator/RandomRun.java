@@ -18,7 +18,7 @@ final class RandomRun {
   /** Returns the counts of what the run did, or throws if a promise or a core broke. */
   static SortedMap<String, Long> run(long seed, int stripes, @Nullable Consumer<String> lines) {
     World world = new World(seed);
-    boolean hasGarden = stripes == 1 && world.oneIn(2);
+    boolean hasGarden = world.oneIn(2);
     Simulation simulation = new Simulation(world, drawSetup(world, stripes, hasGarden), lines);
     simulation.trace.note("", "seeds", seed, simulation.setup);
     long delayNanos = world.pick(List.of(100, 500, 2000)) * World.MICROSECOND;

@@ -18,6 +18,7 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Refusal;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -161,6 +162,8 @@ public final class Batches {
     Supplier<HeapException> conflict = conflicts.check(strand, unseen);
     if (conflict != null) {
       return conflict;
+    } else if (encoded.storesCollected) {
+      return Failures.refused(Refusal.COLLECTED);
     }
     List<Long> locks = HeldLock.ids(Conflicts.writeLocksOf(strand), lock -> true);
     if (encoded.callers != null && !encoded.callers.writeLocks().isEmpty()) {

@@ -40,6 +40,9 @@ public final class EncodedBatch {
   final @Nullable Callers callers;
   final List<Share> shares = new ArrayList<>(1);
 
+  /** Whether it stores an object that is known to be gone. */
+  boolean storesCollected;
+
   private final Memberships memberships;
   private final List<Handle> creations = new ArrayList<>(0);
   private final Set<Handle> found = new HashSet<>();
@@ -158,6 +161,7 @@ public final class EncodedBatch {
   }
 
   private void discover(@Nullable Object value) {
+    storesCollected |= value instanceof Handle stored && stored.isCollected;
     if (value instanceof Composite composite) {
       composite.parts().forEach(this::discover);
     } else if (value instanceof Handle handle

@@ -19,6 +19,7 @@ import io.oneheap.node.delegation.Offers;
 import io.oneheap.node.delegation.RunBatches;
 import io.oneheap.node.delegation.SetAsideCalls;
 import io.oneheap.node.garbage.GcReporter;
+import io.oneheap.node.garbage.Revalidation;
 import io.oneheap.node.link.Lease;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
@@ -67,6 +68,7 @@ final class NodeAssembly {
   final Moments moments;
   final Scans scans;
   final GcReporter gcReporter;
+  final Revalidation revalidation;
   final TaskMoments taskMoments;
   final Sections sections;
   final ObjectAccess objects;
@@ -107,7 +109,8 @@ final class NodeAssembly {
     hotLocks = new HotLocks(clock.getAsLong());
     moments = new Moments(link, cache, copies, timeline, lease, checks);
     scans = new Scans(memberships, cache, moments);
-    gcReporter = new GcReporter(link, cache, environment.collector(), this::letGo);
+    gcReporter = new GcReporter(memberships, cache, environment.collector(), this::letGo);
+    revalidation = new Revalidation(memberships, cache.handles, stalls);
     taskOrder = new TaskOrder(checks);
     taskMoments = new TaskMoments(checks, moments, dependents);
     sections =
@@ -157,6 +160,7 @@ final class NodeAssembly {
       moments.tick();
       cache.tick();
       gcReporter.tick();
+      revalidation.tick();
       calls.tick();
       executors.tick();
       locks.tick();

@@ -40,6 +40,8 @@ final class StripeReceiver implements ToNode {
     node.locks.requestAgain(membership);
     node.copies.fetchAgain(membership);
     node.scans.askAgain(membership);
+    node.gcReporter.onCheckIn(membership);
+    node.revalidation.onCheckIn(membership);
     node.moments.onCheckIn();
     node.calls.onCheckIn();
     node.executors.forgetQueues();
@@ -81,6 +83,7 @@ final class StripeReceiver implements ToNode {
     node.calls.onExpired(lastBatch == FORGOTTEN);
     node.executors.forgetQueues();
     node.memberships.startAfresh(membership);
+    node.revalidation.onExpired(membership);
     node.stalls.wakeAll();
     if (membership.isLeaving()) {
       node.stop(membership);
@@ -213,15 +216,21 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
-  public void report(int pieceIds, long gainBytes) {
+  public void report(long cycle, int pieceIds, long gainBytes) {
     link.expectActive();
-    node.gcReporter.onReport(pieceIds, gainBytes);
+    node.gcReporter.onReport(membership, cycle, pieceIds, gainBytes);
   }
 
   @Override
   public void unreachable(long[] ids) {
     link.expectActive();
-    node.gcReporter.onUnreachable(ids);
+    node.gcReporter.onUnreachable(membership, ids);
+  }
+
+  @Override
+  public void collected(long[] ids) {
+    link.expectActive();
+    node.revalidation.onCollected(membership, ids);
   }
 
   @Override

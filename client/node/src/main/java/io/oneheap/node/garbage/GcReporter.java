@@ -2,42 +2,34 @@ package io.oneheap.node.garbage;
 
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.LocalCollector;
-import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The node's part in collecting garbage. It reports the ids that it could still use, and then stops
  * caching those that no root reaches.
- *
- * <p>Every reference on a node is a handle, whether it is in a copy, an old version, a draft or a
- * batch. So the table of handles is the whole report. A handle that is made later comes from a copy
- * that the stripe sent later, and the stripe keeps whatever it sends.
  */
 public final class GcReporter {
   /** The node's threads wait meanwhile, so it does more only if the stripe is short of room. */
   private static final int HANDLES_PER_TICK = 2048;
 
   private static final int HURRY = 4;
-  private static final int MAX_PLACES_PER_ID = 16;
 
   /** A larger stale copy is dropped unread. */
   private static final int MAX_SLOTS_SEARCHED = 64;
 
-  private final StripeLink link;
+  private final Reports reports;
   private final Cache cache;
   private final LocalCollector collector;
   private final Predicate<Handle> letGo;
   private int report;
-  private int nextPlace;
-  private boolean morePieces;
-  private int pieceIds;
   private long gainBytes;
   private int unreachableCount;
   private int lastUnreachableCount;
@@ -49,25 +41,27 @@ public final class GcReporter {
 
   /** {@code letGo} frees a handle's state, or refuses if it is in use. */
   public GcReporter(
-      StripeLink link, Cache cache, LocalCollector collector, Predicate<Handle> letGo) {
-    this.link = link;
+      Memberships memberships, Cache cache, LocalCollector collector, Predicate<Handle> letGo) {
+    this.reports = new Reports(memberships, cache.handles);
     this.cache = cache;
     this.collector = collector;
     this.letGo = letGo;
   }
 
-  public void onReport(int idsInPiece, long hopedBytes) {
-    if (tidying == null) {
+  public void onReport(Membership asker, long cycle, int pieceIds, long hopedBytes) {
+    boolean isFirst = reports.start(asker, cycle, pieceIds);
+    if (isFirst && tidying == null) {
       report++;
       unreachableCount = 0;
     }
-    pieceIds = idsInPiece;
-    gainBytes = hopedBytes;
-    nextPlace = 0;
-    sendPiece();
+    gainBytes = isFirst ? hopedBytes : Math.max(gainBytes, hopedBytes);
   }
 
-  public void onUnreachable(long[] unreachable) {
+  public void onCheckIn(Membership stripe) {
+    reports.onCheckIn(stripe);
+  }
+
+  public void onUnreachable(Membership asker, long[] unreachable) {
     for (long id : unreachable) {
       Handle handle = cache.handles.existing(id);
       if (handle != null) {
@@ -75,14 +69,13 @@ public final class GcReporter {
         unreachableCount++;
       }
     }
-    if (morePieces) {
-      sendPiece();
-    } else {
-      tidying = tidying == null ? cache.pass() : tidying;
+    if (reports.onAnswer(asker) && tidying == null) {
+      tidying = cache.pass();
     }
   }
 
   public void tick() {
+    reports.resumeWaiting();
     int steps = gainBytes > 0 ? HURRY * HANDLES_PER_TICK : HANDLES_PER_TICK;
     if (tidying != null && tidying.advance(steps, this::tidy)) {
       tidying = null;
@@ -102,19 +95,6 @@ public final class GcReporter {
       collector.suggestRun(unreachableCount < lastUnreachableCount ? earlierGainBytes : gainBytes);
     }
     lastUnreachableCount = unreachableCount;
-  }
-
-  private void sendPiece() {
-    LongArrayList piece = new LongArrayList();
-    int end = Math.min(cache.handles.placeCount(), nextPlace + MAX_PLACES_PER_ID * pieceIds);
-    while (nextPlace < end && piece.size() < pieceIds) {
-      long id = cache.handles.idAt(nextPlace++);
-      if (Ids.isMortal(id)) {
-        piece.add(id);
-      }
-    }
-    morePieces = nextPlace < cache.handles.placeCount();
-    link.sendUpkeep(stripe -> stripe.holds(piece.toLongArray(), morePieces));
   }
 
   private boolean tidy(Handle handle) {

@@ -27,6 +27,12 @@ public final class Memberships {
     Membership create(int stripe, List<Address> servers);
   }
 
+  /**
+   * The set of stripes that have yet to say, after an expiry, which of their objects were
+   * collected.
+   */
+  public long unchecked;
+
   private final Factory factory;
   private volatile Membership[] members;
   private @Nullable Function<Membership, ToNode> receivers;
@@ -133,13 +139,17 @@ public final class Memberships {
     return true;
   }
 
-  public boolean hasAnyLease() {
+  /** Returns the set of stripes whose leases are good now. */
+  public long leased() {
+    long leased = 0;
     for (Membership member : members) {
-      if (member.lease.isValid()) {
-        return true;
-      }
+      leased |= member.lease.isValid() ? member.bit() : 0;
     }
-    return false;
+    return leased;
+  }
+
+  public boolean hasAnyLease() {
+    return leased() != 0;
   }
 
   /** Returns when the first lease lapsed or will lapse. */

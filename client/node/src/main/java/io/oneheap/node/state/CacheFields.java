@@ -39,6 +39,9 @@ public abstract class CacheFields extends CopyFields {
   /** The last of this node's reports in answer to which the stripe called it unreachable. */
   public int unreachableIn;
 
+  /** Whether its stripe has said, after the node rejoined, that the object is gone. */
+  public boolean isCollected;
+
   CacheFields(long id, Creation creation) {
     super(id, creation);
   }

@@ -45,7 +45,8 @@ public final class SectionChecks {
       strand.restartMoment();
     }
     long needed = stripes | strand.holds.stripes();
-    return needed == 0 ? memberships.hasAnyLease() : memberships.hasLeases(needed);
+    return memberships.unchecked == 0
+        && (needed == 0 ? memberships.hasAnyLease() : memberships.hasLeases(needed));
   }
 
   public void throwIfFailed(Strand strand) {

@@ -7,7 +7,10 @@ public final class GarbageMessages {
   /** From a node to a server. */
   public interface ToStripe {
     /** Gives a piece of a {@link ToNode#report}. The next waits for {@link ToNode#unreachable}. */
-    void holds(long[] ids, boolean more);
+    void holds(long cycle, long[] ids, boolean more);
+
+    /** Keeps what a node that has rejoined holds. The answer is {@link ToNode#collected}. */
+    void revalidate(long[] ids);
   }
 
   /** From a server to a node. */
@@ -19,9 +22,12 @@ public final class GarbageMessages {
      * @param pieceIds the most ids in one answer
      * @param gainBytes what the stripe hopes to gain if nodes let go of what no root reaches
      */
-    void report(int pieceIds, long gainBytes);
+    void report(long cycle, int pieceIds, long gainBytes);
 
     /** Answers each piece of a report with those of its ids that no root reached. It is a hint. */
     void unreachable(long[] ids);
+
+    /** Answers {@link ToStripe#revalidate} with those of its ids that are gone. */
+    void collected(long[] ids);
   }
 }

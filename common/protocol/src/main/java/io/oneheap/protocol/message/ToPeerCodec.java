@@ -8,11 +8,17 @@ import io.oneheap.protocol.net.Connection;
  * Writes and reads the messages between stripes. Each feature has its own part. A {@link Hello} has
  * a frame to itself.
  */
-public final class ToPeerCodec extends FrameWriter implements ToPeer, OutcomeCodec.Writer {
+public final class ToPeerCodec extends FrameWriter
+    implements ToPeer, OutcomeCodec.Writer, CycleCodec.Writer {
   private static final int HELLO = Tags.SESSION + 1;
 
   public ToPeerCodec(Connection connection) {
     super(connection);
+  }
+
+  @Override
+  public CycleMessages cycles() {
+    return this;
   }
 
   /** Reads one message and passes it on. */
@@ -20,6 +26,7 @@ public final class ToPeerCodec extends FrameWriter implements ToPeer, OutcomeCod
     int tag = in.readByte();
     switch (Tags.feature(tag)) {
       case Tags.COMMIT -> OutcomeCodec.read(tag, in, to);
+      case Tags.GARBAGE -> CycleCodec.read(tag, in, to.cycles());
       default -> throw Tags.unknown(tag);
     }
   }

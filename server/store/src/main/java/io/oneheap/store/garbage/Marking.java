@@ -16,6 +16,7 @@ import io.oneheap.store.memory.Slabs;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayDeque;
 import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the live objects, a few at a time, while batches go on. It starts from the well-known ids,
@@ -26,6 +27,14 @@ public final class Marking {
   private static final int PAGE_BUCKETS = 64;
   private static final int COPIED_BYTES_PER_STEP = 1024;
   private static final long NO_MORE_ROOTS = Ids.of(Ids.WELL_KNOWN_SERIALS, 0);
+
+  /** The objects that other stripes own. */
+  public interface Elsewhere {
+    boolean has(long id);
+
+    /** Hears that one of them is live. */
+    void keep(long id);
+  }
 
   private final Cells cells;
   private final MapIndex maps;
@@ -46,6 +55,7 @@ public final class Marking {
   private final Output body = new Output();
 
   private Input values = body.toInput();
+  private @Nullable Elsewhere elsewhere;
   private boolean running;
   private boolean outdated = true;
   private long lastRoot;
@@ -65,8 +75,9 @@ public final class Marking {
   }
 
   /** Starts afresh, with nothing marked. */
-  public void begin() {
+  public void begin(@Nullable Elsewhere others) {
     end();
+    elsewhere = others;
     running = true;
     outdated = false;
     lastRoot = 0;
@@ -77,6 +88,7 @@ public final class Marking {
 
   public void end() {
     running = false;
+    elsewhere = null;
     stack.truncate(0);
     oldBodies.clear();
     body.clear();
@@ -102,8 +114,36 @@ public final class Marking {
       marked++;
       heldBytes += mark == rootedMark ? 0 : Cells.costBytes(cell.size());
       push(id);
+    } else if (cell == null && elsewhere != null && Ids.isMortal(id) && elsewhere.has(id)) {
+      elsewhere.keep(id);
     }
     stepsLeft--;
+  }
+
+  public void keepAll(long[] ids) {
+    cells.withHeadersWarm(ids, keep);
+  }
+
+  /** Takes another stripe's map as live. */
+  public void keepBucketsOf(long map) {
+    marked++;
+    push(map);
+  }
+
+  /** Returns whether an object is here, and known to be live. */
+  public boolean isMarked(long id) {
+    Cell cell = cells.find(id);
+    return cell != null && cell.mark() >= rootedMark;
+  }
+
+  /** See {@link MapIndex#next}. */
+  public long nextMap(long after) {
+    return maps.next(after);
+  }
+
+  /** Raises {@link #marked} for something that another stripe may yet have to mark. */
+  public void countMark() {
+    marked++;
   }
 
   /** Keeps all that a checked batch changes or stores. */
@@ -129,7 +169,10 @@ public final class Marking {
         ids,
         id -> {
           Cell cell = cells.find(id);
-          if (cell == null || cell.mark() != rootedMark) {
+          if (elsewhere != null && elsewhere.has(id)) {
+            countMark();
+            keep(id);
+          } else if (cell == null || cell.mark() != rootedMark) {
             unreachable.accept(id);
             keep(id);
           }

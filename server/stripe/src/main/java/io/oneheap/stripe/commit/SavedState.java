@@ -74,6 +74,8 @@ public final class SavedState implements Records.Visitor {
   private SavedParts parts = new SavedParts(roster);
   private long lastStamp;
   private long ceiling;
+  private long cycle;
+  private long firstMoment;
   private long tokenEra;
   private long graceNanos;
   private long leaseNanos = ServerSettings.LEASE_NANOS;
@@ -125,6 +127,18 @@ public final class SavedState implements Records.Visitor {
   /** Returns what is left of the {@code RejoinGrace}, or up to a second more. */
   public long graceNanos() {
     return graceNanos;
+  }
+
+  /**
+   * Returns the cycle of garbage collection that stripe 0 last condemned, or another has promised.
+   */
+  public long cycle() {
+    return cycle;
+  }
+
+  /** Returns the oldest moment that is sure to reach no other stripe's garbage. */
+  public long firstMoment() {
+    return firstMoment;
   }
 
   /** Returns the longest lease that a node may hold. */
@@ -311,8 +325,15 @@ public final class SavedState implements Records.Visitor {
   }
 
   @Override
-  public void verdict() {
+  public void verdict(long named) {
+    cycle = named;
     store.verdict().pass();
+  }
+
+  @Override
+  public void promise(long named, long moment) {
+    cycle = named;
+    firstMoment = Math.max(firstMoment, moment);
   }
 
   @Override
@@ -344,6 +365,7 @@ public final class SavedState implements Records.Visitor {
     ArrayDeque<Output> copied = new ArrayDeque<>();
     copied.add(Records.begin(new Output(), CLOCKS_CHUNK).writeVar(lastStamp).writeVar(tokenEra));
     copied.getLast().writeVar(graceNanos).writeVar(leaseNanos).writeVar(ceiling);
+    copied.getLast().writeVar(cycle).writeVar(firstMoment);
     roster.write(chunksOf(ROSTER_CHUNK, copied));
     answers.write(chunksOf(ANSWERS_CHUNK, copied));
     parts.write(chunksOf(PARTS_CHUNK, copied));
@@ -392,6 +414,8 @@ public final class SavedState implements Records.Visitor {
     parts = new SavedParts(roster);
     lastStamp = 0;
     ceiling = 0;
+    cycle = 0;
+    firstMoment = 0;
     startPastAfter(0);
     tokenEra = 0;
     graceNanos = 0;
@@ -413,6 +437,8 @@ public final class SavedState implements Records.Visitor {
         graceNanos = chunk.hasRemaining() ? chunk.readVar() : 0;
         leaseNanos = chunk.hasRemaining() ? chunk.readVar() : ServerSettings.LEASE_NANOS;
         ceiling = chunk.hasRemaining() ? chunk.readVar() : 0;
+        cycle = chunk.hasRemaining() ? chunk.readVar() : 0;
+        firstMoment = chunk.hasRemaining() ? chunk.readVar() : 0;
       }
       case ROSTER_CHUNK -> roster.restore(chunk);
       case ANSWERS_CHUNK -> calls(chunk);

@@ -21,7 +21,7 @@ final class CollectorPace {
   private final long capacityBytes;
   private long restedNanos;
   private long workNanos;
-  private long stampAtLastTick;
+  private long batchesAtLastTick;
   private long lastStamp;
   private long stampAtStart;
 
@@ -49,13 +49,22 @@ final class CollectorPace {
     this.bytesAtEnd = usedBytes;
   }
 
-  /** A moment from before this cycle that is still being read makes the cycle wait afresh. */
-  void tick(long elapsedNanos, long stamp, long oldestMomentRead) {
+  void tick(long elapsedNanos, long stamp) {
     momentsLeftNanos =
         stamp == lastStamp ? momentsLeftNanos - elapsedNanos : settings.momentNanos();
     lastStamp = stamp;
-    waitLeftNanos =
-        oldestMomentRead < stampAtStart ? settings.momentNanos() : waitLeftNanos - elapsedNanos;
+    waitLeftNanos -= elapsedNanos;
+  }
+
+  /** Returns whether a moment that was read is from before this cycle, which then waits afresh. */
+  boolean readsOldMoment(long stamp) {
+    boolean isOld = stamp < stampAtStart;
+    waitLeftNanos = isOld ? settings.momentNanos() : waitLeftNanos;
+    return isOld;
+  }
+
+  long stampAtStart() {
+    return stampAtStart;
   }
 
   /**
@@ -89,7 +98,8 @@ final class CollectorPace {
     return isNearlyFull(usedBytes) || (isMuchHeld() && fruitless <= CYCLES_TO_LET_GO);
   }
 
-  void began(long usedBytes) {
+  void began(long usedBytes, long stamp) {
+    tick(0, stamp);
     waitLeftNanos = momentsLeftNanos;
     stampAtStart = lastStamp;
     bytesAtStart = usedBytes;
@@ -101,11 +111,11 @@ final class CollectorPace {
    * Returns how many slices of work the next tick may have. A busy stripe gets one, and more as its
    * store grows during the cycle, so the collector goes only as fast as the program makes it.
    */
-  int slices(long usedBytes, long stamp) {
+  int slices(long usedBytes, long batchCount) {
     long usual = settings.slicesPerTick();
-    long batches = stamp - stampAtLastTick;
+    long batches = batchCount - batchesAtLastTick;
     boolean hurries = batches == 0 || (!hasEndedOne && batches < BUSY_BATCHES_PER_TICK);
-    stampAtLastTick = stamp;
+    batchesAtLastTick = batchCount;
     grownBytes = Math.max(grownBytes, usedBytes - bytesAtStart);
     long forGrowth = MAX_SPEED_UP * usual * grownBytes / Math.max(1, allowedGrowthBytes());
     long least = hurries || isPressed(usedBytes) ? usual : 1;

@@ -1,126 +1,131 @@
 package io.oneheap.stripe.garbage;
 
 import io.oneheap.protocol.Input;
-import io.oneheap.protocol.Output;
+import io.oneheap.protocol.message.CycleMessages.Step;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.garbage.Marking;
 import io.oneheap.store.garbage.Verdict;
-import io.oneheap.store.memory.CellWalk;
 import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.link.OtherStripes;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.settings.ServerSettings;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.Arrays;
 import java.util.Collection;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Collects garbage during one view, in small slices between requests. A cycle marks what the roots
- * reach and what nodes hold, logs its doubt of the rest, condemns that in one record, and frees it.
+ * Does one stripe's share of collecting garbage during one view, in small slices between requests.
+ * A cycle marks what the roots reach and what nodes hold, logs its doubt of the rest, condemns that
+ * in one record, and frees it. The {@link CycleLeader}'s polls say which {@link Step} is next.
  *
  * <p>Once marking is complete, only a node that has rejoined can name an unmarked object. If one
- * does so before the verdict is logged, the object is marked and the doubts are gone over again. If
- * it does so afterwards, it is refused.
+ * does so before the verdict is logged or promised, the object is marked and the doubts are gone
+ * over again. If it does so afterwards, it is refused.
  */
 public final class GarbageCollector {
   /** The collector waits while this much is unsaved. */
   private static final long MAX_UNSAVED_BYTES = 8 << 20;
 
-  private enum Phase {
-    RESTING,
-    MARKING_ROOTED,
-    MARKING_HELD,
-    DOUBTING,
-    DECIDING,
-    FREEING,
-    AWAITING_LOG
-  }
-
-  private final HeldIdReports reports;
-
+  private final Cycles cycles;
   private final SavedState saved;
   private final ObjectStore store;
   private final Marking marking;
   private final Verdict verdict;
   private final Appender log;
+  private final OtherStripes others;
+  private final ServerSettings settings;
   private final Counters counters;
-
-  /** Marks what is live though nothing saved refers to it, as a cycle begins. */
   private final Consumer<Marking> furtherRoots;
-
+  private final HeldIdReports reports;
   private final CollectorPace pace;
   private final RejoinGrace grace;
   private final int steps;
-
-  /** One of several stripes does not know what the others refer to. */
-  private final boolean hasWholeHeap;
-
-  private final LongArrayList found = new LongArrayList();
-  private final LongArrayList cleared = new LongArrayList();
-  private Phase phase;
-  private CellWalk walk;
   private int slicesLeft;
-  private boolean anyDoubt;
 
-  /** True from when the last doubt is logged until the verdict is decided on. */
+  /** The cycle that this stripe takes part in, or 0. */
+  private long cycle;
+
+  /** The step of the poll that it has yet to answer. */
+  private @Nullable Step step;
+
+  /** Null unless it is marking. */
+  private @Nullable ForeignMarks foreign;
+
+  private @Nullable Sweep doubting;
+  private boolean hasDoubted;
+  private long marksAnswered;
+
+  /** True from when the last doubt is logged until marking starts again or ends. */
   private boolean closing;
 
-  private long markedBeforeDoubting;
+  /** The cycle whose verdict this stripe has promised to follow, or 0. */
+  private long promised;
+
+  private @Nullable Sweep freeing;
+  private int awaitsLog;
   private long bytesBeforeFreeing;
 
-  public GarbageCollector(
+  GarbageCollector(
+      Cycles cycles,
       SavedState saved,
       Appender log,
+      OtherStripes others,
       Collection<MemberNode> members,
       Consumer<Marking> furtherRoots,
       ServerSettings settings,
       Counters counters) {
+    this.cycles = cycles;
     this.saved = saved;
     this.store = saved.store();
     this.marking = store.marking();
     this.verdict = store.verdict();
     this.log = log;
+    this.others = others;
     this.furtherRoots = furtherRoots;
+    this.settings = settings;
     this.counters = counters;
-    this.hasWholeHeap = settings.topology().count() == 1;
     this.steps = settings.garbage().stepsPerSlice();
     this.pace = new CollectorPace(settings.garbage(), settings.capacityBytes(), store.usedBytes());
     this.grace = new RejoinGrace(log, settings.garbage().graceNanos(), saved.graceNanos());
     this.reports = new HeldIdReports(members, marking, grace, steps);
-    // An earlier view's verdict is carried out first. Its marks are lost, and its doubts void.
-    this.walk = verdict.findCondemned(found::add);
-    this.phase = verdict.isPassed() ? Phase.FREEING : Phase.RESTING;
+    // An earlier view's verdict or promise is kept first. Its marks are lost, and other doubts
+    // void.
+    this.freeing = verdict.isPassed() ? Sweep.freeing(store, log) : null;
+    this.promised = isLeader() ? 0 : saved.cycle();
+    verdict.expect(promised != 0);
   }
 
-  /** Counts only time in which the log could save, since no node can rejoin otherwise. */
-  public void tick(long elapsedNanos) {
+  long cycle() {
+    return cycle;
+  }
+
+  long promised() {
+    return promised;
+  }
+
+  @Nullable ForeignMarks foreignMarks(long ofCycle) {
+    return ofCycle == cycle ? foreign : null;
+  }
+
+  /** Returns whether a cycle is due. */
+  boolean tick(long elapsedNanos) {
     grace.tick(elapsedNanos);
-    pace.tick(elapsedNanos, saved.lastStamp(), store.past().takeOldestRead());
+    pace.tick(elapsedNanos, saved.lastStamp());
+    noteOldReads();
     while (proceed()) {} // What a quiet stripe has left of the last tick's slices.
-    if (phase == Phase.RESTING && hasWholeHeap) {
-      rest(elapsedNanos);
-    }
-    slicesLeft = pace.slices(store.usedBytes(), saved.lastStamp());
+    slicesLeft = pace.slices(store.usedBytes(), counters.batches);
+    return cycle == 0
+        && isIdle()
+        && pace.isDueAfter(elapsedNanos, store.usedBytes(), marking.isOutdated());
   }
 
   /** Does one of this tick's slices, between requests. Returns whether there was one to do. */
   public boolean proceed() {
-    if (slicesLeft == 0 || log.unsavedBytes() >= MAX_UNSAVED_BYTES) {
-      return false;
-    }
-    boolean worked =
-        switch (phase) {
-          case MARKING_ROOTED -> markRooted();
-          case MARKING_HELD -> markHeld();
-          case DOUBTING -> doubt();
-          case DECIDING ->
-              reports.takePiece() || (!pace.awaitsMoments(store.usedBytes()) && decide());
-          case FREEING -> free();
-          case RESTING, AWAITING_LOG -> false;
-        };
+    boolean worked = slicesLeft > 0 && log.unsavedBytes() < MAX_UNSAVED_BYTES && work();
     if (worked) {
       slicesLeft--;
       pace.worked();
@@ -136,8 +141,19 @@ public final class GarbageCollector {
   }
 
   /** Takes a piece of a node's report of the ids that it holds. */
-  public void holds(MemberNode member, long[] ids, boolean more) {
-    reports.holds(member, ids, more);
+  public void holds(MemberNode member, long ofCycle, long[] ids, boolean more) {
+    // Among several stripes, a cycle may end while a late report is under way.
+    if (isAlone() || foreignMarks(ofCycle) != null) {
+      reports.holds(member, ids, more);
+    }
+  }
+
+  /** Keeps what a node that has rejoined holds, and returns those ids that are gone already. */
+  public long[] revalidate(long[] ids) {
+    marking.keepAll(ids);
+    return Arrays.stream(ids)
+        .filter(id -> store.isGone(id) && saved.parts().changing(id) == null)
+        .toArray();
   }
 
   /** The member is about to expire without having left, so it may come back. */
@@ -151,115 +167,229 @@ public final class GarbageCollector {
     verdict.expect(false);
   }
 
-  private void rest(long elapsedNanos) {
-    if (pace.isDueAfter(elapsedNanos, store.usedBytes(), marking.isOutdated())) {
-      pace.began(store.usedBytes());
-      marking.begin();
-      furtherRoots.accept(marking);
-      saved.answers().forEachReference(marking::keep);
-      phase = Phase.MARKING_ROOTED;
+  void polled(long ofCycle, Step next) {
+    if (next == Step.READY) {
+      dropCycle();
+      cycle = ofCycle;
+    }
+    step = next;
+    if (next == Step.READY) {
+      answerIfReady();
+    } else if (next == Step.BEGIN) {
+      begin();
+      answer();
+    } else if (foreign != null) {
+      foreign.open(next != Step.ROOTED);
+      foreign.restartPass();
+      hasDoubted &= next != Step.HELD;
+      closing &= next != Step.HELD;
     }
   }
 
-  private boolean markRooted() {
-    if (marking.advance(steps)) {
-      marking.endOfRooted();
-      phase = Phase.MARKING_HELD;
+  /** Leaves a cycle that has not ended. A promise stands. */
+  void dropCycle() {
+    if (foreign != null) {
+      endMarking();
+      marking.abandon();
     }
-    return true;
+    cycle = 0;
+    step = null;
   }
 
-  private boolean markHeld() {
-    if (reports.takePiece() || !marking.advance(steps)) {
-      return true;
-    } else if (!haveAllReported()) {
-      return false;
-    }
-    markedBeforeDoubting = marking.marked();
-    walk = marking.compareDoubts(found::add, cleared::add);
-    anyDoubt = verdict.hasDoubts();
-    phase = Phase.DOUBTING;
-    return true;
-  }
-
-  private boolean haveAllReported() {
-    return reports.gather(pace.gainBytes(store.usedBytes()));
-  }
-
-  private boolean doubt() {
-    boolean done = walk.advance(steps);
-    anyDoubt |= !found.isEmpty();
-    append(found, (out, ids) -> Records.doubt(out, true, ids));
-    append(cleared, (out, ids) -> Records.doubt(out, false, ids));
-    if (done && !anyDoubt) {
+  void heardVerdict(long ofCycle, boolean condemns) {
+    if (ofCycle == promised && condemns) {
+      promised = 0;
+      condemn(0);
+    } else if (ofCycle == promised) {
+      promised = 0;
+      log.append(out -> Records.promise(out, 0, saved.firstMoment()));
+      afterLog(() -> verdict.expect(false));
+    } else if (foreignMarks(ofCycle) != null) {
       endMarking(); // With no garbage, a cycle leaves the log alone.
       endCycle();
-    } else if (done) {
-      closing = true;
-      afterLog(() -> phase = Phase.DECIDING);
+    }
+    if (ofCycle == cycle) {
+      dropCycle();
+    }
+  }
+
+  private boolean isLeader() {
+    return settings.stripe() == Cycles.LEADER;
+  }
+
+  private boolean isAlone() {
+    return settings.topology().count() == 1;
+  }
+
+  private boolean isIdle() {
+    return freeing == null && promised == 0 && awaitsLog == 0;
+  }
+
+  private boolean work() {
+    if (awaitsLog > 0) {
+      return false;
+    } else if (freeing != null) {
+      free(freeing);
+    } else if (doubting != null) {
+      doubt(doubting);
+    } else {
+      return foreign != null ? mark(foreign) : answerIfReady();
     }
     return true;
+  }
+
+  private boolean answerIfReady() {
+    boolean ready = step == Step.READY && isIdle();
+    if (ready) {
+      answer();
+    }
+    return ready;
+  }
+
+  private void begin() {
+    foreign = new ForeignMarks(cycle, marking, others, settings);
+    pace.began(store.usedBytes(), saved.lastStamp());
+    marking.begin(foreign);
+    furtherRoots.accept(marking);
+    saved.answers().forEachReference(marking::keep);
+    saved.parts().forEachMention(marking::keep);
+  }
+
+  private boolean mark(ForeignMarks marks) {
+    if (step == Step.PROMISE) { // Some stripes have stopped marking, and could confirm no pass.
+      promise();
+      return true;
+    } else if (step == Step.CONDEMN && !isAlone()) {
+      decide();
+      return true;
+    } else if (!marks.mayMark()) {
+      return false;
+    } else if (reports.takePiece() || !marking.advance(steps)) {
+      return true;
+    }
+    // Reports are taken between polls too, since a node ends one only when all have come.
+    boolean reported = !marks.isMarkingHeld() || reports.gather(cycle, gainBytes());
+    if (step == null || !reported || (step == Step.WAIT && pace.awaitsMoments(store.usedBytes()))) {
+      marks.restartPass();
+      return false;
+    } else if (!marks.isSettled()) {
+      return marks.advancePass();
+    }
+    if (step == Step.DOUBT && !hasDoubted) {
+      doubting = Sweep.doubting(store, log);
+    } else if (step == Step.CONDEMN) {
+      decide();
+    } else {
+      answer();
+    }
+    return true;
+  }
+
+  private long gainBytes() {
+    return pace.gainBytes(store.usedBytes());
+  }
+
+  /**
+   * An old version may refer to another stripe's unmarked object, so reading one counts as a mark.
+   */
+  private void noteOldReads() {
+    if (pace.readsOldMoment(store.past().takeOldestRead()) && !isAlone()) {
+      marking.countMark();
+    }
+  }
+
+  private void answer() {
+    noteOldReads();
+    step = null;
+    marksAnswered = marking.marked();
+    cycles.send(Cycles.LEADER, to -> to.polled(cycle, marksAnswered, verdict.hasDoubts()));
+  }
+
+  private void doubt(Sweep sweep) {
+    if (sweep.advance(steps)) {
+      doubting = null;
+      hasDoubted = true;
+      closing = sweep.hasLogged() || verdict.hasDoubts();
+      if (closing) {
+        afterLog(() -> {});
+      }
+    }
+  }
+
+  /** Moments from before the cycle are lost too, since they may reach another stripe's garbage. */
+  private void promise() {
+    long own = cycle;
+    step = null;
+    promised = isLeader() ? 0 : own;
+    verdict.expect(promised != 0);
+    log.append(out -> Records.promise(out, promised, pace.stampAtStart()));
+    afterLog(
+        () -> {
+          if (foreignMarks(own) != null) {
+            if (!isLeader()) {
+              endMarking();
+            }
+            answer();
+          }
+        });
   }
 
   /** Every doubt is saved, and every batch in the log has been applied or seen as it was logged. */
-  private boolean decide() {
-    if (marking.marked() != markedBeforeDoubting) {
-      closing = false;
-      phase = Phase.MARKING_HELD;
-    } else if (haveAllReported()) {
-      closing = false;
-      condemn();
+  private void decide() {
+    long own = cycle;
+    if (marking.marked() != marksAnswered) {
+      answer();
+    } else {
+      endMarking();
+      dropCycle();
+      condemn(own);
+      cycles.condemned(own);
     }
-    return phase != Phase.DECIDING;
   }
 
   private void endMarking() {
     marking.end();
     reports.forget();
+    foreign = null;
+    doubting = null;
+    hasDoubted = false;
+    closing = false;
     bytesBeforeFreeing = store.usedBytes();
   }
 
-  private void condemn() {
-    endMarking();
-    if (verdict.hasDoubts()) {
-      verdict.expect(true);
-      afterLog(this::startFreeing);
-      log.append(Records::verdict);
-    } else {
-      endCycle();
-    }
+  /** The leader's record names the cycle, so that any later leader can tell the others. */
+  private void condemn(long named) {
+    verdict.expect(true);
+    afterLog(
+        () -> {
+          if (verdict.isPassed()) {
+            freeing = Sweep.freeing(store, log);
+          } else {
+            endCycle();
+          }
+        });
+    log.append(out -> Records.verdict(out, named));
   }
 
-  private void startFreeing() {
-    walk = verdict.findCondemned(found::add);
-    phase = Phase.FREEING;
-  }
-
-  private boolean free() {
-    boolean done = walk.advance(steps);
-    append(found, Records::free);
-    if (done) {
+  private void free(Sweep sweep) {
+    if (sweep.advance(steps)) {
+      freeing = null;
       afterLog(this::endCycle);
     }
-    return true;
   }
 
   private void endCycle() {
     counters.garbageCycles++;
     long usedBytes = store.usedBytes();
     pace.ended(usedBytes, bytesBeforeFreeing - usedBytes, marking.heldBytes());
-    phase = Phase.RESTING;
-  }
-
-  private void append(LongArrayList ids, BiConsumer<Output, long[]> record) {
-    if (!ids.isEmpty()) {
-      log.append(out -> record.accept(out, ids.toLongArray()));
-      ids.clear();
-    }
   }
 
   private void afterLog(Runnable next) {
-    phase = Phase.AWAITING_LOG;
-    log.afterConfirmation(next);
+    awaitsLog++;
+    log.afterConfirmation(
+        () -> {
+          awaitsLog--;
+          next.run();
+        });
   }
 }

@@ -43,7 +43,7 @@ final class HeldIdReports {
   }
 
   /** Returns whether every member has reported, after asking those that can be asked. */
-  boolean gather(long gainBytes) {
+  boolean gather(long cycle, long gainBytes) {
     if (asked.size() > members.size() || complete.size() > members.size()) {
       forgetDeparted();
     }
@@ -53,7 +53,7 @@ final class HeldIdReports {
         all = false;
         NodeStream stream = member.stream();
         if (stream != null && asked.add(stream.number)) {
-          stream.outbox.now().report(pieceIds, gainBytes);
+          stream.outbox.now().report(cycle, pieceIds, gainBytes);
         }
       }
     }

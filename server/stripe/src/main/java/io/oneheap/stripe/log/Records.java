@@ -31,6 +31,7 @@ public final class Records {
   private static final int GRACE = 8;
   private static final int LEASE = 9;
   private static final int CEILING = 10;
+  private static final int PROMISE = 11;
   private static final int CALLS = 20;
   private static final int BATCH = 21;
   private static final int PART = 22;
@@ -106,7 +107,11 @@ public final class Records {
 
     void doubt(boolean doubted, long[] ids);
 
-    void verdict();
+    /** {@code cycle} is 0 unless this stripe led it. */
+    void verdict(long cycle);
+
+    /** See {@link Records#promise}. */
+    void promise(long cycle, long firstMoment);
 
     void free(long[] ids);
 
@@ -159,8 +164,18 @@ public final class Records {
     Ids.writeAll(begin(out, DOUBT).writeBoolean(doubted), ids);
   }
 
-  public static void verdict(Output out) {
-    begin(out, VERDICT);
+  public static void verdict(Output out, long cycle) {
+    begin(out, VERDICT).writeVar(cycle);
+  }
+
+  /**
+   * Promises to follow the leader's verdict on a cycle of garbage collection, or on none if that is
+   * 0.
+   *
+   * @param firstMoment earlier moments can no longer be read
+   */
+  public static void promise(Output out, long cycle, long firstMoment) {
+    begin(out, PROMISE).writeVar(cycle).writeVar(firstMoment);
   }
 
   public static void free(Output out, long[] ids) {
@@ -197,7 +212,8 @@ public final class Records {
       case EXPIRY -> to.expiry(in.readFixed());
       case TOKEN_ERA -> to.tokenEra(in.readVar());
       case DOUBT -> to.doubt(in.readBoolean(), Ids.readAll(in));
-      case VERDICT -> to.verdict();
+      case VERDICT -> to.verdict(in.hasRemaining() ? in.readVar() : 0);
+      case PROMISE -> to.promise(in.readVar(), in.readVar());
       case FREE -> to.free(Ids.readAll(in));
       case GRACE -> to.grace(in.readVar());
       case LEASE -> to.lease(in.readVar());

@@ -138,6 +138,7 @@ public final class PastReader {
   }
 
   private boolean isKept(long stamp) {
-    return stamp >= saved.lastStamp() || store.past().reachesBackTo(stamp);
+    return stamp >= saved.lastStamp()
+        || (stamp >= saved.firstMoment() && store.past().reachesBackTo(stamp));
   }
 }

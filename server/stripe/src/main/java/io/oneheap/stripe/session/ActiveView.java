@@ -13,6 +13,7 @@ import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.copies.PartWaits;
 import io.oneheap.stripe.delegation.CallRouter;
+import io.oneheap.stripe.garbage.Cycles;
 import io.oneheap.stripe.garbage.GarbageCollector;
 import io.oneheap.stripe.link.OtherStripes;
 import io.oneheap.stripe.locks.LockTable;
@@ -53,6 +54,7 @@ public final class ActiveView implements SavedState.Observer {
   final LockTable locks;
   final OpenSnapshots snapshots;
   final PastReader moments;
+  final Cycles cycles;
   final GarbageCollector collector;
   final CallRouter calls;
   final Admissions admissions;
@@ -91,14 +93,17 @@ public final class ActiveView implements SavedState.Observer {
     this.locks = new LockTable(tokens::next, clock, saved.parts(), copies, counters, meters);
     this.snapshots = new OpenSnapshots(saved.store());
     this.moments = new PastReader(saved, clock, copies, waits, snapshots);
-    this.collector =
-        new GarbageCollector(
+    this.cycles =
+        new Cycles(
+            view,
             saved,
             log,
+            others,
             members.values(),
             marking -> snapshots.forEachBody(marking::keepReferencesOf),
             settings,
             counters);
+    this.collector = cycles.collector;
     this.calls =
         new CallRouter(saved, log, locks, copies, members, settings.garbage().graceNanos());
     this.admissions = new Admissions(this, saved, lease, members);
@@ -131,7 +136,7 @@ public final class ActiveView implements SavedState.Observer {
     locks.tick();
     copies.tick();
     calls.tick(renewableNanos);
-    collector.tick(renewableNanos);
+    cycles.tick(renewableNanos);
   }
 
   /** The pass has read all its events, and the log is about to be flushed. */

@@ -397,9 +397,15 @@ public final class NodeSession implements ToStripe {
   }
 
   @Override
-  public void holds(long[] ids, boolean more) {
+  public void holds(long cycle, long[] ids, boolean more) {
     MemberNode holder = welcomedNode().member;
-    active().collector.holds(holder, ids, more);
+    active().collector.holds(holder, cycle, ids, more);
+  }
+
+  @Override
+  public void revalidate(long[] ids) {
+    NodeStream stream = stream();
+    stream.outbox.now().collected(active().collector.revalidate(ids));
   }
 
   @Override

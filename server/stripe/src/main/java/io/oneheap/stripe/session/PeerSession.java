@@ -1,6 +1,7 @@
 package io.oneheap.stripe.session;
 
 import io.oneheap.protocol.Participant;
+import io.oneheap.protocol.message.CycleMessages;
 import io.oneheap.protocol.message.ToPeer;
 import io.oneheap.stripe.log.PartId;
 
@@ -23,5 +24,10 @@ public record PeerSession(ActiveView active, int from) implements ToPeer {
   @Override
   public void settled(Participant asker, long stamp) {
     active.resolver.settled(from, PartId.of(asker), stamp);
+  }
+
+  @Override
+  public CycleMessages cycles() {
+    return active.cycles.from(from);
   }
 }

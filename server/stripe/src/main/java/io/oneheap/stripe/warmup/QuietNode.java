@@ -30,6 +30,9 @@ abstract class QuietNode implements ToNode {
   public void unreachable(long[] ids) {}
 
   @Override
+  public void collected(long[] ids) {}
+
+  @Override
   public void momentOpened(long moment) {}
 
   @Override

@@ -387,7 +387,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   public void answered(long number, Input parcel) {}
 
   @Override
-  public void report(int pieceIds, long gainBytes) {
-    stripe().holds(new long[] {head(index)}, false);
+  public void report(long cycle, int pieceIds, long gainBytes) {
+    stripe().holds(cycle, new long[] {head(index)}, false);
   }
 }

@@ -211,7 +211,7 @@ class GarbageTest {
 
   @Test
   void aReportThatNobodyAskedForEndsTheConnection() {
-    node.say(s -> s.holds(new long[] {id(PARENT)}, false));
+    node.say(s -> s.holds(0, new long[] {id(PARENT)}, false));
     node.publish(edits().set(id(ROOT), "unheard"));
     node.hearsNothing();
   }

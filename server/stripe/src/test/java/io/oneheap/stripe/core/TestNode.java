@@ -33,6 +33,9 @@ import java.util.function.Consumer;
 
 /** Says what a story tells it to, and notes what it hears in words. */
 final class TestNode implements Connection.Listener, ToNode {
+  /** The cycle of garbage collection that last asked for a report. */
+  long cycle;
+
   private static final int LONGEST_BODY_SHOWN = 100;
 
   final long incarnation;
@@ -108,7 +111,7 @@ final class TestNode implements Connection.Listener, ToNode {
   void reportIfAsked() {
     if (owesReport && !withholdsReport && !frozen) {
       owesReport = false;
-      say(s -> s.holds(held.stream().mapToLong(Long::longValue).toArray(), false));
+      say(s -> s.holds(cycle, held.stream().mapToLong(Long::longValue).toArray(), false));
     }
   }
 
@@ -330,7 +333,13 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
-  public void report(int pieceIds, long gain) {
+  public void collected(long[] ids) {
+    throw new AssertionError("It asked for no revalidation.");
+  }
+
+  @Override
+  public void report(long ofCycle, int pieceIds, long gain) {
+    cycle = ofCycle;
     owesReport = true;
     gainBytes = gain;
   }

@@ -45,7 +45,7 @@ class CollectorPaceTest {
 
   private void beginSecondCycle(long usedBytes) {
     pace.ended(usedBytes, 0, 0);
-    pace.began(usedBytes);
+    pace.began(usedBytes, 0);
   }
 
   private int slicesWhenBusy(long usedBytes) {

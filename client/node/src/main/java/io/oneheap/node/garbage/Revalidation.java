@@ -1,0 +1,84 @@
+package io.oneheap.node.garbage;
+
+import io.oneheap.node.cache.Handles;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
+import io.oneheap.node.state.Creation;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Stalls;
+import io.oneheap.protocol.Limits;
+import java.util.HashMap;
+import java.util.Map;
+
+/**
+ * Finds out, after an expiry, which of the node's objects were collected meanwhile. A stripe
+ * refuses a batch that stores a collected object of its own, but cannot check another's. So with
+ * several stripes the node's calls wait for this, and the node then refuses such a batch itself.
+ */
+public final class Revalidation {
+  private final Memberships memberships;
+  private final Handles handles;
+  private final Stalls stalls;
+  private final Map<Membership, IdWalk> walks = new HashMap<>();
+
+  /** The set of stripes that owe an answer on their present connection. */
+  private long asked;
+
+  public Revalidation(Memberships memberships, Handles handles, Stalls stalls) {
+    this.memberships = memberships;
+    this.handles = handles;
+    this.stalls = stalls;
+  }
+
+  /** What the stripes said before this is of no use. */
+  public void onExpired(Membership stripe) {
+    asked &= ~stripe.bit();
+    walks.clear();
+    memberships.unchecked = memberships.count() == 1 ? 0 : memberships.everyStripe();
+  }
+
+  public void onCheckIn(Membership stripe) {
+    asked &= ~stripe.bit();
+    walks.remove(stripe);
+  }
+
+  /** Asks only once the node is a member again, so that what is there now will stay. */
+  public void tick() {
+    if ((memberships.unchecked & ~asked) == 0 || memberships.leased() == 0) {
+      return;
+    }
+    for (Membership stripe : memberships.all()) {
+      if ((memberships.unchecked & ~asked & stripe.bit()) != 0
+          && stripe.isWelcomed()
+          && stripe.hasJoined()) {
+        IdWalk walk = new IdWalk(handles, memberships, stripe.bit());
+        walks.put(stripe, walk);
+        ask(stripe, walk);
+      }
+    }
+  }
+
+  public void onCollected(Membership stripe, long[] ids) {
+    asked &= ~stripe.bit();
+    for (long id : ids) {
+      Handle handle = handles.existing(id);
+      if (handle != null && handle.creation == Creation.SAVED) {
+        handle.isCollected = true;
+      }
+    }
+    IdWalk walk = walks.get(stripe);
+    if (walk != null && walk.hasMore()) {
+      ask(stripe, walk);
+    } else if (walk != null) {
+      walks.remove(stripe);
+      memberships.unchecked &= ~stripe.bit();
+      stalls.wakeAll();
+    }
+  }
+
+  private void ask(Membership stripe, IdWalk walk) {
+    long[] piece = walk.nextPiece(Limits.IDS_PER_MESSAGE);
+    asked |= stripe.bit();
+    stripe.link.sendUpkeep(out -> out.revalidate(piece));
+  }
+}

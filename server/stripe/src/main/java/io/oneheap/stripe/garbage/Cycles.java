@@ -1,0 +1,198 @@
+package io.oneheap.stripe.garbage;
+
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.message.CycleMessages;
+import io.oneheap.store.garbage.Marking;
+import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.link.OtherStripes;
+import io.oneheap.stripe.log.Appender;
+import io.oneheap.stripe.member.MemberNode;
+import io.oneheap.stripe.metrics.Counters;
+import io.oneheap.stripe.settings.ServerSettings;
+import java.util.Collection;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Joins this stripe's {@link GarbageCollector} to the others', during one view. It starts cycles,
+ * passes messages to the collector or the {@link CycleLeader}, and gives a cycle up if any may have
+ * been lost. A stripe that is alone only talks to itself.
+ */
+public final class Cycles {
+  static final int LEADER = 0;
+
+  /** How often a stripe repeats its wish for a cycle, or for a verdict. */
+  private static final int TICKS_BETWEEN_REQUESTS = 20;
+
+  public final GarbageCollector collector;
+  private final SavedState saved;
+  private final Appender log;
+  private final OtherStripes others;
+  private final int self;
+  private final int stripes;
+  private final @Nullable CycleLeader leader;
+  private int ticks;
+
+  /** {@code furtherRoots} marks what is live though nothing saved refers to it. */
+  public Cycles(
+      long view,
+      SavedState saved,
+      Appender log,
+      OtherStripes others,
+      Collection<MemberNode> members,
+      Consumer<Marking> furtherRoots,
+      ServerSettings settings,
+      Counters counters) {
+    this.saved = saved;
+    this.log = log;
+    this.others = others;
+    this.self = settings.stripe();
+    this.stripes = settings.topology().count();
+    this.leader = self == LEADER ? new CycleLeader(view, stripes, this::send) : null;
+    this.collector =
+        new GarbageCollector(this, saved, log, others, members, furtherRoots, settings, counters);
+    others.whenReached(stripe -> giveUp());
+  }
+
+  /** Counts only time in which the log could save, since no node can rejoin otherwise. */
+  public void tick(long elapsedNanos) {
+    boolean isDue = collector.tick(elapsedNanos);
+    boolean mayAsk = ++ticks % TICKS_BETWEEN_REQUESTS == 0;
+    if (!reachesAll()) {
+      if (collector.cycle() != 0) {
+        giveUp();
+      }
+    } else if (isDue && (mayAsk || self == LEADER)) {
+      send(LEADER, CycleMessages::wantCycle);
+    }
+    if (mayAsk && collector.promised() != 0) {
+      send(LEADER, to -> to.askVerdict(collector.promised()));
+    }
+  }
+
+  private boolean reachesAll() {
+    return stripes == 1
+        || IntStream.range(0, stripes).allMatch(s -> s == self || others.reaches(s));
+  }
+
+  private void giveUp() {
+    long cycle = collector.cycle();
+    collector.dropCycle();
+    if (leader != null) {
+      leader.abandon();
+    } else if (cycle != 0) {
+      send(LEADER, to -> to.abandon(cycle));
+    }
+  }
+
+  void send(int stripe, Consumer<CycleMessages> message) {
+    if (stripe == self) {
+      message.accept(from(self));
+    } else {
+      others.send(stripe, peer -> message.accept(peer.cycles()));
+    }
+  }
+
+  /** Hears that this stripe, the leader, has logged a cycle's verdict. */
+  void condemned(long cycle) {
+    leader().condemned();
+    for (int stripe = LEADER + 1; stripe < stripes; stripe++) {
+      tellVerdict(stripe, cycle);
+    }
+  }
+
+  /** The cycle is not running, so once this view is confirmed its fate is saved and final. */
+  private void tellVerdict(int stripe, long cycle) {
+    log.afterConfirmation(() -> send(stripe, to -> to.verdict(cycle, saved.cycle() == cycle)));
+  }
+
+  private CycleLeader leader() {
+    if (leader == null) {
+      throw new MalformedException("only stripe 0 leads garbage collection");
+    }
+    return leader;
+  }
+
+  /** Returns who hears a stripe's messages. */
+  public CycleMessages from(int stripe) {
+    return new Receiver(stripe);
+  }
+
+  private final class Receiver implements CycleMessages {
+    private final int from;
+
+    Receiver(int from) {
+      this.from = from;
+    }
+
+    @Override
+    public void wantCycle() {
+      if (!leader().isRunning() && reachesAll()) {
+        leader().start();
+      }
+    }
+
+    @Override
+    public void poll(long cycle, Step step) {
+      if (step == Step.READY || cycle == collector.cycle()) {
+        collector.polled(cycle, step);
+      } else {
+        send(from, to -> to.abandon(cycle));
+      }
+    }
+
+    @Override
+    public void polled(long cycle, long marks, boolean hasDoubts) {
+      leader().polled(cycle, marks, hasDoubts);
+    }
+
+    @Override
+    public void abandon(long cycle) {
+      if (leader != null && leader.isRunning(cycle)) {
+        leader.abandon();
+      } else if (cycle == collector.cycle()) {
+        collector.dropCycle();
+      }
+    }
+
+    @Override
+    public void keep(long cycle, boolean held, long[] ids) {
+      ForeignMarks marks = collector.foreignMarks(cycle);
+      if (marks != null) {
+        marks.open(held);
+        saved.store().marking().keepAll(ids);
+      }
+    }
+
+    @Override
+    public void askMaps(long cycle, long[] maps) {
+      ForeignMarks marks = collector.foreignMarks(cycle);
+      if (marks != null) {
+        marks.askedMaps(from, maps, saved.parts());
+      } else {
+        send(LEADER, to -> to.abandon(cycle));
+      }
+    }
+
+    @Override
+    public void liveMaps(long cycle, long[] maps) {
+      ForeignMarks marks = collector.foreignMarks(cycle);
+      if (marks != null) {
+        marks.answered(maps);
+      }
+    }
+
+    @Override
+    public void askVerdict(long cycle) {
+      if (!leader().isRunning(cycle)) {
+        tellVerdict(from, cycle);
+      }
+    }
+
+    @Override
+    public void verdict(long cycle, boolean condemns) {
+      collector.heardVerdict(cycle, condemns);
+    }
+  }
+}
