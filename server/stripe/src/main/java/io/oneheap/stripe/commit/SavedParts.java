@@ -14,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -149,7 +150,8 @@ public final class SavedParts {
     }
     reservedBytes -= part.growthBytes;
     if (stamp != Part.ABORTED) {
-      keep(id, new Commit(stamp, part.part));
+      // Its locks may be thousands, and are of no more use.
+      keep(id, new Commit(stamp, new Part(part.part.participants(), List.of(), List.of(), 0)));
     }
     return part;
   }
