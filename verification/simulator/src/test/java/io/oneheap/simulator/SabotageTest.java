@@ -101,7 +101,7 @@ class SabotageTest {
   void aNodeThatBreaksTheProtocolIsNotHiddenByItsReconnecting() throws Exception {
     assertBreaks(
         Promise.NO_FAILURE_WITHOUT_CAUSE,
-        new Sabotage.Cut("node.commit.Batches", "resendAll", "forEach", Sabotage.NOTHING));
+        new Sabotage.Cut("node.commit.Window", "resendAll", "forEach", Sabotage.NOTHING));
   }
 
   @Test

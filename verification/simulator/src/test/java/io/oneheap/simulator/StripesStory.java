@@ -3,7 +3,10 @@ package io.oneheap.simulator;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedStripe;
+import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.model.HeapLayout;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -25,11 +28,41 @@ abstract class StripesStory extends Story {
 
   /** Begins anew, with one stripe that refuses to grow. */
   void beginWithAFullStripe(int full) {
-    begin(TWO_STRIPES.withSpareBytes(0));
+    begin(plainSetup().withSpareBytes(0));
     stripe(1 - full).restartWithRoom(Setup.ROOMY);
     sim.awaitAllInStep();
     sim.await("the leases", () -> a.hasLease() && b.hasLease());
     aWhile();
+  }
+
+  /** Returns a thread that holds lock one, and has written on both stripes. */
+  SimulatedThread writerOfBoth(SimulatedNode node) {
+    return ran(node.thread().lock(one.lock()).write(one.field()).write(one.neighbour()));
+  }
+
+  /** Saves such a writer's batch, and keeps the outcome from one stripe until the result heals. */
+  Runnable commitUndecidedOn(int stripe, SimulatedThread writer) {
+    List<Faults.Fault> faults = new ArrayList<>(List.of(cutStripesApart()));
+    SimulatedNode node = writer.node;
+    sim.cues.atNext("prepared", node, stripe, () -> faults.add(holdMessagesFrom(node, stripe)));
+    succeeds(writer.unlock(one.lock()));
+    aWhile();
+    return () -> faults.forEach(Faults.Fault::heal);
+  }
+
+  void bothHave(int count) {
+    heapHas(one.field(), count);
+    heapHas(one.neighbour(), count);
+  }
+
+  /** Puts a stripe's stamps well ahead of the other's, by writes to a list. */
+  void runAhead(HeapLayout.Group group) {
+    SimulatedThread writer = join("busy").thread();
+    for (int i = 0; i < 20; i++) {
+      writer.increment(group.list());
+    }
+    succeeds(writer);
+    sim.dismiss(writer.node);
   }
 
   /** Runs until such a message is about to pass between the node and the stripe. */

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A tap on one of a node's connections. It shows each message to the trace and to aimed faults. It
@@ -94,6 +95,7 @@ public final class Wire implements Connection, Connection.Listener {
   private final Listener listener;
   private final Connection socket;
   private final String name;
+  private @Nullable String lastBeforeHold;
   private boolean greeted;
   private boolean closed;
 
@@ -114,6 +116,12 @@ public final class Wire implements Connection, Connection.Listener {
   /** Lets through whatever has been held. */
   public void resume() {
     toServer.open();
+    node.execute(toNode::open);
+  }
+
+  /** Lets the node have what is held for it, up to the frame with such a message. */
+  public void resumeUntil(String kind) {
+    lastBeforeHold = kind;
     node.execute(toNode::open);
   }
 
@@ -172,6 +180,11 @@ public final class Wire implements Connection, Connection.Listener {
 
   private void deliver(List<Message> messages, byte[] frame) {
     if (!closed && node.isAlive()) {
+      if (lastBeforeHold != null
+          && messages.stream().anyMatch(message -> message.kind.equals(lastBeforeHold))) {
+        lastBeforeHold = null;
+        toNode.hold();
+      }
       note(messages);
       messages.forEach(message -> node.hears(this, message));
       listener.received(this, frame);

@@ -31,6 +31,7 @@ public final class FakeNetwork {
   private final Set<String> unpowered = new HashSet<>();
   private final Set<Route> cuts = new HashSet<>();
   private final Map<String, Impairment> impairments = new HashMap<>();
+  private final Map<Route, Long> slowRoutes = new HashMap<>();
   private final Set<FakeSocket> sockets = new LinkedHashSet<>();
   private long minDelayNanos = 50 * World.MICROSECOND;
   private long maxDelayNanos = 500 * World.MICROSECOND;
@@ -63,6 +64,11 @@ public final class FakeNetwork {
   /** Delays all that a host sends, and makes some of it wait to be sent again, as if lost. */
   public void impair(String host, long delayNanos, int lossPercent) {
     impairments.put(host, new Impairment(delayNanos, lossPercent));
+  }
+
+  /** Delays what one host sends to another. */
+  public void slowRoute(String from, String to, long delayNanos) {
+    slowRoutes.put(new Route(from, to), delayNanos);
   }
 
   public void repair(String host) {
@@ -109,8 +115,9 @@ public final class FakeNetwork {
     return !unpowered.contains(to) && (cuts.isEmpty() || !cuts.contains(new Route(from, to)));
   }
 
-  long drawDelayNanos(String from) {
+  long drawDelayNanos(String from, String to) {
     long nanos = world.between(minDelayNanos, maxDelayNanos);
+    nanos += slowRoutes.isEmpty() ? 0 : slowRoutes.getOrDefault(new Route(from, to), 0L);
     Impairment impairment = impairments.get(from);
     if (impairment == null) {
       return nanos;

@@ -49,7 +49,7 @@ final class FakeSocket implements Connection {
   private void knock(Address address) {
     FakeNetwork.Port port = network.port(address);
     if (port == null || closed) {
-      world.after(network.drawDelayNanos(peerHost), this::end);
+      world.after(network.drawDelayNanos(peerHost, process.host()), this::end);
       return;
     }
     FakeSocket other =
@@ -150,7 +150,7 @@ final class FakeSocket implements Connection {
   }
 
   private void transmit(int bytes, Runnable arrival) {
-    long delayNanos = network.drawDelayNanos(process.host());
+    long delayNanos = network.drawDelayNanos(process.host(), peerHost);
     packets.add(new Packet(world.nowNanos() + delayNanos, bytes, arrival));
     if (!pumping) {
       pumping = true;
