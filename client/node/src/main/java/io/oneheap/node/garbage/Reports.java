@@ -3,8 +3,8 @@ package io.oneheap.node.garbage;
 import io.oneheap.node.cache.Handles;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import io.oneheap.protocol.net.Topology;
+import java.util.function.ToLongFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class Reports {
   private static final class Report {
+    final Membership asker;
     final long cycle;
     final int pieceIds;
 
@@ -32,7 +33,8 @@ final class Reports {
     /** Whether its connection has gone. The stripe may or may not ask again. */
     boolean isBroken;
 
-    Report(long cycle, int pieceIds) {
+    Report(Membership asker, long cycle, int pieceIds) {
+      this.asker = asker;
       this.cycle = cycle;
       this.pieceIds = pieceIds;
     }
@@ -42,7 +44,7 @@ final class Reports {
   private final Handles handles;
 
   /** The last that each stripe asked for. */
-  private final Map<Membership, Report> byStripe = new LinkedHashMap<>();
+  private final @Nullable Report[] byStripe = new Report[Topology.MAX_STRIPES];
 
   Reports(Memberships memberships, Handles handles) {
     this.memberships = memberships;
@@ -51,15 +53,15 @@ final class Reports {
 
   /** Returns whether this is the first that the node hears of the cycle. */
   boolean start(Membership asker, long cycle, int pieceIds) {
-    boolean isFirst = byStripe.values().stream().noneMatch(other -> other.cycle == cycle);
-    Report report = new Report(cycle, pieceIds);
-    byStripe.put(asker, report);
-    send(asker, report, new IdWalk(handles, memberships, asker.bit()));
+    boolean isFirst = union(cycle, other -> other.asker.bit()) == 0;
+    Report report = new Report(asker, cycle, pieceIds);
+    byStripe[asker.stripe] = report;
+    send(report, new IdWalk(handles, memberships, asker.bit()));
     return isFirst;
   }
 
   void onCheckIn(Membership stripe) {
-    Report report = byStripe.get(stripe);
+    Report report = byStripe[stripe.stripe];
     if (report != null) {
       report.isBroken = true;
       report.hasEnded = true;
@@ -69,12 +71,12 @@ final class Reports {
 
   /** Hears that a piece is marked. Returns whether it was the report's last. */
   boolean onAnswer(Membership asker) {
-    Report report = byStripe.get(asker);
+    Report report = byStripe[asker.stripe];
     IdWalk walk = report == null ? null : report.walk;
     if (report == null || walk == null) {
       return false;
     } else if (walk.hasMore()) {
-      send(asker, report, walk);
+      send(report, walk);
       return false;
     }
     report.told |= walk.stripes;
@@ -86,39 +88,37 @@ final class Reports {
 
   /** Goes on with each report that no longer has another to wait for. */
   void resumeWaiting() {
-    byStripe.forEach(
-        (asker, report) -> {
-          if (report.walk == null && !report.hasEnded) {
-            long untold = untold(report.cycle);
-            long unreached = untold & (~memberships.leased() | broken(report.cycle));
-            if (untold == 0 || unreached != 0) {
-              send(asker, report, new IdWalk(handles, memberships, unreached));
-            }
-          }
-        });
-  }
-
-  private long broken(long cycle) {
-    long broken = 0;
-    for (var entry : byStripe.entrySet()) {
-      Report report = entry.getValue();
-      broken |= report.isBroken && report.cycle == cycle ? entry.getKey().bit() : 0;
+    for (int stripe = 0; stripe < memberships.count(); stripe++) {
+      Report report = byStripe[stripe];
+      if (report != null && report.walk == null && !report.hasEnded) {
+        long untold = untold(report.cycle);
+        long broken = union(report.cycle, other -> other.isBroken ? other.asker.bit() : 0);
+        long unreached = untold & (broken | ~memberships.leased());
+        if (untold == 0 || unreached != 0) {
+          send(report, new IdWalk(handles, memberships, unreached));
+        }
+      }
     }
-    return broken;
   }
 
   private long untold(long cycle) {
-    long untold = memberships.everyStripe();
-    for (Report report : byStripe.values()) {
-      untold &= report.cycle == cycle ? ~report.told : untold;
-    }
-    return untold;
+    return memberships.everyStripe() & ~union(cycle, report -> report.told);
   }
 
-  private void send(Membership asker, Report report, IdWalk walk) {
+  /** Joins a set of stripes from each of a cycle's reports. */
+  private long union(long cycle, ToLongFunction<Report> stripes) {
+    long union = 0;
+    for (int stripe = 0; stripe < memberships.count(); stripe++) {
+      Report report = byStripe[stripe];
+      union |= report != null && report.cycle == cycle ? stripes.applyAsLong(report) : 0;
+    }
+    return union;
+  }
+
+  private void send(Report report, IdWalk walk) {
     long[] piece = walk.nextPiece(report.pieceIds);
     report.walk = walk;
     report.hasEnded = !walk.hasMore() && (untold(report.cycle) & ~walk.stripes) == 0;
-    asker.link.sendUpkeep(stripe -> stripe.holds(report.cycle, piece, !report.hasEnded));
+    report.asker.link.sendUpkeep(stripe -> stripe.holds(report.cycle, piece, !report.hasEnded));
   }
 }

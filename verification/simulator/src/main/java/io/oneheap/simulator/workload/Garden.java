@@ -8,6 +8,7 @@ import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedCollector;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.cluster.SimulatedStripe;
 import io.oneheap.simulator.trace.Promise;
 import io.oneheap.simulator.world.World;
 import io.oneheap.store.ObjectStore;
@@ -17,6 +18,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * The objects that can become garbage, and the checks on their collection. A <i>plant</i> has a
@@ -60,8 +62,9 @@ public final class Garden {
     this.cluster = cluster;
   }
 
+  /** Among several stripes, it is mostly on another than its plant. */
   static long bucketOf(long plant) {
-    return Ids.bucket(plant << 20);
+    return Ids.bucket(plant << 20 | Ids.partition(plant) / 2);
   }
 
   public void open() {
@@ -90,7 +93,7 @@ public final class Garden {
   }
 
   long newPlant() {
-    plants.add(Ids.of(Ids.WELL_KNOWN_SERIALS + plants.size(), 0));
+    plants.add(Ids.of(Ids.WELL_KNOWN_SERIALS + plants.size(), plants.size()));
     return plants.get(plants.size() - 1);
   }
 
@@ -117,25 +120,30 @@ public final class Garden {
       Promise.FREES_GARBAGE.check(waited < SimulatedCluster.PATIENCE_NANOS, "%s remain", garbage());
       cluster.world.runFor(POLL_NANOS);
     }
-    checkWhole(cluster.active());
+    cluster.stripes.forEach(stripe -> checkWhole(stripe.active()));
   }
 
   private Set<Long> garbage() {
-    ObjectStore store = cluster.active().store();
     Set<Long> garbage = new TreeSet<>();
     plants.forEach(plant -> garbage.addAll(List.of(plant, bucketOf(plant))));
-    garbage.removeIf(id -> store.stamp(id) == 0 && !store.verdict().condemns(id));
+    garbage.removeIf(id -> storeOf(id).stamp(id) == 0 && !storeOf(id).verdict().condemns(id));
     for (ArrayDeque<Long> reached = new ArrayDeque<>(BEDS); !reached.isEmpty(); ) {
-      store.references(
-          reached.remove(),
-          plant -> {
-            if (garbage.remove(plant)) {
-              garbage.remove(bucketOf(plant));
-              reached.addAll(List.of(plant, bucketOf(plant)));
-            }
-          });
+      long from = reached.remove();
+      storeOf(from)
+          .references(
+              from,
+              plant -> {
+                if (garbage.remove(plant)) {
+                  garbage.remove(bucketOf(plant));
+                  reached.addAll(List.of(plant, bucketOf(plant)));
+                }
+              });
     }
     return garbage;
+  }
+
+  private ObjectStore storeOf(long id) {
+    return cluster.stripeOf(id).active().store();
   }
 
   private void checkNewVerdict(SimulatedServer server) {
@@ -145,6 +153,10 @@ public final class Garden {
       cluster.trace.note(server, "server condemns");
       plants.stream().filter(server.store().verdict()::condemns).forEach(condemned::add);
       checkWhole(server);
+      cluster.stripes.stream()
+          .filter(stripe -> stripe != server.stripe)
+          .map(SimulatedStripe::active)
+          .forEach(this::checkNoneCondemned);
       gardeners.forEach(Gardener::checkHoldings);
     }
   }
@@ -166,13 +178,36 @@ public final class Garden {
     }
   }
 
-  private static void checkReferences(SimulatedServer server, long from) {
+  /** What another stripe's active still shows must not refer to what is condemned here. */
+  private void checkNoneCondemned(SimulatedServer active) {
+    if (!active.isAlive() || !active.status().isActive()) {
+      return;
+    }
+    for (long from : Stream.concat(BEDS.stream(), plants.stream()).toList()) {
+      active
+          .store()
+          .references(
+              from,
+              to ->
+                  Promise.KEEPS_LIVE_OBJECTS.check(
+                      !condemned.contains(to),
+                      "on %s, #%d refers to #%d, which is condemned",
+                      active,
+                      from,
+                      to));
+    }
+  }
+
+  private void checkReferences(SimulatedServer server, long from) {
     ObjectStore store = server.store();
     store.references(
         from,
         to ->
             Promise.KEEPS_LIVE_OBJECTS.check(
-                to == MAP || store.stamp(to) > 0,
+                to == MAP
+                    || (cluster.stripeOf(to) == server.stripe
+                        ? store.stamp(to) > 0
+                        : open || storeOf(to).stamp(to) > 0),
                 "on %s, #%d refers to #%d, which is gone",
                 server,
                 from,
