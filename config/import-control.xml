@@ -109,13 +109,13 @@
       <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|arrays)" regex="true"/>
     </subpackage>
     <subpackage name="monitors">
-      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|monitors)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|monitors)" regex="true"/>
     </subpackage>
     <subpackage name="fields">
       <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|arrays|fields)" regex="true"/>
     </subpackage>
     <subpackage name="atomics">
-      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|fields|shipping|atomics)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|fields|shipping|atomics)" regex="true"/>
     </subpackage>
     <subpackage name="shipping">
       <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|arrays|monitors|fields|shipping)" regex="true"/>
@@ -149,7 +149,7 @@
       </subpackage>
     </subpackage>
     <subpackage name="coordination">
-      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|monitors|shipping|collections|coordination)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|monitors|shipping|collections|coordination)" regex="true"/>
     </subpackage>
     <subpackage name="boot">
       <allow pkg="io.oneheap.runtime"/>

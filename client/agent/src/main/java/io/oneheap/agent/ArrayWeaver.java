@@ -23,6 +23,7 @@ import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.shipping.ShippingWeaver;
 import io.oneheap.runtime.arrays.ArrayAccess;
 import io.oneheap.runtime.arrays.ArrayCalls;
+import io.oneheap.runtime.collections.contents.SharedElements;
 import io.oneheap.runtime.fields.NativeCalls;
 import io.oneheap.runtime.sharing.ArrayMirror;
 import java.util.ArrayList;
@@ -47,6 +48,9 @@ final class ArrayWeaver {
   /** Calls that {@link ArrayCalls} does itself, with the same parameters. */
   private static final Set<String> REPLACED =
       Set.of("java/lang/System.arraycopy", "java/util/Arrays.asList", "java/util/Arrays.setAll");
+
+  private static final Set<String> STREAMS =
+      Set.of("java/util/Arrays.stream", "java/util/stream/Stream.of");
 
   private final MethodNode method;
   private final StackTypes stacks;
@@ -128,6 +132,12 @@ final class ArrayWeaver {
     } else if (hierarchy.isForLibrary()
         && !ArrayCallees.takesArray(call.desc)
         && !ArrayCallees.takesArrayAsObject(call.owner, call.name, call.desc)) {
+      return;
+    } else if (STREAMS.contains(call.owner + "." + call.name)
+        && call.desc.startsWith("([Ljava/lang/Object;")) {
+      call.owner = Type.getInternalName(SharedElements.class);
+      call.name = "stream";
+      call.itf = false;
       return;
     } else if (REPLACED.contains(call.owner + "." + call.name)) {
       replace(call);

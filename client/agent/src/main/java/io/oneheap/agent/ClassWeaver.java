@@ -1,12 +1,17 @@
 package io.oneheap.agent;
 
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.V1_7;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.agent.classfile.Bracket;
+import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.agent.classfile.Reach;
 import io.oneheap.agent.shipping.ShippingWeaver;
+import io.oneheap.runtime.sharing.ThreadLocks;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -99,10 +104,15 @@ final class ClassWeaver {
       boolean delegated = !hierarchy.keepsMembers() && DelegatedMarks.check(method);
       boolean readsOneMoment = CallWeaver.isNeeded(outline, method);
       PauseWeaver.weaveApplication(method, hierarchy);
+      TaskWeaver.weaveSignals(method);
       weaveCode(node, method);
       ReflectionWeaver.weave(method);
       if (readsOneMoment) {
         CallWeaver.weave(outline, method);
+      }
+      if ((access & ACC_STATIC) != 0 && (access & ACC_SYNCHRONIZED) != 0) {
+        Bracket.weave(
+            method, Code.listOf(Code.hook(ThreadLocks.class, "enterClass", Bracket.CELL)));
       }
       if (shipping != null) {
         shipping.finish(method, access, delegated);

@@ -4,30 +4,40 @@ import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.SWAP;
 
 import io.oneheap.agent.classfile.Bracket;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.collections.contents.SharedElements;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Puts a {@link Bracket} around Java serialization, the {@code toString} of containers, and a
- * stream's terminal operation.
+ * Puts a {@link Bracket} around Java serialization, the {@code toString} of containers, a stream's
+ * terminal operation, and the {@code forEach} of values.
  */
 final class JdkCallWeaver {
   static final String PIPELINE = "java.util.stream.AbstractPipeline";
@@ -46,6 +56,45 @@ final class JdkCallWeaver {
     }
     Bridge.ENTER_STREAM.set(enterStream);
     Bridge.ENTER_RENDERING.set((Supplier<@Nullable Object>) CallMoments::enterRendering);
+  }
+
+  /** Returns the classes for {@link #weaveWalks}: those from which values get these methods. */
+  static List<Class<?>> connectWalks() throws ReflectiveOperationException {
+    Set<Class<?>> declarers = new LinkedHashSet<>(List.of(Iterable.class, Map.class));
+    for (Object sample : SharedElements.link()) {
+      Class<?> action = sample instanceof Map ? BiConsumer.class : Consumer.class;
+      declarers.add(sample.getClass().getMethod("forEach", action).getDeclaringClass());
+      if (sample instanceof Collection) {
+        declarers.add(sample.getClass().getMethod("stream").getDeclaringClass());
+      }
+    }
+    Bridge.ENTER_FOR_EACH.set((Function<Object, @Nullable Object>) SharedElements::enterForEach);
+    Bridge.STREAM_SOURCE.set((BiFunction<Object, Object, Object>) SharedElements::sourceOf);
+    return List.copyOf(declarers);
+  }
+
+  static void weaveWalks(ClassNode node) {
+    for (MethodNode method : Bracket.methodsOf(node, Set.of("forEach"))) {
+      InsnList enter = Code.listOf(Bridge.ENTER_FOR_EACH.load(), new VarInsnNode(ALOAD, 0));
+      enter.add(callForCell("Function", "apply", "(Ljava/lang/Object;)"));
+      Bracket.weaveInJdk(method, enter);
+    }
+    for (MethodNode method : Bracket.methodsOf(node, Set.of("stream", "parallelStream"))) {
+      for (AbstractInsnNode instruction : method.instructions.toArray()) {
+        if (instruction instanceof MethodInsnNode call && call.name.equals("spliterator")) {
+          method.instructions.insert(call, replaceSource());
+        }
+      }
+    }
+  }
+
+  private static InsnList replaceSource() {
+    return Code.listOf(
+        Bridge.STREAM_SOURCE.load(),
+        new InsnNode(SWAP),
+        new VarInsnNode(ALOAD, 0),
+        call("BiFunction", "apply", "(Ljava/lang/Object;Ljava/lang/Object;)"),
+        new TypeInsnNode(CHECKCAST, "java/util/Spliterator"));
   }
 
   static void weaveSerialization(ClassNode stream) {
@@ -83,12 +132,16 @@ final class JdkCallWeaver {
 
   private static InsnList callForCell(String function, String name, String parameters) {
     return Code.listOf(
-        new MethodInsnNode(
-            INVOKEINTERFACE,
-            "java/util/function/" + function,
-            name,
-            parameters + Code.OBJECT.getDescriptor()),
+        call(function, name, parameters),
         new TypeInsnNode(CHECKCAST, Bracket.CELL.getInternalName()));
+  }
+
+  private static MethodInsnNode call(String function, String name, String parameters) {
+    return new MethodInsnNode(
+        INVOKEINTERFACE,
+        "java/util/function/" + function,
+        name,
+        parameters + Code.OBJECT.getDescriptor());
   }
 
   private static List<MethodNode> require(ClassNode node, Set<String> names) {

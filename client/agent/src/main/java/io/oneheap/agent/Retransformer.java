@@ -124,6 +124,8 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
           List.of(Class.forName(JdkCallWeaver.PIPELINE)),
           classFile -> rewrite(classFile, JdkCallWeaver::weaveStreams));
       change(JdkCallWeaver.PRINTERS, classFile -> rewrite(classFile, JdkCallWeaver::weavePrinter));
+      change(
+          JdkCallWeaver.connectWalks(), classFile -> rewrite(classFile, JdkCallWeaver::weaveWalks));
     } catch (Throwable e) {
       throw new HeapSetupException(
           "The OneHeap agent cannot rewrite serialization and streams on Java %s (%s). Use Java 17, 21 or 25."

@@ -1,8 +1,12 @@
 package io.oneheap.agent;
 
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.SWAP;
 
@@ -18,6 +22,7 @@ import java.util.concurrent.ForkJoinTask;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
@@ -52,6 +57,13 @@ final class TaskWeaver {
   /** The calls with which a fork-join pool queues a task, from JDK 17 on. */
   private static final Set<String> QUEUEING = Set.of("push", "lockedPush", "pend");
 
+  /** The JDK's queues that cannot be shared. The others' substitutes call the hooks themselves. */
+  private static final List<String> QUEUES =
+      List.of(
+          "java/util/concurrent/SynchronousQueue",
+          "java/util/concurrent/LinkedTransferQueue",
+          "java/util/concurrent/DelayQueue");
+
   /** These are loaded at once. Left until later, one could load unwoven on a full stack. */
   static final List<Class<?>> JDK_CLASSES = loadJdkClasses();
 
@@ -60,6 +72,7 @@ final class TaskWeaver {
   static void connect() throws ReflectiveOperationException {
     TaskHooks.begin(TaskWeaver.class).run(); // Links it, since loading a class may run a task.
     Bridge.HAND_OVER.set((BiConsumer<Object, Object>) TaskHooks::handOver);
+    Bridge.TAKE.set((Consumer<Object>) TaskHooks::take);
     Bridge.FORK.set((Consumer<Object>) TaskHooks::fork);
     Bridge.INVOKED.set((Runnable) TaskHooks::invoked);
     Bridge.BEGIN_TASK.set((Function<Object, Runnable>) TaskHooks::begin);
@@ -71,6 +84,7 @@ final class TaskWeaver {
         new ArrayList<>(
             List.of(
                 THREAD, TIMER, TIMER_THREAD, FUTURE_TASK, FORK_JOIN_TASK, FORK_JOIN_POOL, POOL));
+    names.addAll(QUEUES);
     if (Runtime.version().feature() >= 21) {
       names.add(VIRTUAL_THREAD);
     }
@@ -133,7 +147,48 @@ final class TaskWeaver {
           bracket(method);
         } else if (owner.equals(FORK_JOIN_POOL)) {
           handOverIfQueued(method);
+        } else if (QUEUES.contains(owner) && (method.access & ACC_PUBLIC) != 0) {
+          weaveQueue(method);
         }
+      }
+    }
+  }
+
+  private static void weaveQueue(MethodNode method) {
+    switch (method.name) {
+      case "add", "offer", "put", "transfer", "tryTransfer" ->
+          method.instructions.insert(handOver(1));
+      case "take", "poll", "peek" -> takeBefore(method, each -> each.getOpcode() == ARETURN);
+      case "drainTo" ->
+          takeBefore(
+              method, each -> each instanceof MethodInsnNode call && call.name.equals("add"));
+      default -> {}
+    }
+  }
+
+  /** Takes the item that is on the stack ahead of those instructions. */
+  private static void takeBefore(MethodNode method, Predicate<AbstractInsnNode> usesItem) {
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (usesItem.test(instruction)) {
+        method.instructions.insertBefore(
+            instruction,
+            Code.listOf(new InsnNode(DUP), Bridge.TAKE.load(), new InsnNode(SWAP), accept()));
+      }
+    }
+  }
+
+  /** Hooks an application's {@code notify}. A library's, such as a logger's, hands nothing over. */
+  static void weaveSignals(MethodNode method) {
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction instanceof MethodInsnNode call
+          && call.getOpcode() != INVOKESTATIC
+          && call.desc.equals("()V")
+          && (call.name.equals("notify") || call.name.equals("notifyAll"))) {
+        method.instructions.insertBefore(
+            call,
+            Code.listOf(
+                new InsnNode(DUP),
+                Code.hook(TaskHooks.class, "signal", Type.VOID_TYPE, Code.OBJECT)));
       }
     }
   }

@@ -8,6 +8,7 @@ import io.oneheap.node.state.Conflict;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.HeldLock;
+import io.oneheap.node.state.Horizon;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.ReadList;
 import io.oneheap.node.strand.ReadList.Read;
@@ -30,11 +31,20 @@ import org.jspecify.annotations.Nullable;
  * must have been made under it, before the writer took it.
  */
 final class ObjectCheck implements Edit.Finder {
-  /** A first read. It has also seen what {@code team}, or any task of that, has published. */
-  private record Reader(Read read, @Nullable Reads team) {
+  /**
+   * A first read. It has also seen what {@code team}, or any task of that, has published.
+   *
+   * @param isEarly whether only an unshared lock was held, which does its job on this node
+   */
+  private record Reader(Read read, @Nullable Reads team, boolean isEarly) {
+    Reader(Read read, @Nullable Reads team) {
+      this(read, team, false);
+    }
+
     boolean saw(Change change) {
       Batch batch = change.batch();
-      return read.seen().covers(change) || (team != null && batch != null && batch.isFrom(team));
+      return read.seen().covers(change)
+          || (batch != null && (isEarly || (team != null && batch.isFrom(team))));
     }
   }
 
@@ -69,6 +79,10 @@ final class ObjectCheck implements Edit.Finder {
     Read own = strand.reads.own.first(handle.id());
     if (own != null) {
       readers.add(new Reader(own, null));
+    }
+    Horizon early = strand.reads.early.of(handle.id());
+    if (early != null) {
+      readers.add(new Reader(new Read(early, null, false, Read.LISTED), null, true));
     }
     strand.reads.forEachTask(this::addTask);
     for (Strand parent : strand.parents.strands()) {

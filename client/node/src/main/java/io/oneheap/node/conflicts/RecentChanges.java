@@ -9,6 +9,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.KeptVersion;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.ChangeClock;
+import io.oneheap.node.strand.EarlyReads;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Ids;
@@ -18,6 +19,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
@@ -54,6 +56,7 @@ public final class RecentChanges {
 
   private final Cache cache;
   private final List<Strand> strands;
+  private final List<EarlyReads> early = new ArrayList<>();
   private final ChangeClock time;
   private final Timeline timeline;
   private long ticks;
@@ -68,6 +71,25 @@ public final class RecentChanges {
     this.time = time;
     this.cache = cache;
     this.strands = strands;
+  }
+
+  /** Precedes a read. If it is the first of the strand's {@link EarlyReads}, changes are kept. */
+  public void beforeRead(Strand strand) {
+    if (strand.reads.isEarlyDue()) {
+      strand.reads.beginEarly(time);
+      if (!strand.reads.early.isListed) {
+        strand.reads.early.isListed = true;
+        early.add(strand.reads.early);
+      }
+    }
+  }
+
+  private static boolean endIfOver(EarlyReads reads) {
+    reads.isListed = reads.isOn();
+    if (!reads.isListed) {
+      reads.end();
+    }
+    return !reads.isListed;
   }
 
   /** Dates the result of one of this node's batches. */
@@ -95,7 +117,7 @@ public final class RecentChanges {
 
   /** Call this while a copy is still good but is about to be given up, then advance the clock. */
   public void outdating(@Nullable Handle handle) {
-    if (!strands.isEmpty()
+    if (!(strands.isEmpty() && early.isEmpty())
         && handle != null
         && handle.hasGoodCopy()
         && !Ids.isBucket(handle.id())) {
@@ -179,6 +201,10 @@ public final class RecentChanges {
     for (Strand strand : strands) {
       oldestStart = Math.min(oldestStart, strand.reads.start());
     }
+    early.removeIf(RecentChanges::endIfOver);
+    for (EarlyReads reads : early) {
+      oldestStart = Math.min(oldestStart, reads.start());
+    }
     while (!entries.isEmpty() && entries.get(entries.firstLongKey()).newest <= oldestStart) {
       entries.removeFirst();
     }
@@ -215,6 +241,7 @@ public final class RecentChanges {
     for (Strand strand : strands) {
       listed &= strand.reads.addTo(read);
     }
+    early.forEach(reads -> reads.addIdsTo(read));
     return listed;
   }
 

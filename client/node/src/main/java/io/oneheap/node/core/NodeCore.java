@@ -91,6 +91,7 @@ public final class NodeCore {
 
   /** Does {@link #read(Strand, Handle)} for a caller that uses only one slot. */
   public @Nullable Slots read(Strand strand, Handle handle, int slot) {
+    node.recent.beforeRead(strand);
     return node.objects.read(strand, handle, slot);
   }
 
@@ -152,6 +153,7 @@ public final class NodeCore {
     node.cache.use(object);
     node.copies.refresh(object);
     node.cache.handles.noteQuiet(lock);
+    node.recent.beforeRead(strand);
     return strand.viewpoint().latest(object);
   }
 

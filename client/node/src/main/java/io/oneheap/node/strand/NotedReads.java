@@ -21,6 +21,9 @@ public final class NotedReads {
   /** The {@link Timeline#bitOf bit} of each object that the moment has shown. */
   public long shown;
 
+  /** The runtime sets this at a sleep or a wait, for {@link EarlyReads}. */
+  public boolean hasPaused;
+
   /** The newest stamp that a read may show. */
   private long limit = Viewpoint.NOT_OPEN;
 

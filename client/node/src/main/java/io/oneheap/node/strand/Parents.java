@@ -37,6 +37,9 @@ public final class Parents {
   /** Outermost section first. A list is never changed. */
   private volatile List<Link> links = List.of();
 
+  /** Those of the links that came through an unshared queue. */
+  private final List<Link> received = new ArrayList<>(0);
+
   private int publicationsSeen;
 
   Parents(Strand task) {
@@ -72,6 +75,27 @@ public final class Parents {
   public void links(List<Link> now) {
     links = now;
     task.reads.workFor(strands());
+  }
+
+  /** Returns the links, less those that came through a queue from sections that have ended. */
+  public List<Link> withoutEndedItems() {
+    received.retainAll(links);
+    List<Link> rest = new ArrayList<>(links);
+    rest.removeIf(link -> link.parent.strand() == null && received.remove(link));
+    return rest;
+  }
+
+  /** Returns the links, and those of a queue's item that are new to the strand. */
+  public List<Link> withItem(List<Link> ofItem) {
+    received.retainAll(links);
+    List<Link> all = new ArrayList<>(links);
+    for (Link link : ofItem) {
+      if (strandOf(link) != null && !includes(all, link.parent)) {
+        all.add(link);
+        received.add(link);
+      }
+    }
+    return all;
   }
 
   /** Returns the other strands whose drafts this one reads. */

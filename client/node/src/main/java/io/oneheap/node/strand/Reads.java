@@ -21,6 +21,7 @@ public final class Reads {
 
   public final NotedReads noted = new NotedReads();
   public final ReadList own = new ReadList();
+  public final EarlyReads early = new EarlyReads();
   public final ShippedWrites shippedWrites = new ShippedWrites();
 
   /** The drafts of other threads that a task has read. */
@@ -56,6 +57,26 @@ public final class Reads {
     inSection = false;
     drafts.clear();
     own.clear();
+    early.forget();
+  }
+
+  /** Returns whether the next read must first have the node call {@link #beginEarly}. */
+  public boolean isEarlyDue() {
+    return !inSection && early.isDue();
+  }
+
+  public void beginEarly(ChangeClock clock) {
+    noted.forget();
+    changes = clock;
+    time = asTask.length > 0 ? time : clock.now();
+    early.begin(time);
+  }
+
+  /** Notes that the thread synchronizes with other nodes, though it takes no lock. */
+  void forgetEarly() {
+    if (!inSection) {
+      early.forget();
+    }
   }
 
   /** Returns when the section began, or the largest time if there is none. */
@@ -72,7 +93,7 @@ public final class Reads {
   }
 
   boolean isListing() {
-    return inSection || asTask.length > 0;
+    return inSection || asTask.length > 0 || early.isOn();
   }
 
   void add(long id) {
@@ -86,6 +107,9 @@ public final class Reads {
     }
     if (inSection && own.add(id, time, clock) && unsaved != null) {
       own.showed(unsaved);
+    } else if (!inSection && early.isOn()) {
+      early.add(id, time, noted.hasPaused);
+      noted.hasPaused = false;
     }
     for (TaskReads.Task task : asTask) {
       if (task.section.isOpen() && task.list.add(id, time, clock) && unsaved != null) {

@@ -29,6 +29,7 @@ public final class Viewpoint {
   private final Lease lease;
   private final Reads reads;
   private final Holds holds;
+  private final Queries queries = new Queries();
 
   public boolean inSnapshot;
   public long stamp = NOT_OPEN;
@@ -89,6 +90,18 @@ public final class Viewpoint {
     return inRendering;
   }
 
+  /**
+   * Begins one of a call's {@link Queries}, whose locks then keep the moment as a rendering's do.
+   * Returns the flag to clear when it ends, or null if they need not or must not.
+   */
+  public boolean @Nullable [] enterQuery(long id, int query) {
+    if (!inCall[0] || stamp == NOT_OPEN || isFixed() || !queries.add(id, query)) {
+      return null;
+    }
+    queries.isAsking[0] = true;
+    return queries.isAsking;
+  }
+
   private void beginOutermost() {
     if (forkHasLocked) {
       forkHasLocked = false;
@@ -115,7 +128,7 @@ public final class Viewpoint {
 
   /** Returns whether even volatile state is read as of the moment, and so with no lock. */
   public boolean isFixed() {
-    return inSnapshot || (inRendering[0] && stamp != NOT_OPEN);
+    return inSnapshot || ((inRendering[0] || queries.isAsking[0]) && stamp != NOT_OPEN);
   }
 
   /** Returns the version that this thread would read, or null: then ask the node. */
@@ -153,6 +166,7 @@ public final class Viewpoint {
   /** Starts a new moment, and does {@link #clean} in it. It always checks the lease. */
   public @Nullable Slots latest(Handle handle) {
     close();
+    reads.forgetEarly();
     return isInMoment() || holds.count() == 0 || lease.isValid() ? clean(handle) : null;
   }
 
@@ -219,6 +233,7 @@ public final class Viewpoint {
     stamp = NOT_OPEN;
     reads.noted.shown = 0;
     isPinned = false;
+    queries.clear();
     if (moment != null) {
       moment = null;
     }
@@ -235,14 +250,14 @@ public final class Viewpoint {
     if (!isInMoment()) {
       reads.catchUp();
       // The release of a lock checks the lease, and so vouches for what was read under it.
-      return holds.count() > 0 || lease.isValid() ? LATEST : NOT_OPEN;
+      return holds.count() > 0 || (lease.isValid() && !reads.isEarlyDue()) ? LATEST : NOT_OPEN;
     }
     return stamp != NOT_OPEN ? stamp : tryToOpen();
   }
 
   private long tryToOpen() {
     long nowNanos = lease.nowNanos();
-    if (lease.isValidAt(nowNanos)) {
+    if (lease.isValidAt(nowNanos) && !reads.isEarlyDue()) {
       open(nowNanos);
     }
     return stamp;

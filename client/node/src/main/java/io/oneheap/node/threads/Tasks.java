@@ -50,7 +50,7 @@ public final class Tasks {
   }
 
   private void handOver(Strand strand, Object task) {
-    if (strand.holds.count() > 0 || strand.isTask()) {
+    if ((strand.holds.count() > 0 || strand.isTask()) && strand.shipped == null) {
       List<Link> own = strand.holds.count() == 0 ? List.of() : List.of(new Link(asParent(strand)));
       handedOver.merge(task, Parents.union(strand.parents.links(), own), Parents::union);
     }
@@ -63,6 +63,30 @@ public final class Tasks {
       strand.asParent = parent;
     }
     return strand.asParent;
+  }
+
+  /** Does {@link #receive} for a queue's next item, which ends the work on those that are over. */
+  public void take(Object item) {
+    Strand strand = current.get();
+    if (!strand.parents.links().isEmpty() && strand.holds.count() == 0) {
+      resume(strand, strand.parents.withoutEndedItems());
+    }
+    receive(item);
+  }
+
+  /** Makes the current thread a task of the sections that have handed an item over. */
+  public void receive(Object item) {
+    List<Link> links = linksOf(item);
+    if (links.isEmpty()) {
+      return;
+    }
+    StackRoom.forLock();
+    Strand strand = current.get();
+    List<Link> all = strand.parents.withItem(links);
+    if (all.size() > strand.parents.links().size()) {
+      inherit(strand, all, null);
+      strand.viewpoint().renew();
+    }
   }
 
   /** Gives a thread's new strand what the thread inherited when it was started. */

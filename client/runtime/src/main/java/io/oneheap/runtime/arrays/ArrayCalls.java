@@ -9,6 +9,7 @@ import io.oneheap.runtime.sharing.Elements;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.SharedSorts;
+import io.oneheap.runtime.spi.ArrayView;
 import java.io.Serializable;
 import java.lang.reflect.Array;
 import java.util.AbstractList;
@@ -219,13 +220,18 @@ public final class ArrayCalls {
   }
 
   private static final class SharedArrayList extends AbstractList<@Nullable Object>
-      implements RandomAccess, Serializable {
+      implements ArrayView, RandomAccess, Serializable {
     private static final long serialVersionUID = 1;
 
     private final @Nullable Object[] array;
 
     SharedArrayList(@Nullable Object[] array) {
       this.array = array;
+    }
+
+    @Override
+    public Object oneheapArray() {
+      return array;
     }
 
     @Override

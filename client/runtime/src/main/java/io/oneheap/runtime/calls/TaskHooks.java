@@ -1,6 +1,7 @@
 package io.oneheap.runtime.calls;
 
 import io.oneheap.node.threads.Tasks;
+import io.oneheap.runtime.sharing.Shared;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.ForkJoinWorkerThread;
 import org.jspecify.annotations.Nullable;
@@ -21,6 +22,29 @@ public final class TaskHooks {
     Tasks tasks = joined;
     if (tasks != null && task != null && !schedulesVirtualThreads(taker) && !servesOthers(task)) {
       tasks.handOver(task);
+    }
+  }
+
+  /** Precedes the application's {@code notify}, which is how a queue of its own wakes a worker. */
+  public static void signal(@Nullable Object monitor) {
+    if (joined != null && monitor != null && Shared.handleOf(monitor) == null) {
+      handOver(monitor, monitor);
+    }
+  }
+
+  /** Called as a thread takes an item from a queue. */
+  public static void take(@Nullable Object item) {
+    Tasks tasks = joined;
+    if (tasks != null && item != null && !servesOthers(item)) {
+      tasks.take(item);
+    }
+  }
+
+  /** Called as a thread meets an item that stays in its queue, or enters an unshared monitor. */
+  public static void receive(@Nullable Object item) {
+    Tasks tasks = joined;
+    if (tasks != null && item != null) {
+      tasks.receive(item);
     }
   }
 
@@ -46,9 +70,10 @@ public final class TaskHooks {
         && pool.getFactory().getClass().getName().startsWith("java.lang.VirtualThread");
   }
 
-  /** These threads do no work for the one that happens to start them. */
+  /** These threads, and the JDK's pollers, do no work for the one that starts or asks them. */
   private static boolean servesOthers(Object task) {
     return task instanceof ForkJoinWorkerThread
+        || task.getClass().getName().startsWith("sun.nio.ch.Poller")
         || (task instanceof Thread thread && thread.getName().startsWith("oneheap-"));
   }
 

@@ -6,6 +6,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Hold;
@@ -60,6 +61,11 @@ final class Gauge implements Assembly {
 
   <T extends @Nullable Object> T read(Supplier<T> body) {
     return locked(Mode.READ, body);
+  }
+
+  /** Does {@link #read} for a method whose answer a call may take from its moment. */
+  <T extends @Nullable Object> T query(String method, Supplier<T> body) {
+    return CallMoments.query(attached, method.hashCode(), () -> read(body));
   }
 
   /** Returns the result of {@code change}, or null if it was not {@code possible}. */

@@ -3,6 +3,7 @@ package io.oneheap.runtime.coordination;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.state.Handle;
+import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.lists.BinaryHeap;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
@@ -41,7 +42,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public int size() {
-    return gauge.read(elements::size);
+    return gauge.query("size", elements::size);
   }
 
   @Override
@@ -55,13 +56,14 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public boolean contains(@Nullable Object element) {
-    return element != null && gauge.read(() -> elements.contains(element));
+    return element != null && gauge.query("contains", () -> elements.contains(element));
   }
 
   @Override
   public boolean addAll(Collection<? extends E> added) {
     requireOther(added);
     List<E> all = List.copyOf(added);
+    all.forEach(this::handOver);
     change(
         () -> !all.isEmpty(),
         () -> {
@@ -90,7 +92,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
               int count = Math.min(limit, elements.size());
               for (int i = 0; i < count; i++) {
                 target.add(elements.element());
-                elements.remove();
+                TaskHooks.take(elements.remove());
               }
               return count;
             });
@@ -127,7 +129,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   /** As in the JDK, the filter runs with no lock held. */
   @Override
   public boolean removeIf(Predicate<? super E> filter) {
-    Predicate<E> unwanted = anyOf(now().stream().filter(filter).toList());
+    Predicate<E> unwanted = anyOf(gauge.read(this::copy).stream().filter(filter).toList());
     return change(() -> elements.stream().anyMatch(unwanted), () -> elements.removeIf(unwanted))
         != null;
   }
@@ -145,7 +147,13 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   }
 
   private List<E> now() {
-    return gauge.read(() -> new ArrayList<>(elements));
+    return gauge.query("elements", this::copy);
+  }
+
+  private List<E> copy() {
+    List<E> all = new ArrayList<>(elements);
+    all.forEach(TaskHooks::receive);
+    return all;
   }
 
   @Override

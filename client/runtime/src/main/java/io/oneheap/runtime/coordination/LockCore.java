@@ -4,12 +4,14 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.UnsharedLocks;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.monitors.HeapLock;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.ThreadLocks;
 import io.oneheap.runtime.shipping.Traps;
 import java.util.HashMap;
 import java.util.Map;
@@ -176,9 +178,11 @@ final class LockCore implements Assembly {
     if (inUse() == null) {
       Traps.trap("takes an unshared lock"); // It might store the lock, and leave it held.
       Lock plain = plain(mode);
+      UnsharedLocks held = ThreadLocks.current();
       if (!plainly.take(plain)) {
         return false;
       } else if (shared == null || plainHolds() > 1) {
+        held.entered();
         return true;
       }
       plain.unlock();
@@ -212,6 +216,7 @@ final class LockCore implements Assembly {
       }
     } finally {
       plain(mode).unlock();
+      ThreadLocks.current().exited();
     }
     if (wasShared && current != null && plainHolds() == 0 && !hasPlainReaders()) {
       current.awaitEnd(); // Or isLocked and tryLock would still find the lock in use.
@@ -246,6 +251,7 @@ final class LockCore implements Assembly {
 
   /** Counts a thread into or out of a plain condition. Needs the plain write lock. */
   void countWaiter(Condition condition, int change) {
+    ThreadLocks.current().waits();
     if (awaited == null) {
       awaited = new HashMap<>();
     }

@@ -2,6 +2,7 @@ package io.oneheap.runtime.coordination;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.monitors.Waiters;
 import java.util.AbstractQueue;
 import java.util.Deque;
@@ -41,10 +42,27 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
   }
 
   private @Nullable Boolean insert(E element, BiPredicate<Queue<E>, E> atEnd) {
-    requireNonNull(element);
+    handOver(requireNonNull(element));
     return change(
         () -> capacity == Integer.MAX_VALUE || elements.size() < capacity,
         () -> atEnd.test(elements, element));
+  }
+
+  /** Lets an element's taker see this thread's drafts. A shared queue publishes them instead. */
+  final void handOver(E element) {
+    if (gauge.oneheapHandle() == null) {
+      TaskHooks.handOver(this, element);
+    }
+  }
+
+  private @Nullable E taken(@Nullable E element) {
+    TaskHooks.take(element);
+    return element;
+  }
+
+  private @Nullable E peeked(@Nullable E element) {
+    TaskHooks.receive(element);
+    return element;
   }
 
   private static <E> boolean pushOn(Queue<E> elements, E element) {
@@ -92,7 +110,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E pollFirst() {
-    return change(() -> !elements.isEmpty(), elements::remove);
+    return taken(change(() -> !elements.isEmpty(), elements::remove));
   }
 
   @Override
@@ -112,7 +130,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E peekFirst() {
-    return gauge.<@Nullable E>read(elements::peek);
+    return peeked(gauge.<@Nullable E>query("peekFirst", elements::peek));
   }
 
   @Override
@@ -151,7 +169,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E pollLast() {
-    return change(() -> !elements.isEmpty(), () -> deque().removeLast());
+    return taken(change(() -> !elements.isEmpty(), () -> deque().removeLast()));
   }
 
   @Override
@@ -171,7 +189,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E peekLast() {
-    return gauge.<@Nullable E>read(() -> deque().peekLast());
+    return peeked(gauge.<@Nullable E>query("peekLast", () -> deque().peekLast()));
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.oneheap.runtime.monitors;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.state.Handle;
+import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.InheritedMonitor;
@@ -28,6 +29,7 @@ final class EarlyWaits {
       held.awaiting(null);
       held.inheritIfShared(object);
     }
+    TaskHooks.take(object);
   }
 
   /** Another thread watches the heap on this one's behalf. */

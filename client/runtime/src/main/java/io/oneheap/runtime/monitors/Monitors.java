@@ -6,6 +6,7 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Carriers;
 import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
+import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.concurrent.TimeUnit;
@@ -71,6 +72,7 @@ public final class Monitors {
   public static void entered(Object monitor) {
     if (!(monitor instanceof StandIn)) {
       HeldMonitors.current().entered(monitor);
+      TaskHooks.receive(monitor);
     }
   }
 

@@ -2,6 +2,7 @@ package io.oneheap.runtime.sharing;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.UnsharedLocks;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
@@ -46,6 +47,7 @@ public final class HeldMonitors {
   private volatile int depth;
 
   private volatile @Nullable Object awaited;
+  private final UnsharedLocks locks = ThreadLocks.current();
 
   /** Guarded by {@link Sharing#LOCK}. */
   private final List<InheritedMonitor> inheritedMonitors = new ArrayList<>(0);
@@ -91,6 +93,7 @@ public final class HeldMonitors {
   public void entered(Object monitor) {
     stack[depth] = monitor; // First, since exited() follows even if memory runs out below.
     DEPTH.lazySet(this, depth + 1);
+    locks.entered();
     AtomicBoolean everLocked = EVER_LOCKED.get(monitor.getClass());
     if (!everLocked.get()) {
       synchronized (Sharing.LOCK) {
@@ -126,6 +129,7 @@ public final class HeldMonitors {
     }
     stack[depth - 1] = null;
     DEPTH.lazySet(this, depth - 1);
+    locks.exited();
     Maker.fenceFor(monitor);
     if ((hasInherited || Shared.handleOf(monitor) != null) && !contains(monitor)) {
       try {
@@ -142,10 +146,12 @@ public final class HeldMonitors {
   /** Notes the monitor that this thread has let go of in {@code wait}, or null for none. */
   public void awaiting(@Nullable Object monitor) {
     awaited = monitor;
+    locks.waits();
   }
 
+  /** Tells whether the thread holds any unshared lock, a class's or an explicit one included. */
   public boolean any() {
-    return depth > 0;
+    return locks.any();
   }
 
   public boolean contains(Object monitor) {

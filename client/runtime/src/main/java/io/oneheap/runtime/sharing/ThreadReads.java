@@ -25,6 +25,7 @@ public final class ThreadReads {
   public static void use(Strand strand) {
     NotedReads noted = strand.reads.noted;
     if (current() != noted) {
+      strand.reads.early.locks = ThreadLocks.current();
       noted.threadId = JdkInternals.currentThreadId();
       BY_THREAD[placeOf(noted.threadId)] = noted;
     }

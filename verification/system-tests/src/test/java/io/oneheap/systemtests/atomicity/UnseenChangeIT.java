@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.Serializable;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -120,6 +123,40 @@ class UnseenChangeIT {
 
   interface Rival extends Consumer<Show>, Serializable {}
 
+  /** The ways to hold a lock that is not shared. */
+  @SuppressWarnings("ImmutableEnumChecker")
+  enum Unshared {
+    MONITOR(Unshared::inMonitor),
+    CLASS(Unshared::inClass),
+    EXPLICIT(Unshared::inExplicit);
+
+    final Consumer<Runnable> holding;
+
+    Unshared(Consumer<Runnable> holding) {
+      this.holding = holding;
+    }
+
+    private static void inMonitor(Runnable work) {
+      synchronized (MONITOR) {
+        work.run();
+      }
+    }
+
+    private static synchronized void inClass(Runnable work) {
+      work.run();
+    }
+
+    private static void inExplicit(Runnable work) {
+      ReentrantLock lock = new ReentrantLock();
+      lock.lock();
+      try {
+        work.run();
+      } finally {
+        lock.unlock();
+      }
+    }
+  }
+
   @BeforeAll
   static void startNodes() {
     one = cluster.node();
@@ -203,6 +240,77 @@ class UnseenChangeIT {
           seat.sold = 0;
         },
         show -> {});
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aReadAheadOfTheSectionCountsUnderAnUnsharedLock(Unshared lock) {
+    Section sale = (show, rival) -> lock.holding.accept(() -> sellFromALook(show, rival));
+    assertThat(stageUnlocked(other, sale, show -> show.sold++)).contains("Show.sold");
+    assertThat(stageUnlocked(other, sale, show -> show.held++)).isEqualTo(SAVED);
+    assertThat(stageUnlocked(other, sale, show -> underInner(show, () -> show.sold++)))
+        .as("a slot with one lock")
+        .isEqualTo(SAVED);
+  }
+
+  @Test
+  void aReadInACallCountsThereToo() {
+    Section sale =
+        (show, rival) ->
+            Unshared.inMonitor(
+                () -> {
+                  Object lock = show.inner;
+                  int sum = show.look();
+                  rival.run();
+                  synchronized (lock) {
+                    show.sold = sum;
+                  }
+                });
+    assertThat(stageUnlocked(other, sale, show -> show.sold++)).contains("Show.sold");
+  }
+
+  /** No lock spans the read and the write, or the rival could have taken it and did not. */
+  @Test
+  void aRaceThatOneJvmHasTooIsNotRefused() {
+    Rival rival = show -> show.sold++;
+    assertThat(stageUnlocked(other, UnseenChangeIT::sellFromALook, rival)).isEqualTo(SAVED);
+    Section locked = (show, wait) -> Unshared.inMonitor(() -> sellFromALook(show, wait));
+    assertThat(stageUnlocked(one, locked, rival)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void dataMayPassToAThreadThatKeepsAnUnsharedLock() {
+    Section passed =
+        (show, rival) ->
+            Unshared.inMonitor(
+                () -> {
+                  assertThat(show.sold).isZero();
+                  rival.run();
+                  assertThat(show.visits.get()).isOne();
+                  underInner(show, () -> show.sold++);
+                });
+    assertThat(stageUnlocked(other, passed, show -> show.sold++)).isEqualTo(SAVED);
+    Section polled =
+        (show, rival) ->
+            Unshared.inMonitor(
+                () -> {
+                  assertThat(show.sold).isZero();
+                  rival.run();
+                  while (show.sold == 0) {
+                    Await.sleep(Duration.ofMillis(1));
+                  }
+                  underInner(show, () -> show.sold = 0);
+                });
+    assertThat(stageUnlocked(other, polled, show -> show.sold++)).isEqualTo(SAVED);
+  }
+
+  private static void sellFromALook(Show show, Runnable rival) {
+    Object lock = show.inner;
+    int sold = show.sold;
+    rival.run();
+    synchronized (lock) {
+      show.sold = sold + 1;
+    }
   }
 
   @Test
@@ -322,6 +430,16 @@ class UnseenChangeIT {
 
   /** Returns {@link #SAVED}, or the message that refused the section. */
   private static String stage(TestNode rivalNode, Section section, Rival rival) {
+    Section locked =
+        (show, awaitRival) -> {
+          synchronized (show.cart) {
+            section.accept(show, () -> hearOfRival(show, awaitRival));
+          }
+        };
+    return stageUnlocked(rivalNode, locked, rival);
+  }
+
+  private static String stageUnlocked(TestNode rivalNode, Section section, Rival rival) {
     String name = "show " + ++shows;
     var outcome = one.submit(heap -> outcomeOf(section, heap.root(name, Show::new)));
     one.run(heap -> HAS_READ.acquire());
@@ -339,19 +457,21 @@ class UnseenChangeIT {
 
   private static String outcomeOf(Section section, Show show) {
     try {
-      synchronized (show.cart) {
-        section.accept(show, () -> awaitRival(show));
-      }
+      section.accept(show, UnseenChangeIT::awaitRival);
       return SAVED;
     } catch (BatchRefusedException e) {
       return requireNonNull(e.getMessage());
     }
   }
 
-  /** Reading the atomic brings this node's copies up to date, which is what hides a change. */
-  private static void awaitRival(Show show) {
+  private static void awaitRival() {
     HAS_READ.release();
     RIVAL_IS_DONE.acquireUninterruptibly();
+  }
+
+  /** Reading the atomic brings this node's copies up to date, which is what hides a change. */
+  private static void hearOfRival(Show show, Runnable awaitRival) {
+    awaitRival.run();
     assertThat(show.visits.get()).isLessThanOrEqualTo(1);
   }
 }

@@ -21,29 +21,22 @@ import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.io.StringReader;
-import java.util.AbstractCollection;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.LongAdder;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
@@ -75,51 +68,6 @@ class OneMomentIT {
     void run(Shop shop) throws Exception;
   }
 
-  /** The stock, and collections of its parts. */
-  static class Shop {
-    final Stock stock = new Stock();
-    final List<Object> list = new ArrayList<>(List.of(stock.free, stock.gap, stock.sold));
-    final List<Object> linked = new LinkedList<>(list);
-    final List<Object> copying = new CopyOnWriteArrayList<>(list);
-    final Collection<Object> deque = new ArrayDeque<>(list);
-    final Map<String, Object> sorted =
-        new TreeMap<>(Map.of("a", stock.free, "b", stock.gap, "c", stock.sold));
-    final Map<String, Object> map = new LinkedHashMap<>(sorted);
-    final List<Object> immutable = List.copyOf(list);
-    final Parts record = new Parts(stock.free, stock.gap, stock.sold);
-    final PartList inheriting = new PartList(immutable);
-    final Unrelated unrelated = new Unrelated();
-    final Label label = new Label(stock, unrelated);
-  }
-
-  static class PartList extends AbstractCollection<Object> {
-    private final List<Object> parts;
-
-    PartList(List<Object> parts) {
-      this.parts = parts;
-    }
-
-    @Override
-    public Iterator<Object> iterator() {
-      return parts.iterator();
-    }
-
-    @Override
-    public int size() {
-      return parts.size();
-    }
-  }
-
-  record Parts(Object free, Object gap, Object sold) {}
-
-  record Label(Stock stock, Unrelated unrelated) {
-    @Override
-    public String toString() {
-      String free = stock.free.value + Gap.cross();
-      return free + " " + (unrelated.adder.sum() + stock.soldNow());
-    }
-  }
-
   record Worker(Shop shop, StringBuilder text) implements Runnable {
     @Override
     public void run() {
@@ -136,26 +84,6 @@ class OneMomentIT {
     }
   }
 
-  static class Unrelated {
-    final LongAdder adder = new LongAdder();
-    final List<Integer> list = Collections.synchronizedList(new ArrayList<>(List.of(1)));
-    final LinkedBlockingQueue<Integer> queue = new LinkedBlockingQueue<>(List.of(1));
-    final ReentrantLock lock = new ReentrantLock();
-    volatile boolean flag;
-    int visits;
-
-    void pass() {
-      lock.lock();
-      lock.unlock();
-    }
-
-    synchronized void visit() {
-      visits++;
-    }
-
-    synchronized void enter() {}
-  }
-
   enum Reading {
     GETTER(shop -> shop.stock.counts()),
     TO_STRING(shop -> shop.stock.toString()),
@@ -166,6 +94,23 @@ class OneMomentIT {
     RECORD(shop -> shop.record.toString()),
     VALUE_INSIDE_A_CALL(shop -> shop.stock.during(() -> byForEach(shop.immutable))),
     VALUE(shop -> shop.immutable.toString()),
+    VALUE_FOR_EACH(shop -> byForEach(shop.immutable)),
+    VALUE_STREAM(shop -> texts(shop.immutable.stream()).collect(joining(" "))),
+    VALUE_RANGE(shop -> byForEach(shop.immutable.subList(0, 3))),
+    NESTED_VALUE(shop -> texts(shop.nested.stream().flatMap(List::stream)).collect(joining(" "))),
+    SET_VALUE(shop -> described(shop.immutableSet.stream())),
+    MAP_VALUE(shop -> byForEach(shop.immutableMap)),
+    MAP_VALUES_VIEW(shop -> described(shop.immutableMap.values().stream())),
+    MAP_VALUES_ENTRIES(
+        shop -> described(shop.immutableMap.entrySet().stream().map(Map.Entry::getValue))),
+    SINGLETON(shop -> described(Collections.<Object>singletonList(shop.stock).stream())),
+    ARRAY_STREAM(shop -> texts(Arrays.stream(shop.array)).collect(joining(" "))),
+    ARRAY_RANGE(shop -> texts(Arrays.stream(shop.array, 0, 3)).collect(joining(" "))),
+    ARRAY_STREAM_OF(shop -> texts(Stream.of(shop.array)).collect(joining(" "))),
+    ARRAY_VIEW(shop -> byForEach(Arrays.asList(shop.array))),
+    UNSHARED_ARRAY_STREAM(shop -> texts(Stream.of(shop.list.toArray())).collect(joining(" "))),
+    INHERITED_FOR_EACH(shop -> byForEach(shop.inheriting)),
+    INHERITED_STREAM(shop -> texts(shop.inheriting.stream()).collect(joining(" "))),
     UNSHARED_LIST(shop -> new ArrayList<>(shop.list).toString()),
     UNSHARED_MAP(shop -> new TreeMap<>(shop.sorted).toString()),
     ARRAY(shop -> Arrays.toString(shop.list.toArray())),
@@ -222,15 +167,35 @@ class OneMomentIT {
     LOCAL_ATOMIC(shop -> new AtomicInteger().incrementAndGet()),
     SHARED_MONITOR(shop -> shop.unrelated.enter()),
     SHARED_LOCK(shop -> shop.unrelated.pass()),
-    SHARED_ADDER(shop -> assertThat(shop.unrelated.adder.sum()).isZero()),
-    SHARED_SYNCHRONIZED_LIST(shop -> assertThat(shop.unrelated.list.get(0)).isOne()),
-    SHARED_QUEUE(shop -> assertThat(shop.unrelated.queue.toArray()).containsExactly(1)),
+    SHARED_ADDER_AGAIN(shop -> twice(() -> assertThat(shop.unrelated.adder.sum()).isZero())),
+    SHARED_SYNCHRONIZED_LIST_AGAIN(
+        shop -> twice(() -> assertThat(shop.unrelated.list.get(0)).isOne())),
+    SHARED_QUEUE_AGAIN(
+        shop -> twice(() -> assertThat(shop.unrelated.queue.toArray()).containsExactly(1))),
     SHARED_VOLATILE(shop -> assertThat(shop.unrelated.flag).isFalse());
 
     final Action action;
 
     Renewal(Action action) {
       this.action = action;
+    }
+  }
+
+  /** Each gives the number of sales. */
+  enum Query {
+    ADDER(shop -> shop.unrelated.sales.sum() + ""),
+    ADDER_VALUE(shop -> shop.unrelated.sales.longValue() + ""),
+    LIST_SIZE(shop -> shop.unrelated.list.size() - 1 + ""),
+    LIST_BY_INDEX(shop -> sumByIndex(shop.unrelated.list) - 1 + ""),
+    LIST_STREAM(shop -> shop.unrelated.list.stream().mapToInt(one -> one).sum() - 1 + ""),
+    QUEUE_SIZE(shop -> shop.unrelated.queue.size() - 1 + ""),
+    QUEUE_ELEMENTS(shop -> shop.unrelated.queue.toArray().length - 1 + ""),
+    QUEUE_PEEK(shop -> shop.unrelated.receipts.peek() == null ? "0" : "1");
+
+    final Read read;
+
+    Query(Read read) {
+      this.read = read;
     }
   }
 
@@ -282,6 +247,59 @@ class OneMomentIT {
     Read read = rendered(shop -> around(shop, renewal.action));
     assertThat(whileSelling(other, read)).isEqualTo(BEFORE_THE_SALE);
     assertThat(whileSelling(reader, read)).isEqualTo(BEFORE_THE_SALE);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallReadsAnAdderAQueueOrASynchronizedListInItsMoment(Query query) {
+    Read read =
+        shop ->
+            shop.stock.during(
+                () -> {
+                  String free = shop.stock.free.value + Gap.cross();
+                  return free + " " + query.read.of(shop) + " " + shop.stock.sold.value;
+                });
+    assertThat(whileSelling(other, true, read)).containsExactly(100, 0, 0);
+    assertThat(whileSelling(reader, true, read)).containsExactly(100, 0, 0);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallThatPollsOneOfThoseSeesItChangeAndAllThatCameBefore(Query query) {
+    Read read =
+        shop ->
+            shop.stock.during(
+                () -> {
+                  String free = shop.stock.free.value + Gap.cross();
+                  int rounds = 0;
+                  while (query.read.of(shop).equals("0")) {
+                    assertThat(++rounds).isLessThanOrEqualTo(2);
+                  }
+                  return free + " " + shop.stock.sold.value;
+                });
+    assertThat(whileSelling(other, true, read)).isEqualTo(SOLD_IS_NEW);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aCallThatHasReadNothingOldGetsTheLatestAnswer(Query query) {
+    Read read = shop -> shop.stock.during(() -> Gap.cross() + " " + query.read.of(shop));
+    assertThat(whileSelling(other, true, read)).containsExactly(1);
+  }
+
+  @Test
+  void aStreamReadsItsElementsInTheTerminalOperation() {
+    reader.run(
+        heap -> {
+          String[] names = heap.root("names", () -> new String[] {"old"});
+          List<String> list = heap.root("list", () -> new ArrayList<>(List.of("old")));
+          List<Stream<String>> streams = List.of(Arrays.stream(names), list.stream());
+          synchronized (names) {
+            names[0] = "new";
+            list.set(0, "new");
+          }
+          streams.forEach(stream -> assertThat(stream.toList()).containsExactly("new"));
+        });
   }
 
   @Test
@@ -433,14 +451,25 @@ class OneMomentIT {
     assertThat(whileSelling(other, read)).isEqualTo(SOLD_IS_NEW);
   }
 
-  /** Returns the numbers that the reader saw. The sale has reached its node before it goes on. */
   private static List<Integer> whileSelling(TestNode seller, Read read) {
+    return whileSelling(seller, false, read);
+  }
+
+  /** Returns the numbers that the reader saw. The sale has reached its node before it goes on. */
+  private static List<Integer> whileSelling(TestNode seller, boolean counted, Read read) {
     String name = UUID.randomUUID().toString();
     seller.run(heap -> shop(heap, name).stock.soldNow());
     var text = reader.submit(heap -> read.of(shop(heap, name)));
     reader.run(heap -> Gap.awaitReader());
     try {
-      seller.run(heap -> shop(heap, name).stock.sell());
+      seller.run(
+          heap -> {
+            Shop shop = shop(heap, name);
+            shop.stock.sell();
+            if (counted) {
+              shop.unrelated.count();
+            }
+          });
       assertThat(reader.<Integer>call(heap -> shop(heap, name).stock.soldNow())).isEqualTo(1);
     } finally {
       reader.run(heap -> Gap.open());
@@ -495,6 +524,29 @@ class OneMomentIT {
     StringBuilder text = new StringBuilder();
     parts.forEach(part -> text.append(part).append(' '));
     return text.toString();
+  }
+
+  private static String byForEach(Map<String, Object> stocks) {
+    StringBuilder text = new StringBuilder();
+    stocks.forEach((name, stock) -> text.append(Stock.describe((Stock) stock)));
+    return text.toString();
+  }
+
+  private static String described(Stream<Object> stocks) {
+    return stocks.map(stock -> Stock.describe((Stock) stock)).collect(joining());
+  }
+
+  private static int sumByIndex(List<Integer> list) {
+    int sum = 0;
+    for (int i = 0; i < list.size(); i++) {
+      sum += list.get(i);
+    }
+    return sum;
+  }
+
+  private static void twice(Runnable action) {
+    action.run();
+    action.run();
   }
 
   private static Gson gson() {

@@ -1,17 +1,20 @@
 package io.oneheap.systemtests.harness;
 
-import java.util.concurrent.BlockingQueue;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
 
 /**
- * A node's thread that sees no other thread's drafts. It is nobody's task, because it takes its
- * work from a queue of its own.
+ * A node's thread that sees no other thread's drafts. It is nobody's task, because it gets its work
+ * from a plain list and a semaphore.
  */
 public final class Stranger {
-  private static final BlockingQueue<Runnable> WORK = new LinkedBlockingQueue<>();
+  private static final List<Runnable> WORK = Collections.synchronizedList(new ArrayList<>());
+  private static final Semaphore READY = new Semaphore(0);
 
   private Stranger() {}
 
@@ -23,7 +26,9 @@ public final class Stranger {
   }
 
   public static <T> CompletableFuture<T> start(Callable<T> task) {
-    return start(WORK::add, task);
+    CompletableFuture<T> result = start(WORK::add, task);
+    READY.release();
+    return result;
   }
 
   /** Starts a task on any executor. The future is never a task itself, so it hands nothing over. */
@@ -43,7 +48,8 @@ public final class Stranger {
   private static void work() {
     try {
       while (true) {
-        WORK.take().run();
+        READY.acquire();
+        WORK.remove(0).run();
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();

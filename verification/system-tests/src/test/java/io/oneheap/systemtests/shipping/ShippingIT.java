@@ -16,12 +16,14 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Each section gives the same on a hot shared object as it does on an unshared one. */
 class ShippingIT {
@@ -110,6 +112,37 @@ class ShippingIT {
     synchronized (store) {
       store.nextId++;
       return items.toString();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"underAClassLock", "underAnExplicitLock"})
+  void aSectionUnderAnUnsharedLockStaysWhereItsCallersReadsAreKnown(String name) {
+    holder.run(heap -> heap.root(name, Store::new));
+    caller.run(heap -> plain = new Store());
+    for (int round = 0; round < OFFERS; round++) {
+      moveLocksToHolder(name);
+      List<Boolean> call =
+          caller.call(heap -> callBoth(heap, heap.root(name, Store::new), ShippingIT.class, name));
+      assertThat(call).containsOnly(false);
+    }
+  }
+
+  static synchronized Object underAClassLock(Store store) {
+    synchronized (store) {
+      return store.nextId++;
+    }
+  }
+
+  static Object underAnExplicitLock(Store store) {
+    ReentrantLock unshared = new ReentrantLock();
+    unshared.lock();
+    try {
+      synchronized (store) {
+        return store.nextId++;
+      }
+    } finally {
+      unshared.unlock();
     }
   }
 

@@ -14,22 +14,25 @@ public final class LateSpliterators {
   /** The size and the elements come from the one version that {@code version} then supplies. */
   public static <E extends @Nullable Object> Spliterator<E> sized(
       Supplier<? extends Collection<E>> version, int characteristics) {
-    return new SharedSpliterator<>(
-        StreamSupport.stream(
-                () -> Spliterators.spliterator(version.get(), characteristics),
-                characteristics | Spliterator.SIZED | Spliterator.SUBSIZED,
-                false)
-            .spliterator());
+    boolean isConcurrent = (characteristics & Spliterator.CONCURRENT) != 0;
+    return of(
+        () -> Spliterators.spliterator(version.get(), characteristics),
+        isConcurrent
+            ? characteristics
+            : characteristics | Spliterator.SIZED | Spliterator.SUBSIZED);
   }
 
   /** For a source that changes under the walk, and whose size would cost a round trip. */
   public static <E extends @Nullable Object> Spliterator<E> unsized(
       Iterable<E> source, int characteristics) {
+    return of(
+        () -> Spliterators.spliteratorUnknownSize(source.iterator(), characteristics),
+        characteristics);
+  }
+
+  static <E extends @Nullable Object> Spliterator<E> of(
+      Supplier<Spliterator<E>> source, int characteristics) {
     return new SharedSpliterator<>(
-        StreamSupport.stream(
-                () -> Spliterators.spliteratorUnknownSize(source.iterator(), characteristics),
-                characteristics,
-                false)
-            .spliterator());
+        StreamSupport.stream(source, characteristics, false).spliterator(), characteristics);
   }
 }

@@ -12,9 +12,16 @@ import org.jspecify.annotations.Nullable;
  */
 public final class SharedSpliterator<E extends @Nullable Object> implements Spliterator<E> {
   private final Spliterator<E> source;
+  private final int characteristics;
 
   public SharedSpliterator(Spliterator<E> source) {
+    this(source, source.characteristics());
+  }
+
+  /** A stream asks for these when it is made, and that would bind a late source. */
+  SharedSpliterator(Spliterator<E> source, int characteristics) {
     this.source = source;
+    this.characteristics = characteristics;
   }
 
   /** Begins a stream's terminal operation, as {@link CallMoments} does a call. */
@@ -45,7 +52,7 @@ public final class SharedSpliterator<E extends @Nullable Object> implements Spli
 
   @Override
   public int characteristics() {
-    return source.characteristics();
+    return characteristics;
   }
 
   @Override
