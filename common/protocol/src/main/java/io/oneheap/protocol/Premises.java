@@ -23,9 +23,6 @@ public record Premises(
   /** Stands for the stamp of a copy that the node knows to be out of date. */
   public static final long OUTDATED = -1;
 
-  /** Among a batch's locks, stands for those of other nodes' threads that it was made for. */
-  public static final long ANY_LOCK = 0;
-
   /** The {@link #bitOf bits} of every slot. */
   public static final int ALL_SLOTS = (1 << 28) - 1;
 
@@ -87,7 +84,7 @@ public record Premises(
 
   /** Returns whether a batch with the first locks was made under one of the second. */
   public static boolean shareALock(List<Long> ofBatch, List<Long> held) {
-    return ofBatch.contains(ANY_LOCK) || !Collections.disjoint(ofBatch, held);
+    return !Collections.disjoint(ofBatch, held);
   }
 
   public Premises withUnseen(List<Unseen> changes) {

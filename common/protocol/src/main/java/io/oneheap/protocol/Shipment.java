@@ -32,6 +32,16 @@ public record Shipment(
   /** A lock that the caller holds, so many times over. */
   public record HeldLock(long id, Mode mode, int depth) {}
 
+  public List<Long> writeLocks() {
+    List<Long> ids = new ArrayList<>(locks.size());
+    for (HeldLock lock : locks) {
+      if (lock.mode == Mode.WRITE) {
+        ids.add(lock.id);
+      }
+    }
+    return ids;
+  }
+
   public void write(Output out) {
     out.writeVar(floor).writeVar(afterBatch).writeVar(locks.size());
     for (HeldLock lock : locks) {

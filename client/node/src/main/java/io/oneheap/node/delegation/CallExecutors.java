@@ -14,6 +14,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Shipment;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -132,8 +133,10 @@ public final class CallExecutors {
       if (shipment != null) {
         brought.note(shipment);
       }
+      List<Long> held = shipment == null ? Parcels.readLocks(parcel, cache) : shipment.writeLocks();
       @Nullable Object[] arguments = Parcels.read(parcel, cache);
-      serve(flow, lock, new ServedCall(caller, number, arguments, shipment, nowNanos, through));
+      serve(
+          flow, lock, new ServedCall(caller, number, held, arguments, shipment, nowNanos, through));
     }
   }
 

@@ -2,6 +2,7 @@ package io.oneheap.node.delegation;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
+import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.locks.Occupants;
@@ -10,6 +11,7 @@ import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.HeldLock;
 import io.oneheap.node.strand.ChangeClock;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Hold;
@@ -127,7 +129,8 @@ public final class Calls {
         return Parcels.DECLINED;
       } else if (!sections.saveAll(strand)) {
         return null;
-      } else if (!Parcels.unsavedIn(arguments).isEmpty() || !pack(lock, arguments)) {
+      } else if (!Parcels.unsavedIn(arguments).isEmpty()
+          || !pack(lock, withLocks(strand, arguments))) {
         return Parcels.DECLINED;
       }
       call =
@@ -141,6 +144,11 @@ public final class Calls {
     // Without a new try, a failover would put every caller in the lock's queue.
     boolean again = answer != null && answer.length == 0 && call.outlivedConnection;
     return again ? call(strand, lock, arguments) : answer;
+  }
+
+  /** The body's changes count as made under its caller's locks too. */
+  private static @Nullable Object[] withLocks(Strand strand, @Nullable Object[] arguments) {
+    return Parcels.withLocks(HeldLock.ids(Conflicts.writeLocksOf(strand), any -> true), arguments);
   }
 
   /** Returns the call that the strand is waiting for. */

@@ -13,9 +13,6 @@ import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.tasks.TaskOrder;
-import io.oneheap.protocol.Mode;
-import io.oneheap.protocol.Premises;
-import io.oneheap.protocol.Shipment;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -134,14 +131,7 @@ public final class RunBatches {
   private static Set<Long> callersLocks(Run run) {
     Set<Long> locks = new LinkedHashSet<>();
     for (ServedCall call : run.answered) {
-      if (call.shipment == null) {
-        return Set.of(Premises.ANY_LOCK); // A delegated call does not say.
-      }
-      for (Shipment.HeldLock lock : call.shipment.locks()) {
-        if (lock.mode() == Mode.WRITE) {
-          locks.add(lock.id());
-        }
-      }
+      locks.addAll(call.callersLocks);
     }
     return locks;
   }

@@ -24,7 +24,7 @@ class LockHistoryTest {
 
     assertThat(isExcusedAfter(1)).isFalse();
     assertThat(isExcusedAfter(0)).isTrue();
-    add(5, SHOW, 0, Premises.ANY_LOCK);
+    add(5, SHOW, 0, LOCK);
     assertThat(isExcusedAfter(1)).isTrue();
   }
 

@@ -107,6 +107,45 @@ class DelegationIT {
   }
 
   @Test
+  void anInnerLockExcusesACallOnlyIfItsCallerHeldThatLock() {
+    TestNode writer = cluster.node();
+    Kiosk.keepOn(holder, name);
+    assertThatThrownBy(() -> overwriteASale(writer, (kiosk, holderPid) -> kiosk.sell()))
+        .hasMessageContaining("Kiosk.sales that this thread never saw");
+    overwriteASale(
+        writer,
+        (kiosk, holderPid) -> {
+          synchronized (kiosk.blank) {
+            kiosk.sell();
+          }
+        });
+  }
+
+  /** The sale is made from afar, between the writer's read and its write under an inner lock. */
+  private void overwriteASale(TestNode writer, Visit sale) {
+    String root = name;
+    var written =
+        writer.submit(
+            heap -> {
+              Kiosk kiosk = Kiosk.of(heap, root);
+              synchronized (kiosk.tickets) {
+                long sales = kiosk.sales;
+                Kiosk.PAUSED.add(root);
+                Await.within(PATIENCE, () -> Kiosk.RESUMED.remove(root));
+                synchronized (kiosk.blank) {
+                  kiosk.sales = sales + 1;
+                }
+              }
+              return true;
+            });
+    writer.run(heap -> Await.within(PATIENCE, () -> Kiosk.PAUSED.remove(root)));
+    on(caller, sale);
+    on(caller, (kiosk, holderPid) -> assertThat(kiosk.lastSeller).isEqualTo(holderPid));
+    writer.run(heap -> Kiosk.RESUMED.add(root));
+    written.get();
+  }
+
+  @Test
   void aCallInsideALocalMonitorRunsInPlace() {
     fromAfar(
         (kiosk, holderPid) -> {
