@@ -4,10 +4,12 @@ import java.io.PrintWriter;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
+import java.util.SortedMap;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.ExecutionException;
@@ -26,7 +28,8 @@ import picocli.CommandLine.Spec;
 @Command(name = "simulate", description = "Runs the real cores under random faults.")
 public final class SimulatorMain implements Callable<Integer> {
   private static final int TRACE_LINES = 150;
-  private static final int FAILURES_LISTED = 30;
+  private static final int KINDS_LISTED = 40;
+  private static final int SEEDS_LISTED = 5;
 
   @Option(names = "--seeds", description = "How many seeds to run (default: ${DEFAULT-VALUE}).")
   long seeds = 1000;
@@ -90,13 +93,31 @@ public final class SimulatorMain implements Callable<Integer> {
     counts.forEach((what, count) -> out.printf(Locale.ROOT, "%,15d  %s%n", count, what));
     if (!failures.isEmpty()) {
       out.println(explain(failures.firstKey(), stripesFor(failures.firstKey())));
-      failures.entrySet().stream()
-          .limit(FAILURES_LISTED)
-          .forEach(failure -> out.println("Seed " + failure.getKey() + ": " + failure.getValue()));
+      listByKind(failures, out);
     }
     long seconds = Duration.ofNanos(System.nanoTime() - startNanos).toSeconds();
     out.printf(Locale.ROOT, "%,d of %,d seeds failed, in %d s.%n", failures.size(), seeds, seconds);
     return failures.isEmpty() ? 0 : 1;
+  }
+
+  /** Failures are of one kind if their messages differ only in numbers. */
+  private static void listByKind(SortedMap<Long, Throwable> failures, PrintWriter out) {
+    Map<String, List<Long>> kinds = new LinkedHashMap<>();
+    failures.forEach(
+        (seed, failure) -> {
+          String kind = failure.toString().replaceAll("[-0-9, ]+", "#");
+          kinds.computeIfAbsent(kind, first -> new ArrayList<>()).add(seed);
+        });
+    for (List<Long> alike : kinds.values().stream().limit(KINDS_LISTED).toList()) {
+      List<Long> others = alike.subList(1, Math.min(alike.size(), SEEDS_LISTED));
+      out.printf(
+          Locale.ROOT,
+          "Seed %d (%d in all, also %s): %s%n",
+          alike.get(0),
+          alike.size(),
+          others,
+          failures.get(alike.get(0)));
+    }
   }
 
   private int stripesFor(long seed) {

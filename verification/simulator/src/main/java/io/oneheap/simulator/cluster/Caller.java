@@ -47,14 +47,13 @@ public final class Caller {
     NONE
   }
 
-  private record Asking(long lock, BooleanSupplier wasUsed) {}
-
   final ThreadView viewpoint;
   final Strand strand;
 
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final String name;
+  private final LockUses.OfThread uses;
   private final List<Held> held = new ArrayList<>();
   private final Map<LockedCell, LockedCell.Version> lastSeen = new HashMap<>();
   private int incarnation;
@@ -63,7 +62,6 @@ public final class Caller {
   private boolean sectionFailed;
   private boolean repeatingRead;
   private boolean woken;
-  private @Nullable Asking asking;
   private @Nullable MomentReads snapshot;
   private @Nullable OpenCall call;
   private Slots lastRead = Slots.of();
@@ -75,6 +73,7 @@ public final class Caller {
     this.cluster = cluster;
     this.node = node;
     this.name = name;
+    this.uses = cluster.lockUses.newThread();
     this.viewpoint = new ThreadView(cluster.history, name);
     this.strand =
         node.core.newStrand(
@@ -102,9 +101,7 @@ public final class Caller {
    */
   boolean acquire(long lock, Mode mode, Patience patience) {
     Handle handle = lockHandle(lock);
-    if (asking == null) {
-      asking = new Asking(lock, cluster.claims.beginUse(lock));
-    }
+    uses.asks(lock);
     Boolean taken =
         switch (patience) {
           case ENDLESS -> node.core.acquire(strand, handle, mode) ? Boolean.TRUE : null;
@@ -116,16 +113,16 @@ public final class Caller {
     }
     mayRenew();
     if (taken && !holds(lock)) {
-      asking = null;
+      uses.entered();
       entered(lock, mode);
     } else if (taken) {
       Objects.requireNonNull(find(lock)).depth++;
     } else if (patience == Patience.FOR_MESSAGES) {
       cluster.trace.note(name, "thread finds a lock in use", lock);
       Promise.NO_FAILURE_WITHOUT_CAUSE.check(
-          asking.wasUsed.getAsBoolean(), "%s found lock %d in use", name, lock);
+          uses.hasMetAnother(), "%s found lock %d in use", name, lock);
     }
-    stopAsking();
+    uses.stopsAsking();
     return true;
   }
 
@@ -143,14 +140,7 @@ public final class Caller {
     cluster.trace.note(name, "thread gives up on a lock", lock);
     node.core.cancel(strand, node.handle(lock));
     mayRenew();
-    stopAsking();
-  }
-
-  private void stopAsking() {
-    if (asking != null) {
-      cluster.claims.endUse(asking.lock);
-      asking = null;
-    }
+    uses.stopsAsking();
   }
 
   private void entered(long lock, Mode mode) {
@@ -204,6 +194,7 @@ public final class Caller {
       cluster.releases.note(leaving, viewpoint);
       endSectionIfLast();
     }
+    uses.releaseReturned();
     return true;
   }
 
@@ -412,13 +403,14 @@ public final class Caller {
       }
     }
     endCall();
-    stopAsking();
+    uses.stopsAsking();
     while (strand.isAtomic()) {
       node.core.endAtomic(strand, false);
     }
     node.core.closeMoment(strand);
     snapshot = null;
     viewpoint.failed(failure instanceof OutcomeUnknownException);
+    uses.failed(failure);
     sectionFailed = true;
     endSectionIfLast();
     return news;
@@ -443,12 +435,14 @@ public final class Caller {
     cluster.releases.note(mine.hold, viewpoint);
     held.remove(mine);
     cluster.claims.exit(mine.hold);
+    uses.left(mine.hold.lock());
   }
 
   private void endSectionIfLast() {
     if (held.isEmpty()) {
       sectionFailed = false;
       readUnderLostLock = false;
+      uses.sectionEnded();
       viewpoint.sectionEnded();
     }
   }

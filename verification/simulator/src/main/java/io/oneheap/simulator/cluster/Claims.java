@@ -2,13 +2,11 @@ package io.oneheap.simulator.cluster;
 
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.trace.Promise;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.function.BooleanSupplier;
 
 /**
  * Which threads are inside each lock. A paused thread can always believe that it holds a lock, so
@@ -34,22 +32,6 @@ final class Claims {
   private final Map<Long, Token> tokens = new HashMap<>();
   private final List<Hold> ousted = new ArrayList<>();
 
-  /** For each lock, how many threads are inside it or on their way in, and how many ever were. */
-  private final Long2IntOpenHashMap users = new Long2IntOpenHashMap();
-
-  private final Long2IntOpenHashMap uses = new Long2IntOpenHashMap();
-
-  /** A thread asks for a lock. Returns whether any other has since been using or awaiting it. */
-  BooleanSupplier beginUse(long lock) {
-    boolean used = users.addTo(lock, 1) > 0;
-    int number = uses.addTo(lock, 1) + 1;
-    return () -> used || uses.get(lock) > number;
-  }
-
-  void endUse(long lock) {
-    users.addTo(lock, -1);
-  }
-
   void enter(Hold hold) {
     List<Hold> inside = holds.computeIfAbsent(hold.lock, unused -> new ArrayList<>());
     for (Hold other : inside) {
@@ -71,7 +53,6 @@ final class Claims {
   void exit(Hold hold) {
     Objects.requireNonNull(holds.get(hold.lock)).remove(hold);
     ousted.remove(hold);
-    endUse(hold.lock);
   }
 
   /** Notes the fencing token of a write lock just taken. Only a kept grant repeats its token. */

@@ -33,6 +33,7 @@ public class SimulatedCluster {
   public final HeapLayout layout;
   public final Excuses excuses;
   final Claims claims = new Claims();
+  final LockUses lockUses;
   final Releases releases = new Releases();
   public final Cues cues = new Cues();
   final Wire.Decoder decoder = new Wire.Decoder();
@@ -50,6 +51,7 @@ public class SimulatedCluster {
     this.setup = setup;
     trace = new Trace(world, lines);
     ServerLog.sendTo(trace);
+    lockUses = new LockUses(setup.stripes() > 1);
     network = new FakeNetwork(world);
     history = new BatchHistory(world, setup.placement());
     layout = new HeapLayout(history.origin, setup.placement(), setup.groups(), setup.buckets());

@@ -61,6 +61,7 @@ public final class SimulatedNode {
   private final int[] incarnations;
 
   private int dials;
+  private boolean knowsTheStripes;
   private boolean leaving;
   private long blindUntilNanos;
   private long pausedNanos;
@@ -171,6 +172,12 @@ public final class SimulatedNode {
 
   public boolean isAlive() {
     return process.isAlive();
+  }
+
+  /** An application starts only once a stripe has answered, and so said how many there are. */
+  boolean knowsTheStripes() {
+    knowsTheStripes = knowsTheStripes || cluster.stripes.size() == 1 || core.hasAnyLease();
+    return knowsTheStripes;
   }
 
   public boolean isLeaving() {

@@ -80,6 +80,10 @@ public final class Steps {
   }
 
   private void resume() {
+    if (!node.knowsTheStripes()) {
+      schedule(10 * World.MILLISECOND, this::run);
+      return;
+    }
     while (!queue.isEmpty()) {
       if (!attempt(queue.remove())) {
         state = State.BLOCKED;
