@@ -33,7 +33,9 @@ final class RandomFaults {
                   + " offer serveShipped reply queued")
               .split(" ", -1));
   private static final List<String> PART_CUES =
-      List.of("part", "part", "prepared", "prepared", "outcome", "decided", "seen", "reach");
+      List.of(
+          "part part prepared prepared outcome decided seen reach ask voted settled verdict"
+              .split(" ", -1));
   private static final List<String> DISK_CUES =
       Arrays.stream(Disk.Lane.values()).map(Disk.Lane::name).toList();
 

@@ -6,9 +6,9 @@ import java.util.function.BiPredicate;
 import java.util.function.Consumer;
 
 /**
- * Lets a fault be aimed. A cue is a message about to leave or reach a node, named as its method in
- * the protocol; a task that a server's disk is starting, named as its lane; a server's tick; or a
- * thread in mid-section.
+ * Lets a fault be aimed. A cue is a message about to leave or reach a node, or to leave for another
+ * stripe, named as its method in the protocol; a task that a server's disk is starting, named as
+ * its lane; a server's tick; or a thread in mid-section.
  */
 public final class Cues {
   public static final String INSIDE_A_LOCK = "inside a lock";

@@ -80,7 +80,7 @@ public final class SimulatedServer {
       Host machine =
           new Host(
               new WatchedDisk(cluster, this, disk.mount(next)),
-              cluster.network.of(next),
+              PeerWire.tap(cluster, this, cluster.network.of(next)),
               next::clockNanos,
               () -> Instant.EPOCH,
               world.random().split(),

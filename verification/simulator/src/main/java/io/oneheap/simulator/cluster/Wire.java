@@ -1,8 +1,11 @@
 package io.oneheap.simulator.cluster;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.message.CycleMessages;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToNodeCodec;
+import io.oneheap.protocol.message.ToPeer;
+import io.oneheap.protocol.message.ToPeerCodec;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Address;
@@ -16,6 +19,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,7 +28,7 @@ import org.jspecify.annotations.Nullable;
  * connection overtakes it.
  */
 public final class Wire implements Connection, Connection.Listener {
-  /** One call on {@link ToNode} or {@link ToStripe}. */
+  /** One call on {@link ToNode}, {@link ToStripe} or {@link ToPeer}. */
   record Message(String kind, List<Object> arguments) {
     long id() {
       return (Long) arguments.get(0);
@@ -62,22 +66,33 @@ public final class Wire implements Connection, Connection.Listener {
     private final Object receiver =
         Proxy.newProxyInstance(
             Wire.class.getClassLoader(),
-            new Class<?>[] {ToNode.class, ToStripe.class},
+            new Class<?>[] {ToNode.class, ToStripe.class, ToPeer.class, CycleMessages.class},
             (proxy, method, arguments) -> {
+              if (method.getReturnType() == CycleMessages.class) {
+                return proxy;
+              }
               messages.add(
                   new Message(
                       method.getName(), arguments == null ? List.of() : Arrays.asList(arguments)));
               return null;
             });
 
-    private List<Message> decode(byte[] frame, boolean toNode) {
+    List<Message> toNode(byte[] frame) {
+      return decode(frame, in -> ToNodeCodec.read(in, (ToNode) receiver));
+    }
+
+    List<Message> toStripe(byte[] frame) {
+      return decode(frame, in -> ToStripeCodec.read(in, (ToStripe) receiver));
+    }
+
+    List<Message> toPeer(byte[] frame) {
+      return decode(frame, in -> ToPeerCodec.read(in, (ToPeer) receiver));
+    }
+
+    private List<Message> decode(byte[] frame, Consumer<Input> readOne) {
       messages.clear();
       for (Input in = new Input(frame); in.hasRemaining(); ) {
-        if (toNode) {
-          ToNodeCodec.read(in, (ToNode) receiver);
-        } else {
-          ToStripeCodec.read(in, (ToStripe) receiver);
-        }
+        readOne.accept(in);
       }
       return List.copyOf(messages);
     }
@@ -140,7 +155,7 @@ public final class Wire implements Connection, Connection.Listener {
   @Override
   public void send(byte[] frame) {
     if (greeted) {
-      List<Message> messages = cluster.decoder.decode(frame, false);
+      List<Message> messages = cluster.decoder.toStripe(frame);
       note(messages);
       messages.forEach(message -> node.sends(this, message));
       reach(messages);
@@ -168,7 +183,7 @@ public final class Wire implements Connection, Connection.Listener {
 
   @Override
   public void received(Connection connection, byte[] frame) {
-    List<Message> messages = cluster.decoder.decode(frame, true);
+    List<Message> messages = cluster.decoder.toNode(frame);
     reach(messages);
     toNode.pass(() -> deliver(messages, frame));
   }
