@@ -1,11 +1,13 @@
 package io.oneheap.simulator;
 
+import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.faults.Faults;
+import io.oneheap.stripe.settings.GarbageSettings;
 import org.junit.jupiter.api.Test;
 
 /** Each stripe fails, and ends a node's lease, by itself. */
@@ -33,6 +35,16 @@ class StripeFailureScenariosTest extends StripesStory {
     succeeds(holder.unlock(one.lock()));
     assertThat(a.incarnation(0)).isZero();
     heapHas(one.field(), 1);
+  }
+
+  @Test
+  void garbageIsCollectedAgainAfterANewActiveIsPolledBeforeItCanAnswer() {
+    begin(TWO_STRIPES.withGarbage(new GarbageSettings(32, MILLISECOND, 0, 0, 0)));
+    sim.network.setDelay(20 * MILLISECOND, 20 * MILLISECOND);
+    failOver(1);
+    sim.world.runFor(SECOND);
+
+    until("verdict", sim.active());
   }
 
   @Test // L-rejoin

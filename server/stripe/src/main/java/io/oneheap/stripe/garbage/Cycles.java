@@ -34,6 +34,9 @@ public final class Cycles {
   private final @Nullable CycleLeader leader;
   private int ticks;
 
+  /** The leader may still await the answer to this cycle's poll, if that could not be sent. */
+  private long lastPolled;
+
   /** {@code furtherRoots} marks what is live though nothing saved refers to it. */
   public Cycles(
       long view,
@@ -77,12 +80,11 @@ public final class Cycles {
   }
 
   private void giveUp() {
-    long cycle = collector.cycle();
     collector.dropCycle();
     if (leader != null) {
       leader.abandon();
-    } else if (cycle != 0) {
-      send(LEADER, to -> to.abandon(cycle));
+    } else if (lastPolled != 0) {
+      send(LEADER, to -> to.abandon(lastPolled));
     }
   }
 
@@ -135,6 +137,7 @@ public final class Cycles {
 
     @Override
     public void poll(long cycle, Step step) {
+      lastPolled = cycle;
       if (step == Step.READY || cycle == collector.cycle()) {
         collector.polled(cycle, step);
       } else {

@@ -99,6 +99,19 @@ public record Setup(
         placement, groups, buckets, drift, tickNanos, timeLimitNanos, bytes, replica, garbage);
   }
 
+  public Setup withGarbage(GarbageSettings settings) {
+    return new Setup(
+        placement,
+        groups,
+        buckets,
+        drift,
+        tickNanos,
+        timeLimitNanos,
+        spareBytes,
+        replica,
+        settings);
+  }
+
   public Setup withReplica(ReplicaSettings settings) {
     return new Setup(
         placement,
