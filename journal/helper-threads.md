@@ -52,8 +52,21 @@ that schedules virtual threads is left out: its tasks are whole threads, and who
 submits it. Classes were at first woven as they loaded, but the JVM skips the agent when the stack is
 full, so they are all loaded at once.
 
-A worker that takes plain data from an unshared queue inherits nothing. The queue says when its work
-begins, but nothing says when it ends.
+## Workers behind a queue
+
+A worker that took plain data from an unshared queue at first inherited nothing, since nothing says when its work ends. But nothing
+needs to: Java's ordering lasts, so the worker reads the drafts until their section ends.
+
+| Option | Why not, or why |
+|---|---|
+| Inherit from all who have used the queue | Every worker of a pool would read every open request's drafts |
+| End at the worker's next item | A worker that drains ten items would keep only the last one's parent |
+| Hook every queue of the JDK | A section with tasks is never shipped, so an asynchronous logger would stop all shipping |
+| Hook latches, semaphores and every monitor | Each thread that passes a controller's monitor would read others' drafts, which ends `clean` |
+| By item, in the application's queues and at its `notify` | Chosen. The three queues that have no substitute are woven in the JDK |
+
+The next item does end what is left of sections that are over. Otherwise drafts that were dropped long ago would fail the worker's next write.
+The tests' own thread that sees no drafts took its work from a queue, and now waits on a semaphore.
 
 ## Moments
 

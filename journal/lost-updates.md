@@ -78,6 +78,30 @@ because the node judged its heap too large to collect. Writes now share one chai
 That uncovered a second cause. G1's cycles stopped once a witness was cleared, but after one short run the next witness was young.
 Each run was then a single young pause, 9 s apart, and no handle went. A run now ages its own witness first.
 
+## Reads that the section does not make
+
+Three kinds were left: a read before the section, a read on the other side of a shipped call, and a change too old to look up.
+In each, no shared lock of both writers spans the read and the write. One JVM then loses the update too, unless an *unshared* lock spans them.
+So that is the case to catch.
+
+| Option for an earlier read | Why not |
+|---|---|
+| List every thread's unlocked reads | Every read pays, and data that comes back through a queue is refused |
+| Treat an unshared lock as the start of the section | A loop in a synchronized method would be one section for good, and refused whenever data passed to it |
+| Count each object's last read | `synchronized (show.lock)` reads the object again, and hides the change |
+| Follow the value from the read to the write | It passes through methods and fields that the weaver cannot trace |
+| **List them under an unshared lock, until the thread next synchronizes** | Chosen. The first read under such a lock takes one turn at the node's mutex |
+
+A shipped call could carry its caller's reads, and its answer the body's. But the caller's node cannot tell which changes in the same run the body saw,
+so it would refuse data that was rightly handed over. A thread in an unshared monitor already shipped nothing. That missed static synchronized
+methods and explicit locks, which now count too.
+
+No finite history is exact for a change of any age, and refusing the unknown would fail a long job that locks each account properly. Having nodes
+name the objects to keep needs a message and still ends at a failover. So batches that leave the history go into a hashed table of stamps, of 4 MiB. It never
+refuses the right lock. After 50,000 different pairs of object and lock have changed, it should excuse about one wrong lock in eleven, by calculation.
+
+If both writers hold the same lock, nothing is refused even then: the write looks just like one that ignores the old value.
+
 ## Cost
 
 A change to a collection grew by 8 to 15 bytes: an `ArrayList`'s `add` from 22 to 30, and a `HashMap`'s

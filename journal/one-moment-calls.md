@@ -65,7 +65,30 @@ never sees, so Jackson gave `{"first":0,"part":[1],"second":1}` for two fields t
 
 A lock is handed on before its batch is saved, so the rendering must also hide the unsaved batches that the lock puts it behind.
 A write under such a lock starts a new moment, and is refused if the getter has read anything old there. A plain call still
-moves on at a lock or an atomic: `while (queue.isEmpty())` must end.
+moves on at a lock or an atomic.
+
+## Adders, queues and synchronized lists in a call
+
+`free + held.sum() + sold` tore for the same reason. But a call cannot just keep its moment, since `while (queue.isEmpty())` must end.
+
+| Option | Verdict |
+|---|---|
+| Keep the moment if the adder has not changed | Tears whenever one batch changes both |
+| Give the latest sum, and keep the moment for fields | A call that sees an item in a queue would miss what was written before the `put` |
+| Keep it, and know a waiting loop by its code | The loop has a call in it, so it looks like any other |
+| Keep it for a number of reads | A loop that works for seconds in each round would wait too long |
+| **Keep it until the call repeats a question with no new one in between** | Chosen. A loop over `size` and `get(i)` keeps it, and a poll loses one round |
+
+The lock is still taken, so a call that has read nothing outdated gets the latest answer.
+
+## Values and arrays
+
+A `List.of` is the JDK's own object, with nothing to tell it from an unshared one. Giving every such stream a moment would put
+the limits of a call on streams that run for hours and touch nothing shared at first. Marking each value as it is decoded would cost
+a weak entry for each. So the hook looks at the first 16 elements, three levels deep.
+
+The test of arrays found an older fault. A stream asks its source for its characteristics when it is made, and that bound our
+late sources at once. So a stream had its elements from one moment, and their fields from the next.
 
 ## Forks
 
@@ -100,7 +123,7 @@ The aims were 5 ns for a cached field and 5% for unshared objects. Plain code me
   not woven either.
 - `serializeValue` was taken to be under every Jackson rendering. Jackson 3's `valueToTree` bypasses it, which the test showed.
 - A `List.of` is a value: the JDK's own object, with nothing to tell it from an unshared one. Its `toString` had no moment,
-  so now every collection's is a rendering. Its `stream` and `forEach` still have none, since any stream may run for hours.
+  so now every collection's is a rendering.
 
 The tests do not race. The reader stops between its two reads, on a pipe, since a latch would start a new moment. Before the node
 kept moments, all 28 kinds of read that were then tested showed the batch in part.

@@ -8,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Under which locks the latest batches changed which objects. Servers keep different amounts of it,
@@ -25,7 +26,16 @@ final class LockHistory {
 
   private LongArrayList older = new LongArrayList();
 
-  /** Batches up to this stamp may be missing. */
+  /** Null until a batch has left those. */
+  private @Nullable OldLocks oldest;
+
+  /** How much of {@link #older} is in there too. That is done bit by bit, so nothing pauses. */
+  private int summarised;
+
+  /** Batches up to this stamp came before the history began. */
+  private long unknownThrough;
+
+  /** Those up to this one may have left it. */
   private long forgottenThrough;
 
   private long highest;
@@ -34,6 +44,9 @@ final class LockHistory {
   void startAfter(long stamp) {
     newer.clear();
     older.clear();
+    oldest = null;
+    summarised = 0;
+    unknownThrough = stamp;
     forgottenThrough = stamp;
     highest = stamp;
   }
@@ -43,12 +56,15 @@ final class LockHistory {
       return;
     }
     if (newer.size() >= MAX_NUMBERS) {
-      LongArrayList oldest = older;
-      forgottenThrough = oldest.isEmpty() ? forgottenThrough : oldest.topLong();
-      oldest.clear();
+      summarise(older.size());
+      LongArrayList spare = older;
+      forgottenThrough = spare.isEmpty() ? forgottenThrough : spare.topLong();
+      spare.clear();
       older = newer;
-      newer = oldest;
+      newer = spare;
+      summarised = 0;
     }
+    summarise(Math.min(newer.size(), older.size()));
     newer.addAll(premises.locks());
     for (Base base : premises.bases()) {
       newer.add(base.id());
@@ -60,15 +76,35 @@ final class LockHistory {
     newer.add(highest);
   }
 
+  private void summarise(int numbers) {
+    while (summarised < numbers) {
+      if (oldest == null) {
+        oldest = new OldLocks();
+      }
+      int end = older.size() - summarised;
+      int locksAt = locksAt(older, end);
+      oldest.add(older.elements(), locksAt, objectsAt(older, end), end - 3, older.getLong(end - 2));
+      summarised += end - locksAt;
+    }
+  }
+
+  private static int objectsAt(LongArrayList log, int end) {
+    return end - 3 - 2 * (int) log.getLong(end - 3);
+  }
+
+  private static int locksAt(LongArrayList log, int end) {
+    return objectsAt(log, end) - (int) (log.getLong(end - 3) >>> Integer.SIZE);
+  }
+
   /**
    * Returns those of the changes that were not made under any of the locks that they name. One that
-   * is too old to look up passes, since a slot with one lock must never be refused.
+   * may have been passes, since a slot with one lock must never be refused.
    */
   List<Unseen> underOtherLocks(List<Unseen> changes) {
     Long2ObjectMap<List<Unseen>> open = new Long2ObjectOpenHashMap<>();
     long after = Long.MAX_VALUE;
     for (Unseen change : changes) {
-      if (change.afterStamp() >= forgottenThrough) {
+      if (change.afterStamp() >= forgottenThrough || !mayBeForgotten(change)) {
         open.computeIfAbsent(change.id(), first -> new ArrayList<>()).add(change);
         after = Math.min(after, change.afterStamp());
       }
@@ -78,12 +114,20 @@ final class LockHistory {
     return open.values().stream().flatMap(List::stream).toList();
   }
 
+  /** Returns whether a batch that would excuse the change may have left the history. */
+  private boolean mayBeForgotten(Unseen change) {
+    OldLocks old = oldest;
+    return old == null
+        || change.afterStamp() < unknownThrough
+        || change.locks().stream()
+            .anyMatch(lock -> old.mayHaveChanged(change.id(), lock, change.afterStamp()));
+  }
+
   private static void excuse(Long2ObjectMap<List<Unseen>> open, LongArrayList log, long after) {
     for (int end = log.size(); end > 0 && !open.isEmpty() && log.getLong(end - 1) > after; ) {
       long stamp = log.getLong(end - 2);
-      long counts = log.getLong(end - 3);
-      int objectsAt = end - 3 - 2 * (int) counts;
-      int locksAt = objectsAt - (int) (counts >>> Integer.SIZE);
+      int objectsAt = objectsAt(log, end);
+      int locksAt = locksAt(log, end);
       for (int at = objectsAt; at < end - 3; at += 2) {
         List<Unseen> changes = open.get(log.getLong(at));
         if (changes != null) {

@@ -7,6 +7,7 @@ import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Premises.Unseen;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class LockHistoryTest {
@@ -50,6 +51,43 @@ class LockHistoryTest {
     add(10, SHOW, 0, LOCK);
     add(4, SHOW + 2, 0, LOCK);
     assertThat(isExcusedAfter(5)).isTrue();
+  }
+
+  @Test
+  void theWrongLockIsNotExcusedByAge() {
+    add(1, SHOW, 0, LOCK);
+    add(2, SHOW, 0, LOCK + 1);
+    addOthers(3);
+
+    assertThat(isExcusedAfter(0)).isTrue();
+    assertThat(isExcusedAfter(1)).isFalse();
+  }
+
+  @Test
+  void anOldBatchUnderManyLocksExcusesEachOfThem() {
+    List<Long> locks = LongStream.range(LOCK, LOCK + 50).boxed().toList();
+    Base base = new Base(SHOW, 0, Scope.FIELDS, 0, Premises.bitOf(0));
+    history.add(1, new Premises(List.of(), List.of(base), locks, List.of()));
+    add(2, SHOW, 0, LOCK + 1);
+    addOthers(3);
+
+    assertThat(isExcusedAfter(0)).isTrue();
+    assertThat(isExcusedAfter(1)).isFalse();
+  }
+
+  @Test
+  void aChangeFromBeforeTheHistoryBeganIsExcused() {
+    history.startAfter(5);
+    addOthers(6);
+
+    assertThat(isExcusedAfter(4)).isTrue();
+    assertThat(isExcusedAfter(5)).isFalse();
+  }
+
+  private void addOthers(long firstStamp) {
+    for (long stamp = firstStamp; stamp < 400_000; stamp++) {
+      add(stamp, SHOW + 1 + stamp % 1000, 0, LOCK);
+    }
   }
 
   private void add(long stamp, long id, int slot, long lock) {
