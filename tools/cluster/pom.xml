@@ -20,6 +20,11 @@
     <!-- Only the processes that this starts run the server. -->
     <dependency>
       <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-stripe</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.oneheap</groupId>
       <artifactId>oneheap-server</artifactId>
       <version>${project.version}</version>
       <scope>runtime</scope>

@@ -15,9 +15,8 @@ public final class Machines {
   private Machines() {}
 
   /**
-   * Lays stripes over machines, each on three in a row and starting one further on than the last.
-   * With more machines than stripes, they start further apart. The servers on a machine take ports
-   * from its address's upwards.
+   * Lays stripes over machines, each on the next three in turn, so that their loads differ by one
+   * server at most. The servers on a machine take ports from its address's upwards.
    */
   public static Topology layOut(int count, List<Address> machines) {
     if (machines.size() < STRIPE_SIZE || machines.size() > STRIPE_SIZE * count) {
@@ -28,10 +27,9 @@ public final class Machines {
     int[] servers = new int[machines.size()];
     List<List<Address>> stripes = new ArrayList<>();
     for (int stripe = 0; stripe < count; stripe++) {
-      int first = stripe * Math.max(count, machines.size()) / count;
       List<Address> addresses = new ArrayList<>();
       for (int index = 0; index < STRIPE_SIZE; index++) {
-        int at = (first + index) % machines.size();
+        int at = (stripe * STRIPE_SIZE + index) % machines.size();
         Address machine = machines.get(at);
         addresses.add(new Address(machine.host(), machine.port() + servers[at]++));
       }

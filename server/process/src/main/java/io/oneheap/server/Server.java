@@ -5,6 +5,7 @@ import io.oneheap.admin.client.StripeServers;
 import io.oneheap.admin.console.HttpEndpoint;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Network;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.disk.Disk;
 import io.oneheap.replication.disk.FileDisk;
 import io.oneheap.settings.Machines;
@@ -17,7 +18,6 @@ import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.security.SecureRandom;
 import java.time.InstantSource;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -56,11 +56,13 @@ final class Server {
       ServerCore core = new ServerCore(settings, host(disk, peers));
       loop.listen(listen, core);
       announce(settings, directory, listen);
-      List<Address> reached = new ArrayList<>(settings.servers());
-      reached.replaceAll(route);
-      reached.set(settings.self(), listen);
-      StripeServers stripe = new StripeServers(reached, settings.self(), security);
-      try (HttpEndpoint unused = http == null ? null : new HttpEndpoint(http, stripe)) {
+      Address own = settings.servers().get(settings.self());
+      Topology reached =
+          settings.topology().map(server -> server.equals(own) ? listen : route.apply(server));
+      StripeServers stripe =
+          new StripeServers(reached.servers(settings.stripe()), settings.self(), security);
+      try (HttpEndpoint unused =
+          http == null ? null : new HttpEndpoint(http, stripe, settings.topology(), reached)) {
         loop.run(core, () -> stopping);
       }
       core.close();

@@ -20,6 +20,7 @@ import io.oneheap.replication.link.MessageCodec;
 import io.oneheap.replication.role.ActiveRole;
 import io.oneheap.replication.role.Roles;
 import io.oneheap.replication.storage.DirectoryContents;
+import io.oneheap.replication.storage.Holds;
 import io.oneheap.replication.storage.ReplicaStorage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -46,6 +47,7 @@ public final class Replica {
   private Roles roles;
   private boolean hasNodes;
   private boolean saturated;
+  private int preferred = -1;
   private boolean closed;
 
   /**
@@ -140,7 +142,12 @@ public final class Replica {
     return roles.handOver(acceptable, false);
   }
 
-  /** Begins to hand out a snapshot that reaches {@code position}. The caller closes it. */
+  /** Stops applying the log at a position that some server has applied, or at once if past it. */
+  public Holds.Hold hold(long position) {
+    return roles.storage().hold(position);
+  }
+
+  /** Begins to hand out a snapshot at exactly {@code position}. The caller closes it. */
   public Export export(long position) {
     return new Export(roles.storage(), position);
   }
@@ -163,7 +170,7 @@ public final class Replica {
   public void tick() {
     if (!closed) {
       context.timing().advance();
-      roles.tick(saturated);
+      roles.tick(saturated, preferred);
     }
   }
 
@@ -210,6 +217,11 @@ public final class Replica {
   /** Says whether the owner's thread has all the work that it can do. */
   public void setSaturated(boolean saturated) {
     this.saturated = saturated;
+  }
+
+  /** Names the server to which this one hands the role of active back, after a failover. */
+  public void prefer(int server) {
+    preferred = server;
   }
 
   /** Returns whether {@link #append} may be called. */

@@ -4,7 +4,6 @@ import io.oneheap.cluster.ClusterException;
 import io.oneheap.replication.backup.Backup;
 import io.oneheap.server.ClusterOptions;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
@@ -35,7 +34,7 @@ final class BackupCommand extends Subcommand {
 
   @Override
   boolean run() {
-    RunningStripe stripe = new RunningStripe(cluster);
+    RunningHeap heap = new RunningHeap(cluster);
     if (Files.exists(file, LinkOption.NOFOLLOW_LINKS)) {
       throw new ClusterException(file + " exists, and a backup never overwrites. Name a new file.");
     }
@@ -45,7 +44,7 @@ final class BackupCommand extends Subcommand {
       Path draft = Files.createTempFile(folder, file.getFileName() + ".", ".draft");
       draft.toFile().deleteOnExit();
       try (FileChannel out = FileChannel.open(draft, StandardOpenOption.WRITE)) {
-        new Download(this, out).from(stripe);
+        new Download(this, out).from(heap);
         out.force(true);
       }
       Backup backup = VerifyCommand.verify(this, draft);
@@ -55,7 +54,7 @@ final class BackupCommand extends Subcommand {
       }
       VerifyCommand.describe(this, file, backup, json);
       return true;
-    } catch (IOException | UncheckedIOException e) {
+    } catch (IOException e) {
       throw new ClusterException("Could not write " + file, e);
     }
   }

@@ -2,7 +2,7 @@ package io.oneheap.cli;
 
 import static java.util.stream.Collectors.joining;
 
-import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Browser;
 import io.oneheap.admin.inspect.Browser.Contents;
 import io.oneheap.admin.inspect.Browser.Entry;
@@ -29,8 +29,8 @@ abstract class BrowseCommand extends LookCommand {
       description = "Lists the heap's roots, with the class and id of each.")
   static final class Roots extends BrowseCommand {
     @Override
-    boolean look(OperatorLink link) throws IOException {
-      Contents roots = new Browser(link).roots(limit);
+    boolean look(Actives actives) throws IOException {
+      Contents roots = new Browser(actives).roots(limit);
       if (json) {
         showJson(Map.of("size", roots.size(), "roots", roots.entries()));
       } else if (roots.size() == 0) {
@@ -52,8 +52,8 @@ abstract class BrowseCommand extends LookCommand {
     String object;
 
     @Override
-    boolean look(OperatorLink link) throws IOException {
-      Browser browser = new Browser(link);
+    boolean look(Actives actives) throws IOException {
+      Browser browser = new Browser(actives);
       Contents contents =
           browser
               .object(resolve(browser, object), limit)

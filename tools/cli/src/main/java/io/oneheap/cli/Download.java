@@ -1,27 +1,27 @@
 package io.oneheap.cli;
 
-import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.cluster.Await;
+import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.Input;
-import io.oneheap.protocol.operator.Request;
+import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.backup.Backup;
 import io.oneheap.replication.backup.Export.Piece;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
+import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.locks.LockSupport;
+import java.util.stream.IntStream;
 
-/** Writes a backup of a running heap to a file. */
+/** Writes a backup of a running heap to a file, from all its stripes at once. */
 final class Download {
   private static final Duration STALL_LIMIT = Duration.ofMinutes(1);
+  private static final Duration RETRY_PAUSE = Duration.ofSeconds(1);
   private static final long POLL_NANOS = 1_000_000;
-
-  /** A snapshot that is too old may be under way at first. Any more have failed. */
-  private static final int MAX_RESTARTS = 2;
 
   /** One large force at the end would stall a server that shares this disk. */
   private static final long FORCE_EVERY_BYTES = 4 << 20;
@@ -29,109 +29,112 @@ final class Download {
   private final Subcommand command;
   private final FileChannel out;
   private long unforcedBytes;
+  private long progressBytes;
+  private long progressAtNanos = System.nanoTime();
 
   Download(Subcommand command, FileChannel out) {
     this.command = command;
     this.out = out;
   }
 
-  /** A mirror does the work if there is one, so that callers do not wait behind it. */
-  void from(RunningStripe stripe) {
+  /** An {@link IOException} is this disk's. A server's failure is a {@link ClusterException}. */
+  void from(RunningHeap heap) throws IOException {
     Instant begun = Instant.now();
-    RunningStripe.Server active = stripe.active();
-    long position = stripe.order(active, link -> link.order(Request.mark()));
-    RunningStripe.Server source =
-        stripe.servers().stream()
-            .filter(server -> server.status().isInStep() && !server.status().isActive())
-            .min(Comparator.comparingInt(server -> server.status().warnings().size()))
-            .orElse(active);
-    long heap = active.status().heap();
-    stripe.order(
-        source,
-        link -> {
-          Pieces pieces = new Pieces(link, heap, position);
-          Backup.Part part = awaitSnapshot(pieces, source.status().contents().storeBytes());
-          write(new Input(new Backup(heap, begun, List.of(part)).head()));
-          copy(pieces, part.bytes());
-          return part;
-        });
+    while (true) {
+      try (Cut cut = new Cut(heap)) {
+        List<Piece> first = awaitSnapshots(cut, cut.make());
+        List<Backup.Part> parts =
+            first.stream().map(one -> Objects.requireNonNull(one.part())).toList();
+        Backup backup = new Backup(StripeId.heap(cut.source(0).status().heap()), begun, parts);
+        copy(cut, backup, first);
+        return;
+      } catch (Cut.Missed e) {
+        if (isStalled()) {
+          throw new ClusterException(String.valueOf(e.getMessage()));
+        }
+        Await.sleep(RETRY_PAUSE);
+      }
+    }
   }
 
-  private Backup.Part awaitSnapshot(Pieces pieces, long likelyBytes) throws IOException {
+  private List<Piece> awaitSnapshots(Cut cut, List<Piece> begun) {
+    long likelyBytes =
+        IntStream.range(0, begun.size())
+            .mapToLong(stripe -> cut.source(stripe).status().contents().storeBytes())
+            .sum();
     try (ProgressBar bar = command.progressBar("Snapshot")) {
-      for (; ; pieces.advance()) {
-        Backup.Part part = pieces.current.part();
-        if (part != null) {
-          bar.show(part.bytes(), part.bytes());
-          return part;
+      for (List<Piece> pieces = begun; ; ) {
+        List<Piece> last = pieces;
+        long written =
+            last.stream()
+                .mapToLong(one -> one.part() == null ? one.writtenBytes() : one.part().bytes())
+                .sum();
+        if (last.stream().allMatch(one -> one.part() != null)) {
+          bar.show(written, written);
+          return last;
         }
-        long written = pieces.current.writtenBytes();
         bar.show(written, Math.max(likelyBytes, written + 1));
+        pace(written);
+        pieces = cut.next(stripe -> last.get(stripe).part() == null, last);
       }
     }
   }
 
-  private void copy(Pieces pieces, long totalBytes) throws IOException {
+  private void copy(Cut cut, Backup backup, List<Piece> first) throws IOException {
+    long[] at = new long[first.size()];
+    long[] ends = new long[first.size()];
+    long end = write(new Input(backup.head()), 0);
+    for (int stripe = 0; stripe < at.length; stripe++) {
+      at[stripe] = end;
+      end += backup.stripes().get(stripe).bytes();
+      ends[stripe] = end;
+    }
     try (ProgressBar bar = command.progressBar("Copying")) {
-      for (long done = 0; ; pieces.advance()) {
-        write(pieces.current.blocks());
-        done += pieces.current.blocks().remaining();
-        bar.show(done, totalBytes);
-        if (done >= totalBytes) {
+      for (List<Piece> pieces = first; ; ) {
+        for (int stripe = 0; stripe < at.length; stripe++) {
+          if (at[stripe] < ends[stripe]) {
+            at[stripe] = write(pieces.get(stripe).blocks(), at[stripe]);
+          }
+        }
+        long left = Arrays.stream(ends).sum() - Arrays.stream(at).sum();
+        bar.show(end - left, end);
+        if (left <= 0) {
           return;
         }
+        pace(end - left);
+        pieces = cut.next(stripe -> at[stripe] < ends[stripe], pieces);
       }
     }
   }
 
-  /** Unchecked, so that this disk's failure is not blamed on the server. */
-  private void write(Input bytes) {
+  /** Waits a little if nothing has moved, and gives up once nothing has for too long. */
+  private void pace(long doneBytes) {
+    if (doneBytes != progressBytes) {
+      progressBytes = doneBytes;
+      progressAtNanos = System.nanoTime();
+    } else if (isStalled()) {
+      throw new ClusterException(
+          "A server cannot finish its snapshot. `oneheap status` shows if its disk is full.");
+    } else {
+      LockSupport.parkNanos(POLL_NANOS);
+    }
+  }
+
+  private boolean isStalled() {
+    return System.nanoTime() - progressAtNanos > STALL_LIMIT.toNanos();
+  }
+
+  /** Returns the offset just past what it wrote. */
+  private long write(Input bytes, long offset) throws IOException {
     ByteBuffer buffer = ByteBuffer.wrap(bytes.array(), bytes.position(), bytes.remaining());
-    try {
-      while (buffer.hasRemaining()) {
-        unforcedBytes += out.write(buffer);
-      }
-      if (unforcedBytes >= FORCE_EVERY_BYTES) {
-        out.force(false);
-        unforcedBytes = 0;
-      }
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
+    long end = offset + bytes.remaining();
+    while (buffer.hasRemaining()) {
+      unforcedBytes += out.write(buffer, end - buffer.remaining());
     }
-  }
-
-  /** A server's pieces, less those that bring no news. */
-  private static final class Pieces {
-    private final OperatorLink link;
-    private final long heap;
-    private final long position;
-    private int restarts;
-    Piece current;
-
-    Pieces(OperatorLink link, long heap, long position) throws IOException {
-      this.link = link;
-      this.heap = heap;
-      this.position = position;
-      this.current = link.order(Request.export(heap, position).map(Piece::read));
+    if (unforcedBytes >= FORCE_EVERY_BYTES) {
+      out.force(false);
+      unforcedBytes = 0;
     }
-
-    void advance() throws IOException {
-      long before = current.writtenBytes();
-      long deadlineNanos = System.nanoTime() + STALL_LIMIT.toNanos();
-      while (System.nanoTime() - deadlineNanos < 0) {
-        current = link.order(Request.export(heap, position).map(Piece::read));
-        if (current.part() == null
-            && current.writtenBytes() < before
-            && ++restarts > MAX_RESTARTS) {
-          break;
-        }
-        if (current.blocks().hasRemaining() || current.writtenBytes() != before) {
-          return;
-        }
-        LockSupport.parkNanos(POLL_NANOS);
-      }
-      throw new IOException(
-          "it cannot finish a snapshot. `oneheap status` shows if its disk is full");
-    }
+    return end;
   }
 }

@@ -1,12 +1,20 @@
 package io.oneheap.cli;
 
+import io.oneheap.admin.client.Actives;
+import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.inspect.Nodes;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.server.ClusterOptions;
 import io.oneheap.stripe.settings.ServerSettings;
+import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -34,11 +42,22 @@ final class EvictCommand extends Subcommand {
 
   @Override
   boolean run() {
-    RunningStripe stripe = new RunningStripe(cluster);
-    // By id from here on, since the node may come back under its name.
-    String id = stripe.order(stripe.active(), link -> link.order(Request.evict(node))).id();
-    if (!Await.within(LIMIT, () -> hasExpired(stripe, id))) {
+    RunningHeap heap = new RunningHeap(cluster).survey();
+    // By its ids from here on, since the node may come back under its name.
+    Map<Integer, String> ids = idsByStripe(heap);
+    String id = ids.values().iterator().next();
+    List<Integer> unasked =
+        IntStream.range(0, heap.stripes())
+            .filter(i -> heap.findActive(i).isEmpty())
+            .boxed()
+            .toList();
+    if (!Await.within(LIMIT, () -> haveExpired(heap.survey(), ids))) {
       throw new ClusterException("Node " + id + " has not expired. See `oneheap status`.");
+    }
+    if (!unasked.isEmpty()) {
+      throw new ClusterException(
+          "Node %s may keep its locks on the stripes %s, which have no active. Run this again later."
+              .formatted(id, unasked));
     }
     if (json) {
       printJson(Map.of("evicted", id));
@@ -48,11 +67,42 @@ final class EvictCommand extends Subcommand {
     return true;
   }
 
-  /** Repeats the order, since a new active knows nothing of it. */
-  private static boolean hasExpired(RunningStripe stripe, String id) {
-    return stripe
-        .findActive()
-        .map(active -> stripe.order(active, link -> link.order(Request.evict(id))).expired())
-        .orElse(false);
+  /** Returns the node's incarnation on each stripe that has an active and knows it. */
+  private Map<Integer, String> idsByStripe(RunningHeap heap) {
+    List<Nodes.Member> named;
+    try (Actives actives = heap.links(OperatorLink.ORDER_LIMIT)) {
+      named = Nodes.members(actives).stream().filter(member -> member.isCalled(node)).toList();
+    } catch (IOException e) {
+      throw new ClusterException(String.valueOf(e.getMessage()));
+    }
+    if (named.size() > 1) {
+      throw new ClusterException(
+          "Several nodes have that name. Give one's id: "
+              + named.stream().map(Nodes.Member::id).collect(Collectors.joining(", ")));
+    }
+    Map<Integer, String> ids = new TreeMap<>();
+    if (named.isEmpty()) { // The first stripe knows whether it has expired already.
+      ids.put(0, heap.order(heap.active(0), link -> link.order(Request.evict(node))).id());
+    } else {
+      named
+          .get(0)
+          .byStripe()
+          .forEach((stripe, one) -> ids.put(stripe, Long.toHexString(one.incarnation())));
+    }
+    return ids;
+  }
+
+  /** Repeats the orders, since a new active knows nothing of them. */
+  private static boolean haveExpired(RunningHeap heap, Map<Integer, String> ids) {
+    ids.entrySet()
+        .removeIf(
+            id ->
+                heap.findActive(id.getKey())
+                    .map(
+                        active ->
+                            heap.order(active, link -> link.order(Request.evict(id.getValue())))
+                                .expired())
+                    .orElse(false));
+    return ids.isEmpty();
   }
 }

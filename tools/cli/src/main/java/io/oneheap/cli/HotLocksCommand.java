@@ -1,11 +1,12 @@
 package io.oneheap.cli;
 
-import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Browser;
 import io.oneheap.admin.inspect.HotLock;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.protocol.operator.Vitals;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import picocli.CommandLine.Command;
@@ -19,9 +20,12 @@ import picocli.CommandLine.Command;
     })
 final class HotLocksCommand extends LookCommand {
   @Override
-  boolean look(OperatorLink link) throws IOException {
-    Vitals vitals = link.ask(Request.vitals());
-    List<HotLock> locks = HotLock.of(vitals, new Browser(link), askNodes(false).all());
+  boolean look(Actives actives) throws IOException {
+    List<Vitals> vitals = new ArrayList<>();
+    for (int stripe : actives.serving()) {
+      vitals.add(actives.ask(stripe, Request.vitals()));
+    }
+    List<HotLock> locks = HotLock.of(vitals, new Browser(actives), askNodes(actives, false).all());
     if (json) {
       showJson(Map.of("locks", locks));
     } else if (locks.isEmpty()) {

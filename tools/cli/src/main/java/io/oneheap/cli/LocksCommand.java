@@ -1,6 +1,6 @@
 package io.oneheap.cli;
 
-import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Browser;
 import io.oneheap.admin.inspect.LockSurvey;
 import io.oneheap.admin.inspect.LockSurvey.Lock;
@@ -65,9 +65,9 @@ final class LocksCommand extends LookCommand implements IExitCodeGenerator {
   }
 
   @Override
-  boolean look(OperatorLink link) throws IOException {
-    Browser browser = new Browser(link);
-    LockSurvey survey = new LockSurvey(link, browser, askNodes(true));
+  boolean look(Actives actives) throws IOException {
+    Browser browser = new Browser(actives);
+    LockSurvey survey = new LockSurvey(actives, browser, askNodes(actives, true));
     List<Long> ids = choose(browser, survey);
     List<State> locks = new ArrayList<>();
     for (long id : ids.subList(0, Math.min(limit, ids.size()))) {

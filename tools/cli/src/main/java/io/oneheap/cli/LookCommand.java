@@ -2,14 +2,11 @@ package io.oneheap.cli;
 
 import com.google.gson.Gson;
 import com.google.gson.GsonBuilder;
-import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Browser;
 import io.oneheap.admin.inspect.Nodes;
 import io.oneheap.cluster.ClusterException;
-import io.oneheap.protocol.net.Address;
-import io.oneheap.protocol.net.Party;
 import io.oneheap.server.ClusterOptions;
-import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Locale;
@@ -18,8 +15,7 @@ import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
-/** A command that asks the active about the heap, and changes nothing. */
-@SuppressWarnings("NullAway.Init") // They are set before look is called.
+/** A command that asks the actives about the heap, and changes nothing. */
 abstract class LookCommand extends Subcommand {
   private static final Duration SERVER_LIMIT = Duration.ofSeconds(20);
   private static final Duration NODE_LIMIT = Duration.ofSeconds(2);
@@ -36,11 +32,8 @@ abstract class LookCommand extends Subcommand {
   @Option(names = "--json", description = "Prints one line of JSON.")
   boolean json;
 
-  private Security security;
-  private Address active;
-
-  /** Does the work on a link to the active, and returns whether it succeeded. */
-  abstract boolean look(OperatorLink link) throws IOException;
+  /** Does the work, and returns whether it succeeded. */
+  abstract boolean look(Actives actives) throws IOException;
 
   /** Refuses arguments that are wrong, before any server is asked. */
   void check() {}
@@ -48,21 +41,22 @@ abstract class LookCommand extends Subcommand {
   @Override
   final boolean run() {
     check();
-    security = cluster.security(Party.OPERATOR);
-    active = new RunningStripe(cluster).active().address();
-    try (OperatorLink link = OperatorLink.open(active, security, SERVER_LIMIT)) {
-      return look(link);
+    RunningHeap heap = new RunningHeap(cluster).survey();
+    try (Actives actives = heap.links(SERVER_LIMIT)) {
+      boolean succeeded = look(actives);
+      for (int stripe = 0; stripe < heap.stripes(); stripe++) {
+        if (heap.findActive(stripe).isEmpty()) {
+          remark("oneheap: Stripe " + stripe + " has no active, so this leaves it out.");
+        }
+      }
+      return succeeded;
     } catch (IOException e) {
-      throw new ClusterException(
-          "The active, " + active + ", stopped answering: " + e.getMessage());
+      throw new ClusterException(String.valueOf(e.getMessage()));
     }
   }
 
-  /** Asks every node, on a link of its own, since late answers may still arrive there. */
-  final Nodes askNodes(boolean threads) throws IOException {
-    try (OperatorLink link = OperatorLink.open(active, security, NODE_LIMIT)) {
-      return Nodes.ask(link, threads);
-    }
+  static Nodes askNodes(Actives actives, boolean threads) throws IOException {
+    return Nodes.ask(actives, threads, NODE_LIMIT);
   }
 
   /** Returns the id in a text such as {@code @123}, or null if it is anything else. */

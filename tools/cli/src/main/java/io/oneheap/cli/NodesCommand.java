@@ -1,6 +1,6 @@
 package io.oneheap.cli;
 
-import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Nodes;
 import io.oneheap.protocol.NodeReport;
 import java.io.IOException;
@@ -28,8 +28,8 @@ final class NodesCommand extends LookCommand {
       NodeReport.@Nullable Counters counters) {}
 
   @Override
-  boolean look(OperatorLink link) throws IOException {
-    List<Row> rows = askNodes(false).all().stream().map(NodesCommand::row).toList();
+  boolean look(Actives actives) throws IOException {
+    List<Row> rows = askNodes(actives, false).all().stream().map(NodesCommand::row).toList();
     if (json) {
       showJson(Map.of("nodes", rows));
     } else if (rows.isEmpty()) {

@@ -3,7 +3,9 @@ package io.oneheap.cli;
 import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.ServerDisks;
+import io.oneheap.replication.storage.Survivor;
 import java.nio.file.Path;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -22,6 +24,7 @@ final class RecoverCommand extends Subcommand {
       A change is acknowledged once two of the three servers hold it, so one survivor may lack \
       some.
       Whatever the other two saved without it is lost for good, and it cannot tell how much that is.
+      With several stripes, one change may be kept on some of them and lost on others.
       The heap gets a new identity, so every node must be restarted.
       If either of the other disks can be brought back, do that instead.
       Nothing was changed. To go ahead, stop all the servers and add --accept-data-loss.""";
@@ -52,11 +55,17 @@ final class RecoverCommand extends Subcommand {
       return false;
     }
     if (survivor == null) {
-      print(ServerDisks.restartFrom(directory).report());
+      report(ServerDisks.restartFrom(directory));
     } else {
-      print(LocalCluster.open(directory, ClusterSpec.defaults()).restartFrom(survivor).report());
+      report(LocalCluster.open(directory, ClusterSpec.defaults()).restartFrom(survivor));
       print("The other servers' directories are moved aside. `oneheap up` starts the cluster.");
     }
     return true;
+  }
+
+  private void report(List<Survivor> stripes) {
+    for (int stripe = 0; stripe < stripes.size(); stripe++) {
+      print((stripes.size() == 1 ? "" : "Stripe " + stripe + ": ") + stripes.get(stripe).report());
+    }
   }
 }

@@ -13,8 +13,8 @@ import picocli.CommandLine.Parameters;
     name = "restore",
     sortOptions = false,
     description = {
-      "Creates a new heap from a backup. It never overwrites data.",
-      "Run it once, for one server. The other two start with empty directories, and copy it."
+      "Creates a new heap from a backup, with any number of stripes. It never overwrites data.",
+      "Run it once, for one server of each stripe. The others start empty, and copy that one."
     })
 @SuppressWarnings("NullAway.Init") // picocli sets what is required
 final class RestoreCommand extends Subcommand {
@@ -27,6 +27,12 @@ final class RestoreCommand extends Subcommand {
       paramLabel = "DIR",
       description = "That server's data directory, new or empty.")
   Path directory;
+
+  @Option(
+      names = "--stripes",
+      paramLabel = "N",
+      description = "How many stripes the new heap has. Default: as many as the backup.")
+  @Nullable Integer stripes;
 
   @Option(names = "--local", description = "Makes DIR a whole cluster for `oneheap up` instead.")
   boolean local;
@@ -41,19 +47,22 @@ final class RestoreCommand extends Subcommand {
   @Override
   boolean run() {
     require(local || port == null, "--port goes with --local");
+    requireStripes(stripes);
+    int count = stripes == null ? VerifyCommand.head(file).stripes().size() : stripes;
     try (ProgressBar bar = progressBar("Restoring")) {
       if (local) {
         int first = port == null ? UpCommand.DEFAULT_PORT : port;
-        LocalCluster.restore(directory, ClusterSpec.defaults().withPort(first), file, bar);
+        LocalCluster.restore(
+            directory, ClusterSpec.defaults().withStripes(count).withPort(first), file, bar);
       } else {
-        ServerDisks.restore(directory, file, bar);
+        ServerDisks.restore(directory, count, file, bar);
       }
     }
     print("Restored " + file + " as a new heap in " + directory);
     print(
         local
             ? "Start it with `oneheap up --dir " + directory + "`."
-            : "Start `oneheap server` on it, and the other two servers on empty directories.");
+            : InitCommand.howToStart(count));
     return true;
   }
 }

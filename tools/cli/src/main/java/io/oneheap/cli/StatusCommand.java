@@ -3,10 +3,10 @@ package io.oneheap.cli;
 import com.google.gson.Gson;
 import com.google.gson.JsonObject;
 import io.oneheap.cli.StripeSurvey.Answer;
-import io.oneheap.protocol.net.Party;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.server.ClusterOptions;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -28,32 +28,28 @@ final class StatusCommand extends Subcommand {
 
   @Override
   boolean run() {
-    List<List<Answer>> stripes =
-        StripeSurvey.from(cluster.servers(), cluster.security(Party.OPERATOR));
-    if (json) {
-      printJson(Map.of("stripes", stripes.stream().map(StatusCommand::toJson).toList()));
-    }
-    boolean serving = true;
-    for (int stripe = 0; stripe < stripes.size(); stripe++) {
-      List<Answer> answers = stripes.get(stripe);
-      if (!json) {
-        if (stripes.size() > 1) {
+    RunningHeap heap = new RunningHeap(cluster).survey();
+    List<Object> stripes = new ArrayList<>();
+    List<String> problems = new ArrayList<>();
+    for (int stripe = 0; stripe < heap.stripes(); stripe++) {
+      if (json) {
+        stripes.add(toJson(heap.answers(stripe)));
+      } else {
+        if (heap.stripes() > 1) {
           print("Stripe " + stripe);
         }
-        answers.forEach(this::describe);
+        heap.answers(stripe).forEach(this::describe);
       }
-      if (answers.stream().noneMatch(a -> a.status() != null && a.status().isActive())) {
-        remark("oneheap: " + noActive(stripe, stripes.size()));
-        serving = false;
+      if (heap.findActive(stripe).isEmpty()) {
+        problems.add(heap.noActive(stripe));
       }
     }
-    return serving;
-  }
-
-  static String noActive(int stripe, int count) {
-    return count == 1
-        ? "No server is active, so the heap is not serving."
-        : "No server of stripe " + stripe + " is active, so calls that need it wait.";
+    if (json) {
+      printJson(Map.of("stripes", stripes));
+    }
+    heap.misfit().ifPresent(problems::add);
+    problems.forEach(problem -> remark("oneheap: " + problem));
+    return problems.isEmpty();
   }
 
   private static Map<String, List<JsonObject>> toJson(List<Answer> stripe) {

@@ -31,7 +31,18 @@ final class VerifyCommand extends Subcommand {
 
   static Backup verify(Subcommand command, Path file) {
     try (ProgressBar bar = command.progressBar("Verifying")) {
-      return BackupFile.verify(file, bar);
+      return read(file, bar, (stripe, chunk) -> true);
+    }
+  }
+
+  /** Checks no more than the start of each snapshot. */
+  static Backup head(Path file) {
+    return read(file, (done, total) -> {}, (stripe, chunk) -> false);
+  }
+
+  private static Backup read(Path file, BackupFile.Gauge gauge, BackupFile.Chunks chunks) {
+    try {
+      return BackupFile.read(file, gauge, chunks);
     } catch (FileSystemException e) {
       throw new ClusterException("Could not read " + file, e);
     } catch (IOException e) {

@@ -96,11 +96,12 @@ public final class LocalCluster implements AutoCloseable {
     ClusterProperties layout = ClusterProperties.choose(spec);
     List<LocalServer> servers = new LocalCluster(directory, layout, spec).servers;
     if (existsIn(directory)
-        || servers.stream().skip(1).anyMatch(server -> Files.exists(server.directory()))) {
+        || servers.subList(1, layout.size()).stream()
+            .anyMatch(server -> Files.exists(server.data()))) {
       throw new ClusterException(
           directory + " already holds a cluster. Restore into a new directory.");
     }
-    ServerDisks.restore(servers.get(0).directory(), backup, gauge);
+    ServerDisks.restore(servers.get(0).data(), layout.stripes(), backup, gauge);
     try {
       layout.write(directory);
     } catch (IOException e) {
@@ -210,28 +211,28 @@ public final class LocalCluster implements AutoCloseable {
   }
 
   /**
-   * Makes one server's disk the only source of the heap, and renames the others' directories, so
-   * that they start empty. Every server must be stopped.
+   * Makes one server's disk in each stripe the only source of the heap, and renames the others'
+   * directories, so that they start empty. Every server must be stopped.
    */
-  public Survivor restartFrom(int index) {
-    if (index < 0 || index >= servers.size()) {
+  public List<Survivor> restartFrom(int index) {
+    if (index < 0 || index >= servers(0).size()) {
       throw new ClusterException(directory + " has no server " + index + ".");
     }
     if (servers.stream().anyMatch(LocalServer::isRunning)) {
       throw new ClusterException("A server is still running. Stop it first with `oneheap down`.");
     }
-    Survivor survivor = ServerDisks.restartFrom(server(index).directory());
-    for (LocalServer other : servers) {
-      Path disk = other.directory();
+    List<Survivor> survivors = ServerDisks.restartFrom(server(index).data());
+    for (LocalServer other : servers(0)) {
+      Path disk = other.data();
       if (other.index() != index && Files.exists(disk)) {
         try {
-          Files.move(disk, Path.of("%s.before-%016x".formatted(disk, survivor.newHeap())));
+          Files.move(disk, Path.of("%s.before-%016x".formatted(disk, survivors.get(0).newHeap())));
         } catch (IOException e) {
           throw new ClusterException("Could not move " + disk + " aside", e);
         }
       }
     }
-    return survivor;
+    return survivors;
   }
 
   /** The first stripe's active, if it has one now. */

@@ -1,17 +1,24 @@
 package io.oneheap.cluster;
 
+import io.oneheap.protocol.Input;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.backup.BackupFile;
+import io.oneheap.replication.backup.RestoredDirectory;
 import io.oneheap.replication.disk.FileDirectory;
 import io.oneheap.replication.storage.DataDirectory;
 import io.oneheap.replication.storage.StripeDirectories;
 import io.oneheap.replication.storage.Survivor;
+import io.oneheap.stripe.backup.Restriping;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /** The ways in which a heap begins. All work on the directories of stopped servers. */
 public final class ServerDisks {
@@ -34,50 +41,118 @@ public final class ServerDisks {
    * its id. The id is always new, so no later call can pass an empty disk off as part of this heap.
    */
   public static long init(Path data, int stripes) {
-    long random = newHeapId();
     requireNoHeap(data);
-    for (int stripe = 0; stripe < stripes; stripe++) {
-      try (FileDirectory directory =
-          FileDirectory.open(StripeDirectories.of(data, stripe, stripes))) {
-        DataDirectory.createHeap(directory, newHeapId());
-        DataDirectory.restartFromSurvivor(directory, StripeId.of(random, stripe, stripes));
-      } catch (IOException e) {
-        throw new ClusterException("Could not create a heap in " + data, e);
+    try {
+      for (Path path : directories(data, stripes)) {
+        try (FileDirectory directory = FileDirectory.open(path)) {
+          DataDirectory.createHeap(directory, newHeapId());
+        }
       }
+      return restartFrom(directories(data, stripes)).get(0).newHeap();
+    } catch (IOException e) {
+      throw new ClusterException("Could not create a heap in " + data, e);
     }
-    return StripeId.of(random, 0, stripes);
+  }
+
+  private static List<Path> directories(Path data, int stripes) {
+    return IntStream.range(0, stripes)
+        .mapToObj(i -> StripeDirectories.of(data, i, stripes))
+        .toList();
   }
 
   private static void requireNoHeap(Path data) {
     if (StripeDirectories.holdAnyHeap(data)) {
-      throw new ClusterException(
-          data + " already holds a server's files. Create a heap in an empty directory.");
+      throw new ClusterException(data + " already holds a server's files. Use an empty directory.");
     }
   }
 
-  /** Makes one server's directory the only source of a new heap. What it lacks is lost. */
-  public static Survivor restartFrom(Path survivor) {
-    if (!Files.isDirectory(survivor)) {
-      throw new ClusterException(survivor + " is not a server's directory.");
+  /**
+   * Makes a data directory the only source of a heap with a new id. What it lacks is lost. It must
+   * hold a server's files for every stripe, since they all take the new id.
+   */
+  public static List<Survivor> restartFrom(Path data) {
+    Path found = StripeDirectories.find(data, 0, 1);
+    if (!Files.isDirectory(found)) {
+      throw new ClusterException(data + " is not a server's directory.");
     }
-    try (FileDirectory directory = FileDirectory.open(survivor)) {
-      return DataDirectory.restartFromSurvivor(directory, newHeapId());
+    try {
+      int stripes = StripeId.count(idIn(found));
+      List<Path> paths = directories(data, stripes);
+      for (int stripe = 0; stripes > 1 && stripe < stripes; stripe++) {
+        Path path = paths.get(stripe);
+        long id = Files.isDirectory(path) ? idIn(path) : 0;
+        if (id != StripeId.sibling(idIn(found), stripe)) {
+          throw new ClusterException(
+              ("Nothing was changed: %s does not hold stripe %d of this heap. Gather one server's"
+                      + " stripe-N directory of each of the %d stripes in one data directory.")
+                  .formatted(path, stripe, stripes));
+        }
+        try (FileDirectory directory = FileDirectory.open(path)) {
+          DataDirectory.requireFitToSurvive(directory);
+        }
+      }
+      return restartFrom(paths);
     } catch (IOException e) {
-      throw new ClusterException("Could not restart from " + survivor, e);
+      throw new ClusterException("Could not restart from " + data, e);
     }
   }
 
-  /** Creates a heap with a new id from a backup, on one server, which the other two will copy. */
-  public static void restore(Path path, Path backup, BackupFile.Gauge gauge) {
-    if (LocalCluster.existsIn(path)) {
-      throw new ClusterException(path + " already holds a cluster. Restore into a new directory.");
+  private static List<Survivor> restartFrom(List<Path> stripes) throws IOException {
+    long random = newHeapId();
+    List<Survivor> survivors = new ArrayList<>();
+    for (Path path : stripes) {
+      try (FileDirectory directory = FileDirectory.open(path)) {
+        long id = StripeId.of(random, survivors.size(), stripes.size());
+        survivors.add(DataDirectory.restartFromSurvivor(directory, id));
+      }
     }
+    return survivors;
+  }
+
+  private static long idIn(Path path) throws IOException {
     try (FileDirectory directory = FileDirectory.open(path)) {
-      BackupFile.restore(backup, directory, newHeapId(), gauge);
-    } catch (FileSystemException e) {
-      throw new ClusterException("Could not restore " + backup + " into " + path, e);
+      return DataDirectory.stripeId(directory);
+    }
+  }
+
+  /**
+   * Creates a heap with a new id from a backup, for one server of each stripe, which the other two
+   * will copy. A backup that is not sound leaves no heap behind.
+   */
+  public static void restore(Path data, int stripes, Path backup, BackupFile.Gauge gauge) {
+    if (LocalCluster.existsIn(data)) {
+      throw new ClusterException(data + " already holds a cluster. Restore into a new directory.");
+    }
+    requireNoHeap(data);
+    try {
+      restoreInto(data, stripes, new ArrayList<>(), backup, gauge);
+    } catch (FileSystemException | UncheckedIOException e) {
+      throw new ClusterException("Could not restore " + backup + " into " + data, e);
     } catch (IOException e) {
       throw new ClusterException("Nothing was restored: " + e.getMessage());
+    }
+  }
+
+  /** Opens one more stripe's directory with each call, and fills them once all are open. */
+  private static void restoreInto(
+      Path data, int stripes, List<RestoredDirectory> open, Path backup, BackupFile.Gauge gauge)
+      throws IOException {
+    if (open.size() < stripes) {
+      try (FileDirectory files =
+              FileDirectory.open(StripeDirectories.of(data, open.size(), stripes));
+          RestoredDirectory directory = new RestoredDirectory(files)) {
+        open.add(directory);
+        restoreInto(data, stripes, open, backup, gauge);
+      }
+      return;
+    }
+    Restriping.restore(backup, gauge, open.stream().<Consumer<Input>>map(one -> one::add).toList());
+    for (RestoredDirectory directory : open) {
+      directory.complete();
+    }
+    long random = newHeapId();
+    for (int stripe = 0; stripe < stripes; stripe++) {
+      open.get(stripe).finish(StripeId.of(random, stripe, stripes));
     }
   }
 

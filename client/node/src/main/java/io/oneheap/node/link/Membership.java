@@ -1,5 +1,6 @@
 package io.oneheap.node.link;
 
+import io.oneheap.protocol.Incarnations;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.ToStripe;
 import java.util.function.Consumer;
@@ -105,9 +106,14 @@ public final class Membership {
     highestStamp = Math.max(highestStamp, stamp);
   }
 
+  /** Takes an id that shows it to be the same node as another membership. */
+  void takeIdLike(Membership other) {
+    id = Incarnations.another(other.id, id);
+  }
+
   /** Has the next check-in join as a new node. */
   void startAfresh() {
-    id = random.nextLong();
+    id = Incarnations.another(id, random.nextLong());
     joined = false;
     connections = 0;
   }

@@ -6,10 +6,12 @@ import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.Topology;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
@@ -37,6 +39,10 @@ public final class Memberships {
   private volatile Membership[] members;
   private @Nullable Function<Membership, ToNode> receivers;
   private boolean isDescribed;
+
+  /** The id of the first stripe that this node checked in with, or 0. */
+  private long firstStripeId;
+
   private volatile long expiries;
 
   public Memberships(List<Address> seeds, Factory factory) {
@@ -103,11 +109,23 @@ public final class Memberships {
     }
     if (topology.count() != count() || role.stripe() != from.stripe) {
       from.link.hangUp(
-          "serves stripe %d of %d, where this node expects stripe %d of %d"
+          ("serves stripe %d of %d, where this node expects stripe %d of %d. Give every server"
+                  + " the same list of stripes, and if the heap is a new one, restart this node")
               .formatted(role.stripe(), topology.count(), from.stripe, count()));
       return false;
     }
-    return from.link.onRole(role);
+    // Each link refuses a change of its own stripe's id.
+    if (firstStripeId != 0 && role.heap() != 0 && StripeId.stripe(firstStripeId) != from.stripe) {
+      Optional<String> problem =
+          StripeId.mismatch(role.heap(), StripeId.sibling(firstStripeId, from.stripe));
+      if (problem.isPresent()) {
+        from.link.hangUp(problem.get());
+        return false;
+      }
+    }
+    boolean isActive = from.link.onRole(role);
+    firstStripeId = isActive && firstStripeId == 0 ? role.heap() : firstStripeId;
+    return isActive;
   }
 
   private void joinAll(Topology topology) {
@@ -115,6 +133,7 @@ public final class Memberships {
     all[0].link.replaceServers(topology.servers(0));
     for (int stripe = 1; stripe < all.length; stripe++) {
       all[stripe] = factory.create(stripe, topology.servers(stripe));
+      all[stripe].takeIdLike(all[0]);
       all[stripe].link.deliverTo(Objects.requireNonNull(receivers).apply(all[stripe]));
     }
     members = all;

@@ -9,6 +9,7 @@ import io.oneheap.protocol.Output;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 
 /**
  * A heap's stripes, and which of them owns each object and lock.
@@ -41,6 +42,12 @@ public record Topology(List<List<Address>> stripes) {
   /** Returns every server, stripe by stripe. */
   public List<Address> all() {
     return stripes.stream().flatMap(List::stream).toList();
+  }
+
+  /** Returns the same stripes, with each server at another address. */
+  public Topology map(UnaryOperator<Address> move) {
+    return new Topology(
+        stripes.stream().map(servers -> servers.stream().map(move).toList()).toList());
   }
 
   public int count() {

@@ -21,10 +21,13 @@ public final class Request<T> {
   private static final int BUCKETS = 53;
   private static final int NODES = 54;
   private static final int GRANTEES = 55;
+  private static final int MEMBERS = 56;
   private static final int MARK = 60;
   private static final int EXPORT = 61;
   private static final int SWITCH_OVER = 62;
   private static final int EVICT = 63;
+  private static final int HOLD = 64;
+  private static final int RELEASE = 65;
 
   private final Output message;
   private final Function<Input, T> reader;
@@ -60,6 +63,10 @@ public final class Request<T> {
         begin(NODES).writeBoolean(withThreads), in -> Reply.readList(in, Reply.Node::read));
   }
 
+  public static Request<List<Reply.Node>> members() {
+    return new Request<>(begin(MEMBERS), in -> Reply.readList(in, Reply.Node::read));
+  }
+
   public static Request<List<Reply.Grantee>> grantees(long lock) {
     return new Request<>(
         begin(GRANTEES).writeVar(lock), in -> Reply.readList(in, Reply.Grantee::read));
@@ -67,6 +74,15 @@ public final class Request<T> {
 
   public static Request<Long> mark() {
     return new Request<>(begin(MARK), Input::readVar);
+  }
+
+  public static Request<Long> hold(long position) {
+    return new Request<>(begin(HOLD).writeVar(position), Input::readVar);
+  }
+
+  /** The result is where the hold was. */
+  public static Request<Long> release() {
+    return new Request<>(begin(RELEASE), Input::readVar);
   }
 
   /** The result is in the replicated log's own format. */
@@ -95,7 +111,10 @@ public final class Request<T> {
       case BUCKETS -> to.buckets(Ids.read(in), in.readVar(), in.readInt(Limits.IDS_PER_MESSAGE));
       case NODES -> to.nodes(in.readBoolean());
       case GRANTEES -> to.grantees(Ids.read(in));
+      case MEMBERS -> to.members();
       case MARK -> to.mark();
+      case HOLD -> to.hold(in.readVar());
+      case RELEASE -> to.release();
       case EXPORT -> to.export(in.readFixed(), in.readVar());
       case SWITCH_OVER -> to.switchOver(in.readSigned());
       case EVICT -> to.evict(in.readText());

@@ -23,6 +23,9 @@ public interface ToServer {
   /** Asks the active for its nodes. Each node's report then follows as a further reply. */
   void nodes(boolean withThreads);
 
+  /** Asks the active for its nodes, and for no reports. */
+  void members();
+
   /** Asks the active which nodes have a grant of a lock. */
   void grantees(long lock);
 
@@ -30,8 +33,20 @@ public interface ToServer {
   void mark();
 
   /**
-   * Asks for the next piece of a snapshot that reaches a position. A connection carries one
-   * snapshot.
+   * Has the server stop applying its log, for a moment, at a position that one of its stripe has
+   * applied, or at once if it is past that. The answer is where it stops.
+   */
+  void hold(long position);
+
+  /**
+   * Ends this connection's hold on an active. It is refused unless the hold was in force until now,
+   * and no later view had begun.
+   */
+  void release();
+
+  /**
+   * Asks for the next piece of a snapshot at exactly this position. That replaces the connection's
+   * hold. A connection carries one snapshot.
    */
   void export(long heap, long position);
 

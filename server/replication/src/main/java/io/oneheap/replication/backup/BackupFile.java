@@ -1,23 +1,18 @@
 package io.oneheap.replication.backup;
 
+import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.replication.backup.Backup.Part;
 import io.oneheap.replication.backup.Backup.UnfitException;
 import io.oneheap.replication.block.Block;
-import io.oneheap.replication.block.FileNames;
-import io.oneheap.replication.block.Preamble;
-import io.oneheap.replication.disk.Directory;
-import io.oneheap.replication.storage.DataDirectory;
-import io.oneheap.replication.storage.DiskTrust;
-import io.oneheap.replication.storage.Identity;
+import io.oneheap.replication.block.RecordReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 
-/** Verifies and restores a {@link Backup}. The exceptions' messages are fit to show. */
+/** Verifies and reads a {@link Backup}. The exceptions' messages are fit to show. */
 public final class BackupFile {
   /** Hears how far a long job has got. */
   @FunctionalInterface
@@ -25,55 +20,17 @@ public final class BackupFile {
     void show(long doneBytes, long totalBytes);
   }
 
+  /** Takes the chunks of each stripe's snapshot in turn. */
   @FunctionalInterface
-  private interface Sink {
-    void accept(Block block) throws IOException;
+  public interface Chunks {
+    /** Returns whether it wants more of this stripe's. A chunk is good until this returns. */
+    boolean accept(int stripe, Input chunk);
   }
 
   private BackupFile() {}
 
-  /** Checks every byte of a file, and returns its head. */
-  public static Backup verify(Path file, Gauge gauge) throws IOException {
-    return read(file, gauge, block -> {});
-  }
-
-  /**
-   * Makes an empty directory the only source of a heap with a new id. A backup that is not sound
-   * leaves it empty.
-   */
-  public static Backup restore(Path file, Directory directory, long newHeap, Gauge gauge)
-      throws IOException {
-    if (!DataDirectory.isEmpty(directory)) {
-      throw new IOException(
-          directory + " already holds a server's files. Restore into an empty directory.");
-    }
-    String draft = FileNames.snapshot(0, 0) + FileNames.DRAFT_SUFFIX;
-    try {
-      directory.create(draft);
-      directory.write(draft, 0, ByteBuffer.wrap(Preamble.bytes()));
-      Sink copy =
-          block ->
-              directory.write(
-                  draft, Preamble.BYTES + block.position(), ByteBuffer.wrap(block.bytes()));
-      Backup backup = read(file, gauge, copy);
-      if (backup.stripes().size() != 1) {
-        throw new IOException(
-            "%s holds %d stripes, and this release runs one. Use a newer release."
-                .formatted(file, backup.stripes().size()));
-      }
-      Part part = backup.stripes().get(0);
-      directory.force(draft);
-      // The identity comes last: without it, no server takes the directory for a heap.
-      directory.rename(draft, FileNames.snapshot(part.position(), 1));
-      directory.forceNames();
-      new Identity(1, newHeap, part.view(), DiskTrust.SOLE, 0).create(directory);
-      return backup;
-    } finally {
-      directory.delete(draft);
-    }
-  }
-
-  private static Backup read(Path file, Gauge gauge, Sink sink) throws IOException {
+  /** Checks and passes on as much of a file as is wanted, and returns its head. */
+  public static Backup read(Path file, Gauge gauge, Chunks chunks) throws IOException {
     if (!Files.isRegularFile(file)) {
       throw new IOException(file + (Files.exists(file) ? " is not a file." : " does not exist."));
     }
@@ -87,13 +44,18 @@ public final class BackupFile {
                 .formatted(size < totalBytes ? "cut off" : "too long", size, totalBytes));
       }
       long start = backup.headBytes();
-      for (Part part : backup.stripes()) {
-        for (long position = 0; position < part.bytes(); ) {
+      for (int stripe = 0; stripe < backup.stripes().size(); stripe++) {
+        Part part = backup.stripes().get(stripe);
+        Feed feed = new Feed(stripe, chunks);
+        RecordReader records = new RecordReader(coming -> {}, feed);
+        long position = 0;
+        while (feed.wanted && position < part.bytes()) {
           Block block = next(in, part, position, start + position);
-          sink.accept(block);
+          records.read(block);
           position = block.end();
           gauge.show(start + position, totalBytes);
         }
+        in.skipNBytes(part.bytes() - position);
         start += part.bytes();
       }
       return backup;
@@ -120,6 +82,23 @@ public final class BackupFile {
       return block;
     } catch (MalformedException e) {
       throw new UnfitException("is damaged in the block at byte " + offset);
+    }
+  }
+
+  /** Passes on one stripe's chunks for as long as they are wanted. */
+  private static final class Feed implements RecordReader.Sink {
+    private final int stripe;
+    private final Chunks chunks;
+    boolean wanted = true;
+
+    Feed(int stripe, Chunks chunks) {
+      this.stripe = stripe;
+      this.chunks = chunks;
+    }
+
+    @Override
+    public void accept(long position, Input chunk) {
+      wanted = wanted && chunks.accept(stripe, chunk);
     }
   }
 }

@@ -64,6 +64,19 @@ public final class SlowActiveDetector {
     trialLeftNanos = TRIAL_NANOS;
   }
 
+  /** Returns whether a mirror is so much slower than the others that it would soon hand over. */
+  public boolean isSlow(Link mirror, List<Link> links) {
+    long othersNanos = disk.nanos();
+    for (Link link : links) {
+      othersNanos = link.equals(mirror) ? othersNanos : Math.max(othersNanos, delayNanos(link));
+    }
+    return delayNanos(mirror) >= Math.max(SLOW_NANOS, TIMES_SLOWER * othersNanos);
+  }
+
+  private static long delayNanos(Link link) {
+    return Math.max(link.pings().heard().diskNanos(), link.pings().delayNanos());
+  }
+
   /** Notes that another server leads. */
   public void forget() {
     slowForNanos = 0;

@@ -8,6 +8,7 @@ import io.oneheap.replication.base.ReplicaStatus.Phase;
 import io.oneheap.replication.base.Timing;
 import io.oneheap.replication.election.Candidacy;
 import io.oneheap.replication.election.ElectionTrigger;
+import io.oneheap.replication.election.HandBack;
 import io.oneheap.replication.election.SlowActiveDetector;
 import io.oneheap.replication.election.VotingRight;
 import io.oneheap.replication.link.Link;
@@ -56,6 +57,7 @@ public final class Roles implements Link.Handler {
   private final VotingRight votingRight = new VotingRight();
   private final ElectionTrigger trigger;
   private final SlowActiveDetector slowActive;
+  private final HandBack handBack;
   private final BooleanSupplier hasNodes;
   private @Nullable Candidacy candidacy;
   private @Nullable ActiveRole active;
@@ -75,6 +77,7 @@ public final class Roles implements Link.Handler {
     this.peers = new LinkTable(context, identity::heap, this);
     this.trigger = new ElectionTrigger(context);
     this.slowActive = new SlowActiveDetector(context.timing());
+    this.handBack = new HandBack(context.timing());
   }
 
   public ReplicaStorage storage() {
@@ -111,6 +114,7 @@ public final class Roles implements Link.Handler {
       mirror.received(message);
       if (message instanceof Invite invite && invite.view() == identity.view()) {
         invited = true;
+        handBack.invited(peers.up());
         if (invite.slow()) {
           slowActive.beginTrial();
         }
@@ -139,10 +143,13 @@ public final class Roles implements Link.Handler {
     return successor;
   }
 
-  public void tick(boolean saturated) {
+  public void tick(boolean saturated, int preferred) {
     peers.tick();
-    storage.tick();
+    storage.tick(active != null);
     handOverIfSlow(saturated);
+    if (handBack.isDue(readyMirror(preferred))) {
+      handOver(index -> index == preferred, false);
+    }
     Timing timing = context.timing();
     String reason = active == null ? null : active.tick(hasNodes.getAsBoolean());
     if (reason != null) {
@@ -163,6 +170,19 @@ public final class Roles implements Link.Handler {
     if (reason != null && handOver(any -> true, true).isPresent()) {
       context.warnings().report("slow", "This server gave up the role of active: " + reason + ".");
     }
+  }
+
+  /** Returns the link to a server, if this one serves with both mirrors and that one is prompt. */
+  private @Nullable Link readyMirror(int server) {
+    ActiveRole leader = serving();
+    if (server < 0 || leader == null || leader.mirrorsInStep() < 2) {
+      return null;
+    }
+    List<Link> links = peers.up();
+    return links.stream()
+        .filter(link -> link.peer() == server && !slowActive.isSlow(link, links))
+        .findAny()
+        .orElse(null);
   }
 
   /** Does all that has become possible. The disk is given its work before the network. */
@@ -336,6 +356,7 @@ public final class Roles implements Link.Handler {
       }
       resign();
       slowActive.forget();
+      handBack.forget();
       mirror = new MirrorRole(storage, votingRight, link, offer);
       LOG.info("{} follows {} in view {}", context.address(), link.address(), offer.view());
     }

@@ -64,6 +64,10 @@ public final class Checkpoint {
     return !draft.isDone();
   }
 
+  public boolean isAbandoned() {
+    return draft.isAbandoned();
+  }
+
   public long writtenBytes() {
     return draft.forcedBytes();
   }

@@ -72,14 +72,15 @@ public final class Applier {
     return reader.isDamaged() ? "the log is damaged at position " + reader.position() : null;
   }
 
-  void applyUpTo(long limit) {
+  /** Applies the log up to {@code limit}, but no further once it has reached {@code stop}. */
+  void applyUpTo(long limit, long stop) {
     behind = false;
     if (needsSnapshot()) {
       restore();
     }
     long passEnd = reader.position() + passBytes;
     while (!needsSnapshot() && reader.position() < passEnd) {
-      Block block = log.poll(reader, limit);
+      Block block = applied.position() < stop ? log.poll(reader, limit) : null;
       if (block == null) {
         return;
       }

@@ -34,22 +34,33 @@ public final class DataDirectory {
    * and nodes are refused. It may then run alone, or with two servers whose directories are empty.
    */
   public static Survivor restartFromSurvivor(Directory directory, long newHeap) throws IOException {
-    DirectoryContents contents = DirectoryContents.load(directory);
+    DirectoryContents contents = requireFitToSurvive(directory);
     Identity old = contents.identity();
     if (newHeap == 0 || newHeap == old.heap()) {
       throw new IllegalArgumentException("The new id must differ from the old one, and from 0.");
     }
-    if (contents.damage() != null) {
-      throw unfit(directory, contents.damage());
-    }
-    if (old.heap() == 0) {
-      throw unfit(directory, "it holds no heap");
-    }
-    verify(directory, contents.snapshot());
     contents.eraseBeyondEnd(directory);
     Point end = contents.history().end();
     new Identity(1, newHeap, Math.max(old.view(), end.view()), DiskTrust.SOLE, 0).create(directory);
     return new Survivor(old.heap(), newHeap, end.view(), contents.saved(), end.position());
+  }
+
+  /** Returns what the directory holds, or says why a heap cannot restart from it. */
+  public static DirectoryContents requireFitToSurvive(Directory directory) throws IOException {
+    DirectoryContents contents = DirectoryContents.load(directory);
+    if (contents.damage() != null) {
+      throw unfit(directory, contents.damage());
+    }
+    if (contents.identity().heap() == 0) {
+      throw unfit(directory, "it holds no heap");
+    }
+    verify(directory, contents.snapshot());
+    return contents;
+  }
+
+  /** Returns the id of the stripe that the directory belongs to, or 0. */
+  public static long stripeId(Directory directory) throws IOException {
+    return Identity.read(directory, directory.list().getOrDefault(Identity.FILE, 0L)).heap();
   }
 
   private static void verify(Directory directory, SnapshotFile snapshot) throws IOException {

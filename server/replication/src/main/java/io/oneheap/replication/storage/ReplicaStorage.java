@@ -27,6 +27,7 @@ public final class ReplicaStorage {
   private final Log log;
   private final Snapshots snapshots;
   private final Applier applier;
+  private final Holds holds;
   private final ReplicaContext context;
   private final ReplicaSettings settings;
   private final DiskQueue disk;
@@ -38,11 +39,11 @@ public final class ReplicaStorage {
   private long saved;
   private long keepFrom;
   private @Nullable Checkpoint checkpoint;
+  private @Nullable Checkpoint forBackup;
   private @Nullable SnapshotDraft fetched;
   private long nextCheckpointNanos;
   private double checkpointSlack;
   private boolean mending;
-  private long askedPosition;
   private long freeBytes;
   private long nextMeasureNanos;
 
@@ -61,6 +62,7 @@ public final class ReplicaStorage {
             contents.snapshot().point().position());
     this.snapshots = new Snapshots(disk, settings, contents.snapshot());
     this.applier = new Applier(context.machine(), log, snapshots, settings);
+    this.holds = new Holds(context.timing());
     this.leftovers = contents.damage();
     this.saved = contents.saved();
     this.freeBytes = freeBytes;
@@ -179,19 +181,27 @@ public final class ReplicaStorage {
     mending = true;
   }
 
-  /** Has one snapshot begun that reaches a position, if that is applied. */
-  public void askForSnapshot(long position) {
-    if (position <= applier.applied().position()) {
-      askedPosition = Math.max(askedPosition, position);
+  /** Stops applying at a position between two blocks, or at once if that is past. */
+  public Holds.Hold hold(long position) {
+    return holds.add(Math.max(position, applier.applied().position()));
+  }
+
+  /** Returns whether a backup's snapshot must wait: for another's, or for room on the disk. */
+  public boolean isBusyWithSnapshots() {
+    return (checkpoint != null && checkpoint == forBackup) || snapshots.isCrowded() || !isLoaded();
+  }
+
+  /** Begins a snapshot of what is applied now, in place of any that is under way. */
+  public Checkpoint checkpointForBackup(Runnable committed) {
+    if (checkpoint != null) {
+      checkpoint.abandon();
     }
+    forBackup = beginCheckpoint(committed);
+    return forBackup;
   }
 
-  /** Returns how much is written of the snapshot that is being taken. */
-  public long checkpointedBytes() {
-    return checkpoint == null ? 0 : checkpoint.writtenBytes();
-  }
-
-  public void tick() {
+  public void tick(boolean leading) {
+    holds.tick(leading);
     disk.tick();
     Timing timing = context.timing();
     if (timing.nowNanos() >= nextMeasureNanos) {
@@ -223,7 +233,7 @@ public final class ReplicaStorage {
       checkpoint.abandon();
       checkpoint = null;
     }
-    applier.applyUpTo(Math.min(saved, log.forced()));
+    applier.applyUpTo(Math.min(saved, log.forced()), holds.first());
   }
 
   /** Starts the disk's next writes. */
@@ -249,15 +259,27 @@ public final class ReplicaStorage {
     }
     Point point = applier.applied();
     boolean due = point.position() - snapshots.position() > checkpointSlack * checkpointBytes();
-    if ((due || mending || askedPosition > snapshots.position())
+    if ((due || mending)
         && timing.nowNanos() >= nextCheckpointNanos
         && !applier.needsSnapshot()
         && !snapshots.isCrowded()) {
-      nextCheckpointNanos = timing.nowNanos() + UPKEEP_NANOS; // Stands only if this one fails.
-      askedPosition = 0;
-      SnapshotDraft draft = snapshots.draft(point, this::checkpointed);
-      checkpoint = new Checkpoint(timing, settings, point, context.machine().snapshot(), draft);
+      beginCheckpoint(() -> {});
     }
+  }
+
+  private Checkpoint beginCheckpoint(Runnable committed) {
+    Timing timing = context.timing();
+    Point point = applier.applied();
+    nextCheckpointNanos = timing.nowNanos() + UPKEEP_NANOS; // Stands only if this one fails.
+    SnapshotDraft draft =
+        snapshots.draft(
+            point,
+            () -> {
+              checkpointed();
+              committed.run();
+            });
+    checkpoint = new Checkpoint(timing, settings, point, context.machine().snapshot(), draft);
+    return checkpoint;
   }
 
   public void close() {

@@ -1,5 +1,7 @@
 package io.oneheap.replication.storage;
 
+import io.oneheap.protocol.net.StripeId;
+
 /**
  * What a restart from one survivor keeps. Whatever the other two servers saved after {@code end} is
  * lost, and the survivor cannot tell how much that is.
@@ -16,6 +18,6 @@ public record Survivor(long oldHeap, long newHeap, long view, long saved, long e
             + " the last %d bytes may hold changes that were never acknowledged. Any change that"
             + " the other two servers saved without this one is lost. Start them with empty"
             + " directories, and restart every node.")
-        .formatted(oldHeap, newHeap, end, view, end - saved);
+        .formatted(StripeId.heap(oldHeap), StripeId.heap(newHeap), end, view, end - saved);
   }
 }

@@ -28,23 +28,41 @@ class BackupFileTest {
   @TempDir Path folder;
 
   @Test
-  void aRestoredDirectoryHoldsTheSnapshotUnderANewId() throws IOException {
+  void aReaderGetsEachStripesChunksForAsLongAsItWantsThem() throws IOException {
+    List<String> chunks = new ArrayList<>();
+    Backup backup =
+        BackupFile.read(
+            file(backupOf(2)),
+            UNSEEN,
+            (stripe, chunk) -> chunks.add(stripe + ":" + chunk.remaining()) && stripe > 0);
+
+    assertThat(backup.heap()).isEqualTo(7);
+    assertThat(backup.begun()).isEqualTo(BEGUN);
+    assertThat(chunks).containsExactly("0:10", "1:10", "1:70");
+  }
+
+  @Test
+  void aRestoredDirectoryHoldsASnapshotUnderANewId() throws IOException {
     try (FileDirectory directory = FileDirectory.open(folder.resolve("data"))) {
-      Backup backup = BackupFile.restore(file(backupOf(1)), directory, 99, UNSEEN);
+      try (RestoredDirectory restored = new RestoredDirectory(directory)) {
+        restored.add(new Input(new byte[10]));
+        restored.complete();
+        restored.finish(99);
+      }
       DirectoryContents contents = DirectoryContents.load(directory);
 
-      assertThat(backup.heap()).isEqualTo(7);
-      assertThat(backup.begun()).isEqualTo(BEGUN);
       assertThat(contents.damage()).isNull();
       assertThat(contents.identity().heap()).isEqualTo(99);
-      assertThat(contents.history().end()).isEqualTo(new Point(4, 1000));
+      assertThat(contents.history().end())
+          .isEqualTo(contents.snapshot().point())
+          .isNotEqualTo(Point.ORIGIN);
     }
   }
 
   @Test
   void everyChangedByteIsRefused() throws IOException {
     byte[] sound = backupOf(2);
-    assertThat(BackupFile.verify(file(sound), UNSEEN).stripes()).hasSize(2);
+    assertThat(verify(file(sound)).stripes()).hasSize(2);
 
     for (int at = 0; at < sound.length; at++) {
       byte[] changed = sound.clone();
@@ -73,22 +91,18 @@ class BackupFileTest {
   }
 
   @Test
-  void aRefusedRestoreLeavesTheDirectoryAsItWas() throws IOException {
-    byte[] damaged = backupOf(1);
-    damaged[damaged.length - 1]++;
+  void anUnfinishedOrRefusedRestoreLeavesTheDirectoryAsItWas() throws IOException {
     try (FileDirectory directory = FileDirectory.open(folder.resolve("data"))) {
       var empty = directory.list();
-      assertThatIOException()
-          .isThrownBy(() -> BackupFile.restore(file(damaged), directory, 99, UNSEEN))
-          .withMessageContaining("is damaged");
-      assertThatIOException()
-          .isThrownBy(() -> BackupFile.restore(file(backupOf(2)), directory, 99, UNSEEN))
-          .withMessageContaining("holds 2 stripes");
+      try (RestoredDirectory restored = new RestoredDirectory(directory)) {
+        restored.add(new Input(new byte[10]));
+        restored.complete();
+      }
       assertThat(directory.list()).isEqualTo(empty);
 
       DataDirectory.createHeap(directory, 5);
       assertThatIOException()
-          .isThrownBy(() -> BackupFile.restore(file(backupOf(1)), directory, 99, UNSEEN))
+          .isThrownBy(() -> new RestoredDirectory(directory))
           .withMessageContaining("already holds a server's files");
       assertThat(DirectoryContents.load(directory).identity().heap()).isEqualTo(5);
     }
@@ -97,8 +111,12 @@ class BackupFileTest {
   private void assertRefused(byte[] bytes, String fault) throws IOException {
     Path file = file(bytes);
     assertThatIOException()
-        .isThrownBy(() -> BackupFile.verify(file, UNSEEN))
+        .isThrownBy(() -> verify(file))
         .withMessageStartingWith(file + " " + fault);
+  }
+
+  private static Backup verify(Path file) throws IOException {
+    return BackupFile.read(file, UNSEEN, (stripe, chunk) -> true);
   }
 
   private Path file(byte[] bytes) throws IOException {

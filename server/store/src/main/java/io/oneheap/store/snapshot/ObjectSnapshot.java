@@ -88,7 +88,7 @@ public final class ObjectSnapshot {
   public boolean nextChunk(Output out) {
     Invariants.check(running, "a chunk belongs to a snapshot that has begun");
     int end = out.size() + CHUNK_BYTES;
-    out.writeVar(FORMAT_VERSION);
+    beginChunk(out);
     for (int visits = 0; running && visits < CHUNK_CELLS && out.size() < end; visits++) {
       if (backlog.size() > 0) {
         long start = backlog.getLong(backlog.size() - Long.BYTES);
@@ -121,6 +121,16 @@ public final class ObjectSnapshot {
     out.writeVar(cell.id()).writeVar(cell.stamp()).writeVar(cell.type());
     out.writeChoice(cell.isDoubted() ? fateOfDoubted : Fate.LIVE).writeVar(cell.size());
     cell.copy(0, cell.size(), out);
+  }
+
+  public static Output beginChunk(Output out) {
+    return out.writeVar(FORMAT_VERSION);
+  }
+
+  /** Adds a live object to a chunk that no store is writing. */
+  public static Output add(Output chunk, long id, StoredVersion version) {
+    chunk.writeVar(id).writeVar(version.stamp()).writeVar(version.type());
+    return chunk.writeChoice(Fate.LIVE).writeSized(version.body());
   }
 
   public static void read(Input chunk, Reader reader) {

@@ -396,6 +396,24 @@ public final class SavedState implements Records.Visitor {
     };
   }
 
+  /** Returns the first chunk of a snapshot that will have nothing else but objects. */
+  public static Input clocksChunk(long lastStamp, long tokenEra) {
+    return Records.begin(new Output(), CLOCKS_CHUNK)
+        .writeVar(lastStamp)
+        .writeVar(tokenEra)
+        .toInput();
+  }
+
+  public static Output beginObjectsChunk(Output out) {
+    return Records.begin(out, OBJECTS_CHUNK);
+  }
+
+  /** Returns the store's part of a chunk of objects. Those come after all the other chunks. */
+  public static @Nullable Input objectsIn(Input chunk) {
+    Input rest = chunk.duplicate();
+    return Records.readKind(rest) == OBJECTS_CHUNK ? rest : null;
+  }
+
   private static Supplier<Output> chunksOf(int kind, ArrayDeque<Output> copied) {
     copied.add(Records.begin(new Output(), kind));
     return () -> {

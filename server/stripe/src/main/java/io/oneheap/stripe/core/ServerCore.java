@@ -27,6 +27,7 @@ import io.oneheap.stripe.session.ActiveView;
 import io.oneheap.stripe.session.NodeSession;
 import io.oneheap.stripe.session.OperatorSession;
 import io.oneheap.stripe.session.PeerSession;
+import io.oneheap.stripe.settings.ActiveSpread;
 import io.oneheap.stripe.settings.Capacity;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.io.IOException;
@@ -119,6 +120,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             settings.topology());
     this.tickedAtNanos = host.clockNanos().getAsLong();
     requireOwnStripe();
+    ActiveSpread.betterActive(settings).ifPresent(replica::prefer);
   }
 
   @Override

@@ -25,6 +25,9 @@ public final class OtherStripes {
   /** Above this, the link is dropped with all that it has queued. */
   private static final long MAX_QUEUED_BYTES = 16 << 20;
 
+  /** Longer than a failover takes. */
+  private static final long WARN_AFTER_NANOS = 10_000_000_000L;
+
   final Network network;
   private final long stripeId;
   private final long view;
@@ -32,6 +35,7 @@ public final class OtherStripes {
   private final List<IntConsumer> listeners = new ArrayList<>();
   private final @Nullable DialledServer[] actives;
   private final long[] views;
+  private final long[] unreachedNanos;
   private long links;
 
   public OtherStripes(Topology topology, long stripeId, long view, Network network) {
@@ -40,6 +44,7 @@ public final class OtherStripes {
     this.view = view;
     this.actives = new DialledServer[topology.count()];
     this.views = new long[topology.count()];
+    this.unreachedNanos = new long[topology.count()];
     for (int stripe = 0; stripe < topology.count(); stripe++) {
       if (stripe != StripeId.stripe(stripeId)) {
         for (Address address : topology.servers(stripe)) {
@@ -79,6 +84,10 @@ public final class OtherStripes {
     for (DialledServer server : servers) {
       server.tick(elapsedNanos);
     }
+    for (int stripe = 0; stripe < actives.length; stripe++) {
+      boolean missed = stripe != StripeId.stripe(stripeId) && !reaches(stripe);
+      unreachedNanos[stripe] = missed ? unreachedNanos[stripe] + elapsedNanos : 0;
+    }
   }
 
   public void flush() {
@@ -87,12 +96,23 @@ public final class OtherStripes {
     }
   }
 
-  /** Returns a sentence for each server that does not belong where the settings put it. */
+  /** Returns a sentence for each server that is misplaced, and each stripe that is not reached. */
   public List<String> warnings() {
-    return servers.stream()
-        .filter(server -> server.mismatch != null)
-        .map(server -> server.address + " " + server.mismatch + ".")
-        .toList();
+    List<String> warnings = new ArrayList<>();
+    for (DialledServer server : servers) {
+      if (server.mismatch != null) {
+        warnings.add(server.address + " " + server.mismatch + ".");
+      }
+    }
+    for (int stripe = 0; stripe < actives.length; stripe++) {
+      if (unreachedNanos[stripe] >= WARN_AFTER_NANOS) {
+        warnings.add(
+            "It reaches no active of stripe "
+                + stripe
+                + ". Every server must reach all the others.");
+      }
+    }
+    return warnings;
   }
 
   public void close() {

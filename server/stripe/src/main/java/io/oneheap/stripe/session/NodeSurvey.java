@@ -6,7 +6,6 @@ import io.oneheap.protocol.operator.Reply;
 import io.oneheap.stripe.locks.LockTable;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.member.NodeStream;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -34,22 +33,30 @@ final class NodeSurvey {
   /** Asks the nodes, and returns them. */
   List<Reply.Node> begin(Connection operator, boolean threads) {
     operators[place(++lastTicket)] = operator;
-    List<Reply.Node> asked = new ArrayList<>();
     for (AdmittedNode node : nodes) {
-      MemberNode member = node.member;
-      NodeStream stream = member.isLive() ? member.stream() : null;
-      asked.add(
-          new Reply.Node(
-              member.incarnation,
-              member.name,
-              stream != null,
-              node.locks.grantCount(),
-              node.locks.requestCount()));
+      NodeStream stream = streamTo(node);
       if (stream != null && stream.outbox.hasRoom()) {
         stream.outbox.now().inspect(lastTicket, threads);
       }
     }
-    return asked;
+    return members();
+  }
+
+  List<Reply.Node> members() {
+    return nodes.stream()
+        .map(
+            node ->
+                new Reply.Node(
+                    node.member.incarnation,
+                    node.member.name,
+                    streamTo(node) != null,
+                    node.locks.grantCount(),
+                    node.locks.requestCount()))
+        .toList();
+  }
+
+  private static @Nullable NodeStream streamTo(AdmittedNode node) {
+    return node.member.isLive() ? node.member.stream() : null;
   }
 
   void answered(MemberNode member, long ticket, Input report) {

@@ -11,6 +11,7 @@ import io.oneheap.protocol.operator.ToServer;
 import io.oneheap.protocol.operator.Vitals;
 import io.oneheap.replication.Replica;
 import io.oneheap.replication.backup.Export;
+import io.oneheap.replication.storage.Holds;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.stripe.commit.Incarnation;
@@ -32,6 +33,8 @@ public final class OperatorSession implements ToServer {
   private final Supplier<Vitals> vitals;
   private final Supplier<@Nullable ActiveView> currentActive;
   private @Nullable Export export;
+  private Holds.@Nullable Hold hold;
+  private long holdView;
 
   public OperatorSession(
       Connection connection,
@@ -55,6 +58,7 @@ public final class OperatorSession implements ToServer {
   }
 
   public void closed() {
+    endHold();
     if (export != null) {
       export.close();
     }
@@ -93,6 +97,11 @@ public final class OperatorSession implements ToServer {
   }
 
   @Override
+  public void members() {
+    connection.send(Reply.ofList(survey().members(), Reply.Node::write));
+  }
+
+  @Override
   public void grantees(long lock) {
     connection.send(Reply.ofList(survey().grantees(lock), Reply.Grantee::write));
   }
@@ -103,6 +112,30 @@ public final class OperatorSession implements ToServer {
         active ->
             active.log.afterConfirmation(
                 () -> connection.send(Reply.ofNumber(replica.status().applied()))));
+  }
+
+  @Override
+  public void hold(long position) {
+    obey(
+        () -> {
+          endHold();
+          hold = replica.hold(position);
+          holdView = replica.isActive() ? replica.view() : 0;
+          connection.send(Reply.ofNumber(hold.position));
+        });
+  }
+
+  @Override
+  public void release() {
+    obeyAsActive(
+        active -> {
+          long position = hold == null ? 0 : hold.position;
+          if (endHold() && holdView == active.view()) {
+            active.log.afterConfirmation(() -> connection.send(Reply.ofNumber(position)));
+          } else {
+            refuse("It went on before every stripe had stopped.");
+          }
+        });
   }
 
   @Override
@@ -120,6 +153,11 @@ public final class OperatorSession implements ToServer {
     obeyAsActive(active -> evictFrom(active, nameOrId));
   }
 
+  /** Returns whether there was one in force. */
+  private boolean endHold() {
+    return hold != null && hold.release();
+  }
+
   private void sendPiece(long heap, long position) {
     if (heap != replica.heap()) {
       refuse("It holds another heap than the active.");
@@ -127,6 +165,7 @@ public final class OperatorSession implements ToServer {
     }
     if (export == null) {
       export = replica.export(position);
+      endHold();
     }
     try {
       answer(export.next()::write);

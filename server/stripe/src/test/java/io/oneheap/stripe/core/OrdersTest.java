@@ -3,16 +3,9 @@ package io.oneheap.stripe.core;
 import static io.oneheap.stripe.core.Edits.edits;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.protocol.Input;
-import io.oneheap.protocol.message.Greeting;
-import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.operator.Request;
-import io.oneheap.replication.backup.Export.Piece;
 import io.oneheap.stripe.memory.MemoryServer;
-import io.oneheap.stripe.memory.Pipe;
 import java.io.IOException;
-import java.util.ArrayDeque;
-import java.util.Queue;
 import org.junit.jupiter.api.Test;
 
 class OrdersTest {
@@ -23,7 +16,7 @@ class OrdersTest {
 
   @Test
   void anActiveThatCannotSaveGivesNoMark() {
-    Operator operator = new Operator(stripe.active());
+    TestOperator operator = new TestOperator(stripe, stripe.active());
     stripe.holdDisks();
     operator.send(Request.mark().frame());
     assertThat(operator.answers).isEmpty();
@@ -33,23 +26,64 @@ class OrdersTest {
   }
 
   @Test
-  void aMirrorHandsOutNoSnapshotUntilItHasReachedThePosition() {
-    Operator operator = new Operator(mirror);
-    long ahead = stripe.status().log().savedPosition() + 10_000; // Beyond what renewals add.
-    for (int polls = 0; polls < 10; polls++) {
-      assertThat(operator.piece(ahead).part()).isNull();
-    }
+  void aHeldMirrorTakesItsSnapshotExactlyWhereItIsAsked() {
+    TestOperator operator = new TestOperator(stripe, mirror);
+    long held = operator.ask(Request.hold(0));
+    node.save(edits().create(1));
+    long wanted = stripe.status().log().savedPosition();
+    node.save(edits().create(2));
+    assertThat(mirror.core.status().log().savedPosition()).isEqualTo(held).isLessThan(wanted);
 
-    node.save(edits().create(1, "x".repeat(10_000)));
-    assertThat(operator.firstPiece(ahead).part().position()).isGreaterThanOrEqualTo(ahead);
+    assertThat(operator.firstPiece(wanted).part().position()).isEqualTo(wanted);
+    assertThat(mirror.core.status().contents().objects()).isEqualTo(2);
+
+    TestOperator late = new TestOperator(stripe, mirror);
+    late.send(export(stripe.status().heap(), wanted));
+    assertThat(late.refusal()).contains("gone past");
+  }
+
+  @Test
+  void aHeldActiveShowsNothingUntilItIsReleased() {
+    TestOperator operator = new TestOperator(stripe, stripe.active());
+    long held = operator.ask(Request.hold(0));
+    node.publish(edits().create(1));
+    node.hearsNothing();
+
+    assertThat(operator.ask(Request.release())).isEqualTo(held);
+    node.hears("saved 1");
+  }
+
+  @Test
+  void aHoldEndsWithItsConnectionOrByItselfAndThenCannotBeReleased() {
+    TestOperator dying = new TestOperator(stripe, stripe.active());
+    dying.ask(Request.hold(0));
+    dying.pipe.close();
+    node.save(edits().create(1));
+
+    TestOperator frozen = new TestOperator(stripe, stripe.active());
+    frozen.ask(Request.hold(0));
+    node.publish(edits().create(2));
+    stripe.pass(600);
+    node.hears("saved 2");
+    frozen.send(Request.release().frame());
+    assertThat(frozen.refusal()).contains("went on");
+  }
+
+  @Test
+  void anActiveThatMayHaveBeenDeposedConfirmsNoHold() {
+    TestOperator operator = new TestOperator(stripe, stripe.active());
+    operator.ask(Request.hold(0));
+    stripe.holdDisks();
+    operator.send(Request.release().frame());
+    assertThat(operator.answers).isEmpty();
   }
 
   @Test
   void aSnapshotStaysOnDiskJustAsLongAsAnOperatorReadsIt() throws IOException {
-    Operator slow = new Operator(mirror);
-    slow.firstPiece(stripe.status().log().savedPosition());
+    TestOperator slow = new TestOperator(stripe, mirror);
+    slow.snapshot();
     node.save(edits().create(1));
-    new Operator(mirror).firstPiece(stripe.status().log().savedPosition());
+    new TestOperator(stripe, mirror).snapshot();
     assertThat(snapshots()).isEqualTo(2);
 
     slow.pipe.close();
@@ -59,7 +93,7 @@ class OrdersTest {
 
   @Test
   void ordersThatAServerCannotCarryOutAreRefusedInWords() {
-    Operator operator = new Operator(mirror);
+    TestOperator operator = new TestOperator(stripe, mirror);
     operator.send(export(7, 1));
     assertThat(operator.refusal()).contains("another heap");
     operator.send(Request.switchOver(-1).frame());
@@ -72,7 +106,7 @@ class OrdersTest {
       export(7, 1), Request.switchOver(-1).frame(), Request.evict("a").frame(), {69}
     };
     for (byte[] order : orders) {
-      Operator operator = new Operator(stripe.active());
+      TestOperator operator = new TestOperator(stripe, stripe.active());
       operator.send(new byte[] {order[0]});
       assertThat(operator.pipe.isClosed()).isTrue();
     }
@@ -85,59 +119,5 @@ class OrdersTest {
 
   private static byte[] export(long heap, long position) {
     return Request.export(heap, position).frame();
-  }
-
-  private final class Operator implements Connection.Listener {
-    final Queue<Input> answers = new ArrayDeque<>();
-    final Pipe pipe;
-
-    Operator(MemoryServer server) {
-      pipe = stripe.dial(server, this);
-      send(Greeting.OPERATOR.frame());
-    }
-
-    void send(byte[] frame) {
-      pipe.send(frame);
-      stripe.settle();
-    }
-
-    Input result() {
-      Input answer = answers.remove();
-      assertThat(answer.readBoolean()).isTrue();
-      return answer;
-    }
-
-    String refusal() {
-      Input answer = answers.remove();
-      assertThat(answer.readBoolean()).isFalse();
-      return answer.readText();
-    }
-
-    Piece piece(long position) {
-      stripe.pass(50);
-      send(export(stripe.status().heap(), position));
-      return Piece.read(result());
-    }
-
-    Piece firstPiece(long position) {
-      for (int polls = 0; polls < 100; polls++) {
-        Piece piece = piece(position);
-        if (piece.part() != null) {
-          return piece;
-        }
-      }
-      throw new AssertionError("No snapshot came");
-    }
-
-    @Override
-    public void opened(Connection connection) {}
-
-    @Override
-    public void received(Connection connection, byte[] frame) {
-      answers.add(new Input(frame));
-    }
-
-    @Override
-    public void closed(Connection connection) {}
   }
 }

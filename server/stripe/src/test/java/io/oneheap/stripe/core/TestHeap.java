@@ -41,7 +41,12 @@ final class TestHeap {
 
   /** Leaves it to the caller to add the stripes. */
   TestHeap(int count, int size) {
-    topology = new Topology(IntStream.range(0, count).mapToObj(i -> addresses(i, size)).toList());
+    this(new Topology(IntStream.range(0, count).mapToObj(i -> addresses(i, size)).toList()));
+  }
+
+  /** The servers' ports must count from 1. */
+  TestHeap(Topology topology) {
+    this.topology = topology;
   }
 
   private static List<Address> addresses(int stripe, int size) {

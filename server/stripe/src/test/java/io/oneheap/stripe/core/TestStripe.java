@@ -147,6 +147,12 @@ final class TestStripe {
     awaitServing();
   }
 
+  /** Kills a server, and starts it again on a directory. */
+  void restart(MemoryServer server, MemoryDirectory directory) {
+    server.kill();
+    servers.set(server.settings.self(), start(server.settings, directory));
+  }
+
   void awaitServing() {
     heap.await(this::isServing);
   }

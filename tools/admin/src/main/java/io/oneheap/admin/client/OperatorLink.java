@@ -64,8 +64,20 @@ public final class OperatorLink implements Closeable {
 
   /** The same as {@link #ask}, but with a time limit of its own. */
   public <T> T order(Request<T> request) throws IOException {
+    return begin(request).await();
+  }
+
+  /** An order that has been sent. */
+  @FunctionalInterface
+  public interface Pending<T> {
+    T await() throws IOException;
+  }
+
+  /** Sends an order without waiting, so that several servers can be given theirs at once. */
+  public <T> Pending<T> begin(Request<T> request) throws IOException {
     deadlineNanos = System.nanoTime() + ORDER_LIMIT.toNanos();
-    return ask(request);
+    send(request.frame());
+    return () -> receive(request::readResult);
   }
 
   /**

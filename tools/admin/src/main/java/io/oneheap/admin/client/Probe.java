@@ -54,7 +54,7 @@ public enum Probe {
     if (stripe.servers().size() == 1) {
       return new Verdict(false, "The server has no mirror.");
     }
-    List<Optional<Vitals>> all = stripe.all();
+    List<Optional<Vitals>> all = StripeServers.askAll(stripe.servers(), stripe.security());
     for (int i = 0; i < all.size(); i++) {
       Optional<ServerStatus> other = all.get(i).map(Vitals::status);
       if (i != stripe.self() && other.filter(ServerStatus::isInStep).isEmpty()) {

@@ -28,13 +28,13 @@ public record StripeServers(List<Address> servers, int self, Security security) 
   }
 
   /** Asks every server at once. One that is down or slow gives nothing. */
-  public List<Optional<Vitals>> all() {
-    return servers.stream().map(this::askAside).toList().stream()
+  public static List<Optional<Vitals>> askAll(List<Address> servers, Security security) {
+    return servers.stream().map(server -> askAside(server, security)).toList().stream()
         .map(CompletableFuture::join)
         .toList();
   }
 
-  private CompletableFuture<Optional<Vitals>> askAside(Address server) {
+  private static CompletableFuture<Optional<Vitals>> askAside(Address server, Security security) {
     return Aside.run(
         () -> {
           try {

@@ -18,6 +18,7 @@ import io.oneheap.admin.client.Probe;
 import io.oneheap.admin.client.StripeServers;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.transport.Security;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -50,13 +51,20 @@ public final class HttpEndpoint implements AutoCloseable {
   /**
    * Starts to serve.
    *
+   * @param named the servers as nodes reach them
+   * @param reached the same, as this server does
    * @throws IOException if the address cannot be used; the message says why
    */
-  public HttpEndpoint(Address listen, StripeServers stripe) throws IOException {
+  public HttpEndpoint(Address listen, StripeServers stripe, Topology named, Topology reached)
+      throws IOException {
     pages.put("/", file("console.html", "text/html"));
     pages.put("/console.css", file("console.css", "text/css"));
     pages.put("/console.js", file("console.js", "text/javascript"));
-    pages.put("/console.json", () -> new Reply(HTTP_OK, "application/json", Console.state(stripe)));
+    pages.put(
+        "/console.json",
+        () ->
+            new Reply(
+                HTTP_OK, "application/json", Console.state(named, reached, stripe.security())));
     pages.put("/metrics", () -> new Reply(HTTP_OK, Metrics.CONTENT_TYPE, Metrics.of(stripe.own())));
     for (Probe probe : Probe.values()) {
       pages.put("/" + probe, () -> reply(probe.check(stripe)));

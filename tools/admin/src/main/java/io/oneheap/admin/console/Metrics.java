@@ -51,6 +51,8 @@ final class Metrics {
             ? 1
             : (double) vitals.catchUpDoneBytes() / Math.max(1, vitals.catchUpTotalBytes());
     gauge("catch_up_ratio", "How much it has of what it needs to be a copy.", caughtUp);
+    gauge("stripe", "The index of its stripe.", status.stripe());
+    gauge("stripes", "How many stripes the heap has.", status.topology().count());
     gauge("view", "The latest view that it knows of.", status.view());
     gauge("mirrors_in_step", "Mirrors that keep up with this active.", vitals.mirrorsInStep());
     gauge("unsaved_bytes", "Logged by this active and not yet saved.", vitals.unsavedBytes());

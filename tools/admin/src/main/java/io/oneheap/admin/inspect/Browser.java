@@ -1,17 +1,15 @@
 package io.oneheap.admin.inspect;
 
-import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.client.Actives;
 import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Ref;
 import io.oneheap.protocol.TypeTableFormat.Field;
-import io.oneheap.protocol.operator.Reply;
 import io.oneheap.protocol.operator.Request;
 import java.io.IOException;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -60,12 +58,12 @@ public final class Browser {
 
   private static final List<String> LOCK_PARTS = List.of("io.oneheap.Lock", "io.oneheap.Guard");
 
-  private final OperatorLink link;
+  private final Actives actives;
   private final Types types;
 
-  public Browser(OperatorLink link) throws IOException {
-    this.link = link;
-    this.types = new Types(read(link, Ids.TYPE_TABLE, Integer.MAX_VALUE).slots());
+  public Browser(Actives actives) throws IOException {
+    this.actives = actives;
+    this.types = new Types(read(Ids.TYPE_TABLE, Integer.MAX_VALUE).slots());
   }
 
   /** Returns an id as users write it. */
@@ -77,7 +75,7 @@ public final class Browser {
   public Contents roots(int limit) throws IOException {
     List<Entry> roots = inBuckets(Ids.ROOTS, limit, root -> true);
     roots.sort(Comparator.comparing(root -> String.valueOf(root.key())));
-    return new Contents(text(Ids.ROOTS), "roots", page(Ids.ROOTS, 0, 0).size(), show(roots));
+    return new Contents(text(Ids.ROOTS), "roots", size(Ids.ROOTS), show(roots));
   }
 
   public Optional<Entry> root(String name) throws IOException {
@@ -86,7 +84,7 @@ public final class Browser {
 
   /** Returns an object with up to {@code limit} entries, or nothing if there is no such object. */
   public Optional<Contents> object(long id, int limit) throws IOException {
-    Stored stored = read(link, id, MAX_ENTRY_SLOTS * (limit + 1));
+    Stored stored = read(id, MAX_ENTRY_SLOTS * (limit + 1));
     if (stored.type() == 0 && stored.length() == 0) {
       return Optional.empty();
     }
@@ -95,7 +93,7 @@ public final class Browser {
     List<Entry> entries = new ArrayList<>();
     long size;
     if (type.equals(CONCURRENT_MAP) || type.equals(CONCURRENT_SET)) {
-      size = page(id, 0, 0).size();
+      size = size(id);
       for (Entry entry : inBuckets(id, limit, any -> true)) {
         entries.add(type.equals(CONCURRENT_MAP) ? entry : new Entry(entries.size(), entry.key()));
       }
@@ -132,7 +130,7 @@ public final class Browser {
    */
   public List<Long> locksOf(long id) throws IOException {
     List<Long> locks = new ArrayList<>();
-    if (read(link, id, 1).slot(0) instanceof Ref part && LOCK_PARTS.contains(typeOf(part.id()))) {
+    if (read(id, 1).slot(0) instanceof Ref part && LOCK_PARTS.contains(typeOf(part.id()))) {
       locks.addAll(List.of(part.id(), Ids.guard(part.id())));
     }
     locks.addAll(List.of(id, Ids.guard(id)));
@@ -148,50 +146,61 @@ public final class Browser {
     } else if (!Ids.isBucket(lock)) {
       return typeOf(lock);
     }
-    return read(link, lock, 1).slot(BucketLayout.OWNER) instanceof Ref map && Ids.isMortal(map.id())
+    return read(lock, 1).slot(BucketLayout.OWNER) instanceof Ref map && Ids.isMortal(map.id())
         ? "an entry of " + typeOf(map.id()) + " " + text(map.id())
         : "a bucket";
   }
 
   private String typeOf(long id) throws IOException {
-    int type = link.ask(Request.type(id)).intValue();
+    int type = actives.askOwner(id, Request.type(id)).intValue();
     return type == 0 ? "an object of no saved class" : types.name(type);
   }
 
-  private record Page(long size, List<Long> buckets) {}
-
-  private Page page(long map, long afterBucket, int limit) throws IOException {
-    Reply.Buckets page = link.ask(Request.buckets(map, afterBucket, limit));
-    return new Page(page.size(), Arrays.stream(page.ids()).boxed().toList());
+  /** A map's buckets lie on every stripe. */
+  private long size(long map) throws IOException {
+    long size = 0;
+    for (int stripe = 0; stripe < actives.stripes(); stripe++) {
+      size += actives.ask(stripe, Request.buckets(map, 0, 0)).size();
+    }
+    return size;
   }
 
   private List<Entry> inBuckets(long map, int limit, Predicate<Entry> wanted) throws IOException {
     List<Entry> entries = new ArrayList<>();
-    for (List<Long> buckets = page(map, 0, Limits.IDS_PER_MESSAGE).buckets();
-        !buckets.isEmpty();
-        buckets = page(map, buckets.get(buckets.size() - 1), Limits.IDS_PER_MESSAGE).buckets()) {
-      for (long id : buckets) {
-        Stored bucket = read(link, id, Integer.MAX_VALUE);
-        for (int slot = 0; slot < bucket.length(); slot += BucketLayout.ENTRY_SLOTS) {
-          Entry entry =
-              new Entry(
-                  bucket.slot(slot + BucketLayout.KEY), bucket.slot(slot + BucketLayout.VALUE));
-          if (bucket.slot(slot + BucketLayout.OWNER) instanceof Ref owner
-              && owner.id() == map
-              && wanted.test(entry)) {
-            entries.add(entry);
-          }
-          if (entries.size() == limit) {
-            return entries;
-          }
+    for (int stripe = 0; stripe < actives.stripes() && entries.size() < limit; stripe++) {
+      for (long[] page = page(stripe, map, 0);
+          page.length > 0 && entries.size() < limit;
+          page = page(stripe, map, page[page.length - 1])) {
+        for (int i = 0; i < page.length && entries.size() < limit; i++) {
+          entriesIn(page[i], map).stream()
+              .filter(wanted)
+              .limit(limit - entries.size())
+              .forEach(entries::add);
         }
       }
     }
     return entries;
   }
 
-  private static Stored read(OperatorLink link, long id, int maxSlots) throws IOException {
-    return link.ask(Request.object(id).map(saved -> Stored.read(saved, maxSlots)));
+  private long[] page(int stripe, long map, long afterBucket) throws IOException {
+    return actives.ask(stripe, Request.buckets(map, afterBucket, Limits.IDS_PER_MESSAGE)).ids();
+  }
+
+  private List<Entry> entriesIn(long bucketId, long map) throws IOException {
+    List<Entry> entries = new ArrayList<>();
+    Stored bucket = read(bucketId, Integer.MAX_VALUE);
+    for (int slot = 0; slot < bucket.length(); slot += BucketLayout.ENTRY_SLOTS) {
+      if (bucket.slot(slot + BucketLayout.OWNER) instanceof Ref owner && owner.id() == map) {
+        entries.add(
+            new Entry(
+                bucket.slot(slot + BucketLayout.KEY), bucket.slot(slot + BucketLayout.VALUE)));
+      }
+    }
+    return entries;
+  }
+
+  private Stored read(long id, int maxSlots) throws IOException {
+    return actives.askOwner(id, Request.object(id).map(saved -> Stored.read(saved, maxSlots)));
   }
 
   private List<Entry> show(List<Entry> stored) throws IOException {

@@ -4,6 +4,7 @@ import io.oneheap.protocol.NodeReport.Advice;
 import io.oneheap.protocol.operator.Vitals;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -19,8 +20,10 @@ public record HotLock(
     double meanWaitMillis,
     List<String> delegateAt) {
 
-  /** Returns the active's hottest locks, hottest first, with whatever advice the nodes gave. */
-  public static List<HotLock> of(Vitals active, Browser browser, List<Nodes.Node> nodes)
+  private static final int SHOWN = 20;
+
+  /** Returns the actives' hottest locks, hottest first, with whatever advice the nodes gave. */
+  public static List<HotLock> of(List<Vitals> actives, Browser browser, List<Nodes.Node> nodes)
       throws IOException {
     List<Advice> advice =
         nodes.stream()
@@ -29,7 +32,13 @@ public record HotLock(
             .distinct()
             .toList();
     List<HotLock> locks = new ArrayList<>();
-    for (Vitals.Queued queued : active.hotLocks()) {
+    List<Vitals.Queued> hottest =
+        actives.stream()
+            .flatMap(active -> active.hotLocks().stream())
+            .sorted(Comparator.comparingDouble(one -> (double) -one.handOffs() / one.periodNanos()))
+            .limit(SHOWN)
+            .toList();
+    for (Vitals.Queued queued : hottest) {
       String owner = browser.owner(queued.lock());
       locks.add(
           new HotLock(

@@ -1,7 +1,8 @@
 package io.oneheap.admin.inspect;
 
-import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Deadlocks.Claim;
+import io.oneheap.protocol.Incarnations;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.NodeReport;
 import io.oneheap.protocol.NodeReport.Occupant;
@@ -45,15 +46,15 @@ public final class LockSurvey {
   /** A step of a deadlock. The next step's thread is in this one's way. */
   public record Wait(User waiter, Lock lock) {}
 
-  private final OperatorLink active;
+  private final Actives actives;
   private final Browser browser;
   private final Nodes nodes;
   private final List<Claim> claims = new ArrayList<>();
   private final Map<Long, List<Claim>> byLock = new LinkedHashMap<>();
 
   /** The nodes must have been asked for their threads. */
-  public LockSurvey(OperatorLink active, Browser browser, Nodes nodes) {
-    this.active = active;
+  public LockSurvey(Actives actives, Browser browser, Nodes nodes) {
+    this.actives = actives;
     this.browser = browser;
     this.nodes = nodes;
     for (Nodes.Node node : nodes.all()) {
@@ -80,7 +81,7 @@ public final class LockSurvey {
 
   public State state(long lock) throws IOException {
     List<Grant> grants =
-        active.ask(Request.grantees(lock)).stream().map(LockSurvey::grant).toList();
+        actives.askOwner(lock, Request.grantees(lock)).stream().map(this::grant).toList();
     return new State(describe(lock), grants, users(lock, true), users(lock, false));
   }
 
@@ -132,9 +133,17 @@ public final class LockSurvey {
         thread.stack());
   }
 
-  private static Grant grant(Reply.Grantee node) {
-    return new Grant(
-        new NodeName(Long.toHexString(node.incarnation()), node.name()), word(node.mode()));
+  /** Names the node by the same id as everywhere else, not by the one on the lock's stripe. */
+  private Grant grant(Reply.Grantee grantee) {
+    long wanted = Incarnations.node(grantee.incarnation());
+    String id =
+        nodes.all().stream()
+            .filter(node -> node.name().equals(grantee.name()))
+            .map(Nodes.Node::id)
+            .filter(known -> Incarnations.node(Long.parseUnsignedLong(known, 16)) == wanted)
+            .findAny()
+            .orElse(Long.toHexString(grantee.incarnation()));
+    return new Grant(new NodeName(id, grantee.name()), word(grantee.mode()));
   }
 
   private static String word(Mode mode) {

@@ -19,13 +19,14 @@ function fill(id, rows) {
   }
 }
 
-function serverRow({ address, status }) {
+function serverRow({ stripe, address, status }) {
   if (!status) {
-    return [address, ["down", "bad"], "", "", "", "", ""];
+    return [stripe, address, ["down", "bad"], "", "", "", "", ""];
   }
   const { role, view, contents, log, warnings } = status;
   const store = `${mebibytes(contents.storeBytes)} of ${mebibytes(contents.capacityBytes)} MiB`;
   return [
+    stripe,
     address,
     [role, { active: "good", mirror: "" }[role] ?? "bad"],
     ...[view, whole(contents.nodes), whole(contents.objects), store].map((text) => [text, "n"]),
@@ -65,13 +66,15 @@ function plot(id, pair, format) {
 
 function plotChanges(before, now) {
   // Totals belong to one process, so they can be compared only within a view.
-  const same = now.active && before?.active?.status.view === now.active.status.view;
+  const pairs = now.actives
+    .map((active, stripe) => [before?.actives[stripe], active])
+    .filter(([then, active]) => active && then?.status.view === active.status.view);
+  const growth = (total) => pairs.reduce((sum, [then, active]) => sum + total(active) - total(then), 0);
   const rate = (name) =>
-    (1000 * (now.active.status.counters[name] - before.active.status.counters[name])) /
-    (now.atMillis - before.atMillis);
-  plot("throughput", same ? [rate("batches"), rate("grants")] : [null, null], whole);
+    (1000 * growth((active) => active.status.counters[name])) / (now.atMillis - before.atMillis);
+  plot("throughput", pairs.length ? [rate("batches"), rate("grants")] : [null, null], whole);
   for (const id of ["saves", "lockWaits"]) {
-    const counts = same ? now.active[id].counts.map((n, i) => n - before.active[id].counts[i]) : [0];
+    const counts = pairs[0]?.[1][id].counts.map((n, i) => growth((active) => active[id].counts[i])) ?? [0];
     plot(id, [0.5, 0.99].map((fraction) => percentile(counts, now.bounds, fraction)), millis);
   }
 }
@@ -80,13 +83,16 @@ function summarize(textContent, className) {
   Object.assign(byId("summary"), { textContent, className });
 }
 
-function show({ servers, active, hotLocks }) {
-  const mirrors = active?.mirrorsInStep;
-  if (active) {
-    const text = `Serving, with ${mirrors} ${mirrors === 1 ? "mirror" : "mirrors"} in step`;
-    summarize(text, mirrors === servers.length - 1 ? "good" : "bad");
-  } else {
+function show({ servers, actives, hotLocks }) {
+  const stopped = [...actives.keys()].filter((stripe) => !actives[stripe]);
+  if (stopped.length === actives.length) {
     summarize("No server is active, so the heap is not serving", "bad");
+  } else if (stopped.length) {
+    summarize(`No server of stripe ${stopped.join(", ")} is active, so calls that need it wait`, "bad");
+  } else {
+    const mirrors = actives.reduce((sum, active) => sum + active.mirrorsInStep, 0);
+    const text = `Serving, with ${mirrors} ${mirrors === 1 ? "mirror" : "mirrors"} in step`;
+    summarize(text, mirrors === servers.length - actives.length ? "good" : "bad");
   }
   fill("servers", servers.map(serverRow));
   const lockRow = ({ id, owner, handOffsPerSecond, meanWaitMillis }) =>

@@ -5,7 +5,7 @@ import static io.oneheap.systemtests.monitoring.Operator.text;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
-import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.admin.client.Actives;
 import io.oneheap.admin.inspect.Browser;
 import io.oneheap.admin.inspect.Browser.Entry;
 import io.oneheap.admin.inspect.Browser.Reference;
@@ -20,8 +20,10 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -112,11 +114,9 @@ class LookingIT {
         .contains("named \"points\"", "DEADLOCK")
         .containsPattern("\"lock first\" #\\d+ on doomed");
 
-    var servers = CLUSTER.servers();
-    Address active = servers.active().address();
-    doomed.process().freeze();
-    try (var link = OperatorLink.open(active, servers.security(), Duration.ofMillis(500))) {
-      assertThat(Nodes.ask(link, true).all())
+    try (Actives actives = actives()) {
+      doomed.process().freeze();
+      assertThat(Nodes.ask(actives, true, Duration.ofMillis(500)).all())
           .anyMatch(node -> node.name().equals("doomed") && node.report() == null);
     }
     // A command takes time to start, so the frozen node's lease may have ended by then.
@@ -170,11 +170,9 @@ class LookingIT {
   @Test
   void everyCollectionShowsItsEntriesAndNothingElse() throws IOException {
     a.run(Depot::makeOneOfEachCollection);
-    var servers = CLUSTER.servers();
     List<List<Entry>> contents = new ArrayList<>();
-    try (var link =
-        OperatorLink.open(servers.active().address(), servers.security(), Operator.PATIENCE)) {
-      Browser browser = new Browser(link);
+    try (Actives actives = actives()) {
+      Browser browser = new Browser(actives);
       for (Entry collection : entriesOf(browser, browser.root("collections").orElseThrow())) {
         contents.add(entriesOf(browser, collection));
       }
@@ -183,6 +181,15 @@ class LookingIT {
     assertThat(contents.subList(4, 9)).containsOnly(List.of(new Entry(0, "k")));
     assertThat(contents.get(9))
         .containsExactly(new Entry(new Value("java.time.DayOfWeek", List.of("MONDAY")), "v"));
+  }
+
+  private static Actives actives() {
+    var servers = CLUSTER.servers();
+    List<Optional<Address>> addresses =
+        IntStream.range(0, servers.stripes())
+            .mapToObj(i -> Optional.of(servers.active(i).address()))
+            .toList();
+    return new Actives(addresses, servers.security(), Operator.PATIENCE);
   }
 
   private static List<Entry> entriesOf(Browser browser, Entry referrer) throws IOException {

@@ -28,6 +28,8 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What a store accepts, another node reads back the same. */
 class ReadBackIT extends TwoNodes {
@@ -185,9 +187,12 @@ class ReadBackIT extends TwoNodes {
     root.locked(alice, counted -> assertThat(counted.comparisons).isEqualTo(1));
   }
 
-  @Test
-  void whatTheFirstReleaseStoredOpensWhole(@TempDir Path directory) throws IOException {
-    ClusterSpec spec = ClusterSpec.defaults().withJvm(TestCluster.jvm()).withSize(1);
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void whatTheFirstReleaseStoredOpensWhole(int stripes, @TempDir Path directory)
+      throws IOException {
+    ClusterSpec spec =
+        ClusterSpec.defaults().withJvm(TestCluster.jvm()).withStripes(stripes).withSize(1);
     Path backup = Path.of("src/test/resources/first-release-kinds.backup");
     LocalCluster.restore(directory, spec, backup, (done, total) -> {});
     try (LocalCluster servers = LocalCluster.start(directory, spec)) {

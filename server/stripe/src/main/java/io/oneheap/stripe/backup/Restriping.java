@@ -1,0 +1,159 @@
+package io.oneheap.stripe.backup;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Part;
+import io.oneheap.protocol.Participant;
+import io.oneheap.protocol.net.Topology;
+import io.oneheap.replication.backup.BackupFile;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.store.memory.StoredVersion;
+import io.oneheap.store.snapshot.Fate;
+import io.oneheap.store.snapshot.ObjectSnapshot;
+import io.oneheap.stripe.commit.PreparedPart;
+import io.oneheap.stripe.commit.SavedParts;
+import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.log.PartId;
+import io.oneheap.stripe.metrics.Counters;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+
+/**
+ * Deals a backup's objects out to the stripes of a new heap. It streams, so the heap need not fit
+ * in memory.
+ *
+ * <p>A backup is what the stripes would hold had they all crashed at one instant. So it decides the
+ * parts that were undecided then, by the rule that the stripes would have used. Of the rest it
+ * keeps only the highest stamp and token, since no node of the old heap can join the new one.
+ */
+public final class Restriping {
+  private static final int CHUNK_BYTES = 128 << 10;
+
+  /** Each old stripe's state, with only the objects that its undecided parts change. */
+  private final List<SavedState> sources = new ArrayList<>();
+
+  private final List<Target> targets;
+
+  private Restriping(List<Consumer<Input>> stripes) {
+    this.targets = stripes.stream().map(Target::new).toList();
+  }
+
+  /**
+   * Gives each new stripe the chunks of its snapshot.
+   *
+   * @throws IOException if the file is not a sound backup; the message is fit to show
+   */
+  public static void restore(Path file, BackupFile.Gauge gauge, List<Consumer<Input>> stripes)
+      throws IOException {
+    try {
+      new Restriping(stripes).read(file, gauge);
+    } catch (MalformedException | IllegalStateException e) {
+      throw new IOException(file + " cannot be read: " + e.getMessage(), e);
+    }
+  }
+
+  private void read(Path file, BackupFile.Gauge gauge) throws IOException {
+    BackupFile.read(file, (done, total) -> {}, this::readAllButObjects);
+    long lastStamp = sources.stream().mapToLong(SavedState::stampBound).max().orElse(0);
+    long tokenEra = sources.stream().mapToLong(SavedState::tokenEra).max().orElse(0);
+    targets.forEach(target -> target.chunks.accept(SavedState.clocksChunk(lastStamp, tokenEra)));
+    BackupFile.read(file, gauge, this::readObjects);
+    sources.forEach(this::decideParts);
+    targets.forEach(Target::endChunk);
+  }
+
+  private boolean readAllButObjects(int stripe, Input chunk) {
+    if (stripe == sources.size()) {
+      sources.add(
+          new SavedState(new ObjectStore(ByteBuffer::allocate), id -> false, new Counters()));
+    }
+    if (SavedState.objectsIn(chunk) != null) {
+      return false;
+    }
+    sources.get(stripe).restore(chunk);
+    return true;
+  }
+
+  private boolean readObjects(int stripe, Input chunk) {
+    Input objects = SavedState.objectsIn(chunk);
+    if (objects != null) {
+      ObjectSnapshot.read(
+          objects, (id, version, fate) -> sort(sources.get(stripe), id, version, fate));
+    }
+    return true;
+  }
+
+  private void sort(SavedState source, long id, StoredVersion version, Fate fate) {
+    if (source.parts().changing(id) != null) {
+      Output chunk = ObjectSnapshot.add(ObjectSnapshot.beginChunk(new Output()), id, version);
+      source.store().restore(chunk.toInput());
+    } else if (fate != Fate.CONDEMNED) {
+      deal(id, version);
+    }
+  }
+
+  private void decideParts(SavedState source) {
+    for (PreparedPart part : source.parts().undecided()) {
+      long stamp = outcome(part.part);
+      if (stamp != Part.ABORTED) {
+        source.store().applyAfterTrial(part.batch.changes(), stamp);
+      }
+      for (long id : part.ids) {
+        if (source.store().stamp(id) != 0) {
+          deal(id, source.store().read(id));
+        }
+      }
+    }
+  }
+
+  /** A batch is saved if every participant has prepared or committed it. */
+  private long outcome(Part part) {
+    long highest = 0;
+    for (Participant participant : part.participants()) {
+      SavedParts parts = sources.get(participant.stripe()).parts();
+      PartId id = new PartId(participant.incarnation(), participant.number());
+      PreparedPart undecided = parts.undecided(id);
+      long stamp = undecided == null ? parts.outcome(id) : undecided.vote();
+      if (stamp == Part.ABORTED) {
+        return Part.ABORTED;
+      }
+      highest = Math.max(highest, stamp);
+    }
+    return highest;
+  }
+
+  private void deal(long id, StoredVersion version) {
+    targets.get(Topology.stripeOf(id, targets.size())).add(id, version);
+  }
+
+  /** Gathers one new stripe's objects into chunks. */
+  private static final class Target {
+    final Consumer<Input> chunks;
+    private final Output chunk = new Output();
+
+    Target(Consumer<Input> chunks) {
+      this.chunks = chunks;
+    }
+
+    void add(long id, StoredVersion version) {
+      if (chunk.size() == 0) {
+        ObjectSnapshot.beginChunk(SavedState.beginObjectsChunk(chunk));
+      }
+      if (ObjectSnapshot.add(chunk, id, version).size() >= CHUNK_BYTES) {
+        endChunk();
+      }
+    }
+
+    void endChunk() {
+      if (chunk.size() > 0) {
+        chunks.accept(chunk.toInput());
+        chunk.clear();
+      }
+    }
+  }
+}

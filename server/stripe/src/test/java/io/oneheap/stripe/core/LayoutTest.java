@@ -1,0 +1,99 @@
+package io.oneheap.stripe.core;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.Topology;
+import io.oneheap.protocol.operator.Request;
+import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.replication.storage.DataDirectory;
+import io.oneheap.stripe.memory.MemoryDirectory;
+import io.oneheap.stripe.memory.MemoryServer;
+import io.oneheap.stripe.settings.GarbageSettings;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Three stripes on three machines: where their actives are, and what their servers refuse. */
+class LayoutTest {
+  private static final int SETTLING_MILLIS = 15_000;
+
+  private final TestHeap heap = new TestHeap(Topology.parse("a:1,b:2,c:3/a:4,b:5,c:6/a:7,b:8,c:9"));
+
+  LayoutTest() {
+    for (int index = 0; index < 3; index++) {
+      heap.stripes.add(
+          new TestStripe(
+              heap, index, 1_000_000, ReplicaSettings.DEFAULTS, GarbageSettings.DEFAULTS));
+    }
+    heap.await(() -> machines().equals(List.of("a", "b", "c")));
+  }
+
+  @Test
+  void theActivesAreSpreadAgainAfterAFailover() {
+    TestStripe stripe = heap.stripe(1);
+    stripe.failOver();
+    assertThat(machines().get(1)).isNotEqualTo("b");
+
+    heap.await(() -> machines().equals(List.of("a", "b", "c")));
+    long view = stripe.status().view();
+    stripe.pass(SETTLING_MILLIS);
+    assertThat(stripe.status().view()).isEqualTo(view);
+    assertThat(stripe.status().warnings()).isEmpty();
+  }
+
+  @Test
+  void aRoleThatWasHandedOverStaysUntilThePreferredServerHasBeenAway() {
+    TestStripe stripe = heap.stripe(1);
+    stripe.awaitServing();
+    MemoryServer preferred = stripe.active();
+    new TestOperator(stripe, preferred).ask(Request.switchOver(0));
+    stripe.pass(SETTLING_MILLIS);
+    assertThat(machines()).containsExactly("a", "a", "c");
+
+    stripe.restart(preferred, preferred.directory);
+    heap.await(() -> machines().equals(List.of("a", "b", "c")));
+  }
+
+  @Test
+  void aServerRefusesTheDirectoryOfAnotherStripeOrOfAnotherCount() throws IOException {
+    TestStripe stripe = heap.stripe(1);
+    MemoryServer server = stripe.servers.get(0);
+    MemoryDirectory swapped = directoryOf(StripeId.of(7, 2, 3));
+    MemoryDirectory ofOneStripe = directoryOf(7);
+
+    assertThatThrownBy(() -> stripe.restart(server, swapped))
+        .hasMessageContaining("holds stripe 2, and the settings put stripe 1 there");
+    assertThatThrownBy(() -> stripe.restart(server, ofOneStripe))
+        .hasMessageContaining("belongs to a heap of 1 stripe, and the settings list 3 stripes");
+  }
+
+  @Test
+  void aStripeThatWasCreatedAnewIsNotTakenForTheOldOne() throws IOException {
+    TestStripe wiped = heap.stripe(2);
+    for (MemoryServer server : List.copyOf(wiped.servers)) {
+      wiped.restart(server, directoryOf(StripeId.of(7, 2, 3)));
+    }
+    wiped.pass(SETTLING_MILLIS);
+
+    assertThat(heap.stripe(0).status().warnings())
+        .anyMatch(warning -> warning.matches("a:7 holds stripe 2 of the heap .* from a backup."))
+        .anyMatch(warning -> warning.startsWith("It reaches no active of stripe 2."));
+  }
+
+  private static MemoryDirectory directoryOf(long stripeId) throws IOException {
+    MemoryDirectory directory = new MemoryDirectory();
+    DataDirectory.createHeap(directory, stripeId);
+    return directory;
+  }
+
+  private List<String> machines() {
+    return heap.stripes.stream()
+        .flatMap(stripe -> stripe.servers.stream())
+        .map(server -> server.core.status())
+        .filter(status -> status.isActive())
+        .map(status -> status.servers().get(status.self()).host())
+        .toList();
+  }
+}

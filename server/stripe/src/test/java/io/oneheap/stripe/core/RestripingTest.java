@@ -1,0 +1,127 @@
+package io.oneheap.stripe.core;
+
+import static io.oneheap.stripe.core.Edits.edits;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Values;
+import io.oneheap.protocol.net.Topology;
+import io.oneheap.replication.backup.Backup;
+import io.oneheap.replication.backup.Export.Piece;
+import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.backup.Restriping;
+import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.metrics.Counters;
+import io.oneheap.stripe.settings.GarbageSettings;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A backup of two stripes, taken while batches over both are at every stage. */
+class RestripingTest {
+  private final TestHeap heap =
+      new TestHeap(2, 1, 1_000_000, ReplicaSettings.DEFAULTS, GarbageSettings.DEFAULTS);
+  private final TestNode first = heap.stripe(0).node();
+  private final TestNode second = heap.stripe(1).node();
+  private List<SavedState> restored = List.of();
+
+  @TempDir Path folder;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2, 3})
+  void aBatchIsRestoredWholeIfEveryStripeHadVotedAndOtherwiseNotAtAll(int stripes)
+      throws IOException {
+    heap.holdLinks(true);
+    for (int partition = 0; partition < 10; partition++) {
+      (partition % 2 == 0 ? first : second).save(edits().set(bucket(partition), "old"));
+    }
+    TestAttempt voted = attempt().prepare(0, change(0)).prepare(1, change(1));
+    TestAttempt halfTold = attempt().prepare(0, change(2)).prepare(1, change(3));
+    halfTold.decide(halfTold.stamp);
+    attempt().prepare(0, edits().empty(bucket(4))).prepare(1, change(11));
+    attempt().prepare(0, change(6)).prepare(1, change(7)).decide(0);
+    attempt().prepare(0, change(8).set(bucket(10), "new"));
+
+    restore(stripes);
+
+    assertThat(Stream.of(0, 1, 2, 3, 11).map(this::valueIn)).containsOnly("new");
+    assertThat(Stream.of(5, 6, 7, 8, 9).map(this::valueIn)).containsOnly("old");
+    assertThat(Stream.of(4, 10).map(this::stampIn)).containsOnly(0L);
+    assertThat(Stream.of(0, 1).map(this::stampIn)).containsOnly(voted.stamp);
+    assertThat(Stream.of(2, 3).map(this::stampIn)).containsOnly(halfTold.stamp);
+    assertThat(restored.stream().mapToLong(state -> state.store().objects()).sum()).isEqualTo(10);
+    for (SavedState state : restored) {
+      assertThat(state.lastStamp()).isGreaterThanOrEqualTo(stampIn(11));
+      assertThat(state.tokenEra()).isPositive();
+      assertThat(state.parts().undecided()).isEmpty();
+      assertThat(state.roster().live()).isEmpty();
+    }
+  }
+
+  private TestAttempt attempt() {
+    return new TestAttempt(first, second);
+  }
+
+  private static long bucket(int partition) {
+    return Ids.bucket(Ids.of(1, partition));
+  }
+
+  private static Edits change(int partition) {
+    return edits().set(bucket(partition), "new");
+  }
+
+  private void restore(int stripes) throws IOException {
+    List<Backup.Part> parts = new ArrayList<>();
+    Output blocks = new Output();
+    for (TestStripe stripe : heap.stripes) {
+      TestOperator operator = new TestOperator(stripe, stripe.active());
+      Piece piece = operator.snapshot();
+      parts.add(piece.part());
+      int end = blocks.size() + (int) piece.part().bytes();
+      while (blocks.writeBytes(piece.blocks()).size() < end) {
+        piece = operator.piece(piece.part().position());
+      }
+    }
+    Output bytes = new Output().writeBytes(new Input(new Backup(1, Instant.EPOCH, parts).head()));
+    Path file = Files.write(folder.resolve("backup"), bytes.writeBytes(blocks.toInput()).toArray());
+    restored =
+        Stream.generate(
+                () ->
+                    new SavedState(
+                        new ObjectStore(ByteBuffer::allocate), id -> true, new Counters()))
+            .limit(stripes)
+            .toList();
+    Restriping.restore(
+        file,
+        (done, total) -> {},
+        restored.stream().<Consumer<Input>>map(state -> state::restore).toList());
+  }
+
+  private ObjectStore owner(int partition) {
+    return restored.get(Topology.stripeOf(bucket(partition), restored.size())).store();
+  }
+
+  private long stampIn(int partition) {
+    return owner(partition).stamp(bucket(partition));
+  }
+
+  private Object valueIn(int partition) {
+    Input body = owner(partition).read(bucket(partition)).body();
+    Body.readWidth(body);
+    Body.readLength(body);
+    return Values.read(body);
+  }
+}

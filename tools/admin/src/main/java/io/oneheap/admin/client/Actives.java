@@ -1,0 +1,101 @@
+package io.oneheap.admin.client;
+
+import io.oneheap.protocol.net.Address;
+import io.oneheap.protocol.net.Topology;
+import io.oneheap.protocol.operator.Request;
+import io.oneheap.transport.Security;
+import java.io.Closeable;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
+
+/**
+ * Links to the actives of a heap's stripes, each opened when it is first needed. The exceptions'
+ * messages are fit to show.
+ */
+public final class Actives implements Closeable {
+  private final List<Optional<Address>> addresses;
+  private final Security security;
+  private final Duration limit;
+  private final Map<Integer, OperatorLink> links = new HashMap<>();
+
+  /**
+   * Opens nothing yet.
+   *
+   * @param addresses each stripe's active, if it has one
+   * @param limit the time for all the questions on one link
+   */
+  public Actives(List<Optional<Address>> addresses, Security security, Duration limit) {
+    this.addresses = addresses;
+    this.security = security;
+    this.limit = limit;
+  }
+
+  public int stripes() {
+    return addresses.size();
+  }
+
+  /** Returns the stripes that have an active. */
+  public List<Integer> serving() {
+    return IntStream.range(0, stripes()).filter(i -> addresses.get(i).isPresent()).boxed().toList();
+  }
+
+  /** Asks the stripe that owns an object or a lock. */
+  public <T> T askOwner(long id, Request<T> request) throws IOException {
+    return ask(Topology.stripeOf(id, stripes()), request);
+  }
+
+  public <T> T ask(int stripe, Request<T> request) throws IOException {
+    return use(
+        stripe,
+        address -> {
+          OperatorLink link = links.get(stripe);
+          if (link == null) {
+            link = OperatorLink.open(address, security, limit);
+            links.put(stripe, link);
+          }
+          return link.ask(request);
+        });
+  }
+
+  /** Does some work on a link of its own, for answers that may come late. */
+  public <T> T apart(int stripe, Duration ownLimit, Work<OperatorLink, T> work) throws IOException {
+    return use(
+        stripe,
+        address -> {
+          try (OperatorLink link = OperatorLink.open(address, security, ownLimit)) {
+            return work.with(link);
+          }
+        });
+  }
+
+  /** Something that asks a server. */
+  @FunctionalInterface
+  public interface Work<A, T> {
+    T with(A argument) throws IOException;
+  }
+
+  private <T> T use(int stripe, Work<Address, T> work) throws IOException {
+    Address address =
+        addresses
+            .get(stripe)
+            .orElseThrow(
+                () -> new IOException("This needs stripe " + stripe + ", which has no active."));
+    try {
+      return work.with(address);
+    } catch (IOException e) {
+      throw new IOException("The active, " + address + ", stopped answering: " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    for (OperatorLink link : links.values()) {
+      link.close();
+    }
+  }
+}
