@@ -43,6 +43,8 @@ final class RandomRun {
     for (long count = world.between(2, 4); count > 0; count--) {
       workload.startNode("n" + count);
     }
+    simulation.poll(
+        "the nodes", () -> simulation.nodes.stream().noneMatch(node -> node.threads.isEmpty()));
     workload.rush(20 * World.MILLISECOND);
     RandomFaults nemesis = new RandomFaults(simulation, workload, normalNetwork);
     world.runFor(world.between(World.SECOND, 8 * World.SECOND));

@@ -69,7 +69,14 @@ final class RandomWorkload {
         chance(tinyCachePercent)
             ? world.between(0, world.oneIn(2) ? 1500 : 6000)
             : SimulatedNode.ROOMY_CACHE_BYTES;
-    SimulatedNode node = simulation.node(host, cacheBytes);
+    SimulatedNode node = simulation.startNode(host, cacheBytes);
+    node.whenUsable(() -> staff(node));
+  }
+
+  private void staff(SimulatedNode node) {
+    if (stopped) {
+      return;
+    }
     simulation.garden.tend(node);
     simulation.tills.staff(node, simulation.transfers);
     simulation.transfers.staff(node);

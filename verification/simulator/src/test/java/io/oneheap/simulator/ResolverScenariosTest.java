@@ -4,7 +4,6 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedServer;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.HeapLayout;
@@ -150,11 +149,5 @@ class ResolverScenariosTest extends StripesStory {
     sim.faults.healAll();
 
     bothHave(1);
-  }
-
-  /** Kills a node, with all that is held on its connections. */
-  private void die(SimulatedNode node) {
-    sim.faults.kill(node, FakeProcess.Death.POWER_LOSS);
-    sim.stripes.forEach(stripe -> node.lastWire(stripe.index).lose());
   }
 }

@@ -6,6 +6,7 @@ import io.oneheap.simulator.cluster.SimulatedStripe;
 import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.HeapLayout;
+import io.oneheap.simulator.world.FakeProcess;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -98,5 +99,11 @@ abstract class StripesStory extends Story {
   void reconnect(SimulatedNode node, int stripe) {
     node.lastWire(stripe).lose();
     until("welcome", node, stripe);
+  }
+
+  /** Kills a node, with all that is held on its connections. */
+  void die(SimulatedNode node) {
+    sim.faults.kill(node, FakeProcess.Death.POWER_LOSS);
+    sim.stripes.forEach(stripe -> node.lastWire(stripe.index).lose());
   }
 }

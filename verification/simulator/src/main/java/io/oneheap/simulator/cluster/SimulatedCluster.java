@@ -95,7 +95,14 @@ public class SimulatedCluster {
     return node(host, SimulatedNode.ROOMY_CACHE_BYTES);
   }
 
+  /** Starts a node, and runs until threads may use it. */
   public SimulatedNode node(String host, long cacheBytes) {
+    SimulatedNode node = startNode(host, cacheBytes);
+    await(host + " to start", node::mayBeUsed);
+    return node;
+  }
+
+  public SimulatedNode startNode(String host, long cacheBytes) {
     SimulatedNode node = new SimulatedNode(this, host, cacheBytes);
     nodes.removeIf(other -> !other.isAlive());
     nodes.add(node);

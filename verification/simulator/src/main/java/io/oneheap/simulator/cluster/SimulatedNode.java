@@ -13,6 +13,7 @@ import io.oneheap.simulator.model.KnownBatch;
 import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.trace.Promise;
 import io.oneheap.simulator.world.FakeProcess;
+import io.oneheap.simulator.world.World;
 import io.oneheap.transport.Security;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -61,7 +62,6 @@ public final class SimulatedNode {
   private final int[] incarnations;
 
   private int dials;
-  private boolean knowsTheStripes;
   private boolean leaving;
   private long blindUntilNanos;
   private long pausedNanos;
@@ -175,9 +175,16 @@ public final class SimulatedNode {
   }
 
   /** An application starts only once a stripe has answered, and so said how many there are. */
-  boolean knowsTheStripes() {
-    knowsTheStripes = knowsTheStripes || cluster.stripes.size() == 1 || core.hasAnyLease();
-    return knowsTheStripes;
+  boolean mayBeUsed() {
+    return cluster.stripes.size() == 1 || core.hasAnyLease();
+  }
+
+  public void whenUsable(Runnable action) {
+    if (mayBeUsed()) {
+      action.run();
+    } else {
+      after(World.MILLISECOND * 10, () -> whenUsable(action));
+    }
   }
 
   public boolean isLeaving() {

@@ -80,10 +80,6 @@ public final class Steps {
   }
 
   private void resume() {
-    if (!node.knowsTheStripes()) {
-      schedule(10 * World.MILLISECOND, this::run);
-      return;
-    }
     while (!queue.isEmpty()) {
       if (!attempt(queue.remove())) {
         state = State.BLOCKED;

@@ -41,7 +41,7 @@ public final class Bystander extends Worker {
 
   private void work() {
     if (stopped.getAsBoolean() || (sections == 0 && !node.hasLease(stripe))) {
-      return; // Its seeds may be on a stripe that is down.
+      return;
     }
     int section = sections;
     long beganNanos = world.nowNanos();
