@@ -56,7 +56,7 @@ class ShippingIT {
   }
 
   private static void registerLabel(Heap heap) {
-    heap.registerValue(Label.class, Label::text, Label::new);
+    Label.register(heap);
   }
 
   private static void keepMonitors() {
