@@ -142,6 +142,7 @@ final class ProtocolSamples {
     to.probe(ID, Integer.MAX_VALUE);
     to.busy(ID, 16);
     to.openMoment(17);
+    to.fixMoment(17, 59);
     to.closeMoment(17);
     to.fetchAt(18, 25, new long[] {19, 20});
     to.scanAt(21, 25, 22, ID, Ids.bucket(23), 24);
@@ -160,7 +161,7 @@ final class ProtocolSamples {
     to.rejected("no");
     to.welcome(3, 3_000_000_000L, 18);
     to.through(18);
-    to.expired(ToNode.FORGOTTEN);
+    to.expired(ToNode.FORGOTTEN, 19);
     to.renewed(-4);
     to.saved(5, 6);
     to.prepared(6, 7);

@@ -72,22 +72,6 @@ public final class Copies {
     return faults;
   }
 
-  /** Returns the object beneath the strand's draft, or null after starting to fetch it. */
-  public @Nullable Slots read(Strand strand, Handle handle) {
-    Slots fetched = strand.fetched;
-    strand.fetched = null;
-    cache.use(handle);
-    refresh(handle);
-    Slots copy = handle.goodCopy();
-    if (copy != null) {
-      return withOverlays(strand, handle, copy);
-    }
-    if (fetched == null) {
-      fetchFor(strand, handle);
-    }
-    return fetched;
-  }
-
   /** See {@link Cache#keepWhole}. */
   public void keepWhole(Handle handle) {
     cache.keepWhole(handle);
@@ -253,6 +237,11 @@ public final class Copies {
         });
   }
 
+  /** An empty bucket has no stamp, and nor has a batch whose result was lost with a connection. */
+  private long stampOrLater(Handle handle, long stamp) {
+    return stamp == 0 ? timelineOf(handle).through() : stamp;
+  }
+
   private Timeline timelineOf(Handle handle) {
     return memberships.of(handle.id()).timeline;
   }
@@ -261,7 +250,7 @@ public final class Copies {
   public void created(Handle handle, boolean followed, long stamp, List<Strand> dependents) {
     if (handle.creation != Creation.SAVED) {
       for (Strand strand : dependents) {
-        strand.inherited.created(handle, followed, timelineOf(handle).through());
+        strand.inherited.created(handle, followed, stampOrLater(handle, stamp));
       }
       handle.creation = Creation.SAVED;
       handle.followed = followed;
@@ -274,9 +263,9 @@ public final class Copies {
    * edit it is exactly the stripe's version. Any other copy stays as it is, and will be replaced.
    */
   public void saved(Handle handle, Edit edit, long stamp, List<Strand> dependents) {
-    timelineOf(handle).saved(handle.id());
+    timelineOf(handle).saved(handle.id(), stampOrLater(handle, stamp));
     for (Strand strand : dependents) {
-      strand.inherited.edited(handle, edit, timelineOf(handle).through());
+      strand.inherited.edited(handle, edit, stampOrLater(handle, stamp));
     }
     Slots copy = handle.followed ? handle.copy() : null;
     if (copy != null) {
@@ -298,6 +287,7 @@ public final class Copies {
     if (clean == null) {
       handle.close();
     } else {
+      handle.stripe = (byte) memberships.stripeOf(handle.id());
       handle.open(clean);
     }
   }
@@ -334,7 +324,7 @@ public final class Copies {
 
   private void replace(Handle handle, @Nullable Slots copy, long stamp) {
     handle.stamp = stamp;
-    handle.since = stamp == 0 ? timelineOf(handle).through() : stamp;
+    handle.since = stampOrLater(handle, stamp);
     handle.goodThrough = 0;
     cache.store(handle, copy);
     wakeWatchers(handle);

@@ -1,7 +1,8 @@
 package io.oneheap.node.conflicts;
 
 import io.oneheap.node.cache.Cache;
-import io.oneheap.node.link.Timeline;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Change;
 import io.oneheap.node.state.Edit;
@@ -28,7 +29,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Remembers when each slot last changed, for as long as a section is open that began before that.
  * Times are those of the {@link ChangeClock}. Another node's change is dated by its invalidation,
- * which always comes before the grant of a lock that it was made under.
+ * which comes before the grant of any lock on the same stripe that it was made under.
  */
 public final class RecentChanges {
   /** Beyond this many objects, only those that an open section has read are kept. */
@@ -58,7 +59,7 @@ public final class RecentChanges {
   private final List<Strand> strands;
   private final List<EarlyReads> early = new ArrayList<>();
   private final ChangeClock time;
-  private final Timeline timeline;
+  private final Memberships memberships;
   private long ticks;
   private long forgottenThrough;
 
@@ -66,8 +67,9 @@ public final class RecentChanges {
   private int pruneAt = MAX_UNREAD;
 
   /** {@code strands} is a view that includes every strand with an open section. */
-  public RecentChanges(Cache cache, ChangeClock time, Timeline timeline, List<Strand> strands) {
-    this.timeline = timeline;
+  public RecentChanges(
+      Cache cache, ChangeClock time, Memberships memberships, List<Strand> strands) {
+    this.memberships = memberships;
     this.time = time;
     this.cache = cache;
     this.strands = strands;
@@ -121,20 +123,23 @@ public final class RecentChanges {
         && handle != null
         && handle.hasGoodCopy()
         && !Ids.isBucket(handle.id())) {
-      Change change = new Change(time.now() + 1, null, timeline.through());
+      Change change =
+          new Change(time.now() + 1, null, memberships.of(handle.id()).timeline.through());
       Entry entry = touch(handle, change);
       entry.outdating = change;
       entry.expected = new KeptVersion(Objects.requireNonNull(handle.copy()));
     }
   }
 
-  /** Does {@link #outdating} for every followed copy that an open section may have read. */
-  public void outdatingAll() {
+  /** Does {@link #outdating} for each of a stripe's copies that an open section may have read. */
+  public void outdatingAll(Membership owner) {
     LongSet read = new LongOpenHashSet();
     boolean listed = addReadsTo(read);
     cache.forEach(
         handle -> {
-          if (handle.followed && (!listed || read.contains(handle.id()))) {
+          if (handle.followed
+              && memberships.of(handle.id()) == owner
+              && (!listed || read.contains(handle.id()))) {
             outdating(handle);
           }
         });
@@ -213,7 +218,7 @@ public final class RecentChanges {
       forgetUnread();
       pruneAt = MAX_UNREAD + entries.size() + entries.size() / 4;
     }
-    time.stamp(timeline.through());
+    time.stamp(memberships.lowestThrough());
     if (++ticks % TICKS_BETWEEN_ENCODINGS == 0) {
       strands.forEach(strand -> strand.reads.encodeOlder());
       for (Entry entry : entries.values()) {

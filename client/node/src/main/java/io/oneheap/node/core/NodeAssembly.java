@@ -23,8 +23,8 @@ import io.oneheap.node.garbage.Revalidation;
 import io.oneheap.node.link.Lease;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
+import io.oneheap.node.link.Stamps;
 import io.oneheap.node.link.StripeLink;
-import io.oneheap.node.link.Timeline;
 import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.locks.Occupants;
@@ -81,13 +81,12 @@ final class NodeAssembly {
 
   NodeAssembly(NodeSettings settings, Environment environment) {
     clock = environment.clock();
+    Stamps stamps = new Stamps();
     memberships =
         new Memberships(
             settings.servers(),
-            (stripe, servers) -> membership(stripe, servers, settings, environment));
-    StripeLink link = memberships.get(0).link;
-    Lease lease = memberships.get(0).lease;
-    Timeline timeline = memberships.get(0).timeline;
+            stamps,
+            (stripe, servers) -> membership(stripe, servers, stamps, settings, environment));
     Dependents dependents = new Dependents();
     stalls = new Stalls(memberships, clock, settings.timeLimit().toNanos());
     checks = new SectionChecks(memberships, stalls, settings.timeLimit());
@@ -95,7 +94,7 @@ final class NodeAssembly {
     Subscriptions subscriptions = new Subscriptions(memberships, clock);
     copies = new Copies(memberships, cache, subscriptions, this::versionFor);
     occupants = new Occupants(clock);
-    recent = new RecentChanges(cache, changes, timeline, occupants.strands());
+    recent = new RecentChanges(cache, changes, memberships, occupants.strands());
     conflicts = new Conflicts(cache, copies, recent);
     locks = new Locks(memberships, cache, occupants, dependents, changes, clock, this::servesCalls);
     drafting = new Drafting(copies);
@@ -107,7 +106,7 @@ final class NodeAssembly {
     batches =
         new Batches(memberships, cache, copies, drafting, recent, conflicts, results, spanning);
     hotLocks = new HotLocks(clock.getAsLong());
-    moments = new Moments(link, cache, copies, timeline, lease, checks);
+    moments = new Moments(memberships, cache, copies, checks);
     scans = new Scans(memberships, cache, moments);
     gcReporter = new GcReporter(memberships, cache, environment.collector(), this::letGo);
     revalidation = new Revalidation(memberships, cache.handles, stalls);
@@ -142,9 +141,14 @@ final class NodeAssembly {
   }
 
   private static Membership membership(
-      int stripe, List<Address> servers, NodeSettings settings, Environment environment) {
+      int stripe,
+      List<Address> servers,
+      Stamps stamps,
+      NodeSettings settings,
+      Environment environment) {
     LongSupplier clock = environment.clock();
-    StripeLink link = new StripeLink(servers, environment.network(), clock, environment.random());
+    StripeLink link =
+        new StripeLink(servers, stamps, environment.network(), clock, environment.random());
     Lease lease = new Lease(clock, environment.wallMillis());
     return new Membership(stripe, settings.name(), link, lease, environment.random());
   }

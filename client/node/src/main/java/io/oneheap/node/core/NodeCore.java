@@ -8,12 +8,14 @@ import io.oneheap.node.conflicts.Names;
 import io.oneheap.node.delegation.Outcome;
 import io.oneheap.node.delegation.Run;
 import io.oneheap.node.link.Memberships;
+import io.oneheap.node.link.Stamps;
 import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.Occupants;
 import io.oneheap.node.moments.MomentLostException;
 import io.oneheap.node.moments.Page;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Lock;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.state.Ticks;
 import io.oneheap.node.strand.Failures;
@@ -79,8 +81,15 @@ public final class NodeCore {
 
   /** Makes a new object, which the first batch that refers to it will create. */
   public Handle create(long id, int type, Slots image) {
-    Handle handle = Handle.create(id, type);
+    Handle handle = create(id, type);
     handle.define(image);
+    return handle;
+  }
+
+  /** Starts a new object that has no image yet. Any thread may call this. */
+  public Handle create(long id, int type) {
+    Handle handle = Handle.create(id, type);
+    handle.stripe = (byte) memberships.stripeOf(id);
     return handle;
   }
 
@@ -154,7 +163,7 @@ public final class NodeCore {
     node.copies.refresh(object);
     node.cache.handles.noteQuiet(lock);
     node.recent.beforeRead(strand);
-    return strand.viewpoint().latest(object);
+    return readBehind(strand, lock, object);
   }
 
   /**
@@ -168,7 +177,19 @@ public final class NodeCore {
     // In this order: the copy was the latest while the lock was quiet, and can only get newer.
     return lock == null || !strand.isUntroubled()
         ? null
-        : strand.viewpoint().latest(object == null ? lock : object);
+        : readBehind(strand, lock, object == null ? lock : object);
+  }
+
+  /** On one stripe every copy suits a lock's stamp, which is then not worth loading. */
+  private @Nullable Slots readBehind(Strand strand, Handle lock, Handle object) {
+    if (memberships.count() > 1) {
+      Lock grant = lock.lock;
+      if (grant == null) {
+        return null;
+      }
+      strand.viewpoint().raiseFloor(grant.stampFor(Mode.READ));
+    }
+    return strand.viewpoint().latest(object);
   }
 
   /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */
@@ -419,6 +440,10 @@ public final class NodeCore {
         node.executors.served(),
         node.offers.shipped(),
         node.hotLocks.samples());
+  }
+
+  public Stamps stamps() {
+    return memberships.stamps;
   }
 
   public TaskMoments taskMoments() {

@@ -42,7 +42,7 @@ final class StripeReceiver implements ToNode {
     node.scans.askAgain(membership);
     node.gcReporter.onCheckIn(membership);
     node.revalidation.onCheckIn(membership);
-    node.moments.onCheckIn();
+    node.moments.onCheckIn(membership);
     node.calls.onCheckIn();
     node.executors.forgetQueues();
     if (membership.isLeaving()) {
@@ -66,19 +66,26 @@ final class StripeReceiver implements ToNode {
 
   @Override
   public void through(long stamp) {
-    shown(stamp);
-    membership.timeline.advance(stamp);
+    link.expectActive();
+    advance(stamp);
+  }
+
+  private void advance(long through) {
+    membership.onStamp(through);
+    membership.timeline.advance(through);
+    membership.stampWaits.advanced();
   }
 
   @Override
-  public void expired(long lastBatch) {
+  public void expired(long lastBatch, long through) {
     link.expectActive();
     link.hangUp("ended this node's lease");
     membership.lease.end();
     node.hideCopiesIfLapsed(membership);
     unfollowAll();
+    advance(through);
     node.spanning.onExpired(membership);
-    window.onExpired(lastBatch, membership.timeline.through());
+    window.onExpired(lastBatch, through);
     node.locks.onExpired(membership);
     node.calls.onExpired(lastBatch == FORGOTTEN);
     node.executors.forgetQueues();
@@ -93,6 +100,7 @@ final class StripeReceiver implements ToNode {
   @Override
   public void renewed(long sentAt) {
     link.expectActive();
+    node.memberships.stamps.renewing(membership.timeline.through());
     if (!membership.isLeaving() && membership.lease.renewed(sentAt)) {
       node.stalls.wakeAll();
     }
@@ -125,7 +133,8 @@ final class StripeReceiver implements ToNode {
   @Override
   public void grant(long lock, Mode mode, long token, long stamp) {
     link.expectActive();
-    node.locks.onGrant(lock, mode, token);
+    link.heard(stamp);
+    node.locks.onGrant(lock, mode, token, stamp);
     if (mode == Mode.WRITE) {
       node.hotLocks.onWriteGrant(lock);
     }
@@ -199,7 +208,7 @@ final class StripeReceiver implements ToNode {
   @Override
   public void momentOpened(long moment) {
     link.expectActive();
-    node.moments.onOpened(moment);
+    node.moments.onOpened(membership, moment);
   }
 
   @Override
@@ -270,7 +279,7 @@ final class StripeReceiver implements ToNode {
   }
 
   private void unfollowAll() {
-    node.recent.outdatingAll();
+    node.recent.outdatingAll(membership);
     node.copies.unfollowAll(membership);
     node.changes.advance();
   }

@@ -47,12 +47,12 @@ public final class Lease {
   }
 
   public boolean isValid() {
-    return isValidAt(nowNanos());
+    return isValidAt(nowNanos(), wallNanos());
   }
 
-  public boolean isValidAt(long nowNanos) {
+  boolean isValidAt(long nowNanos, long wallNanos) {
     long leadNanos = wallLeadNanos; // Before the end, which a jump moves first.
-    long byWallNanos = wallNanos() - leadNanos;
+    long byWallNanos = wallNanos - leadNanos;
     long end = endNanos;
     boolean valid = nowNanos - end < 0 && byWallNanos - end < 0;
     if (!valid) {
@@ -127,7 +127,7 @@ public final class Lease {
     return nowNanos;
   }
 
-  private long wallNanos() {
+  long wallNanos() {
     return wallMillis.getAsLong() * NANOS_PER_MILLI;
   }
 }

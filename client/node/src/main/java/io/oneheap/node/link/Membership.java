@@ -17,6 +17,7 @@ public final class Membership {
   public final StripeLink link;
   public final Lease lease;
   public final Timeline timeline = new Timeline();
+  public final StampWaits stampWaits;
 
   private final String name;
   private final RandomGenerator random;
@@ -37,6 +38,7 @@ public final class Membership {
     this.name = name;
     this.link = link;
     this.lease = lease;
+    this.stampWaits = new StampWaits(link, timeline);
     this.random = random;
     this.id = random.nextLong();
   }
@@ -48,10 +50,6 @@ public final class Membership {
   /** Stands for this stripe in a set of them. */
   public long bit() {
     return 1L << stripe;
-  }
-
-  long highestStamp() {
-    return highestStamp;
   }
 
   /** Returns whether the stripe has ever welcomed this id. */
@@ -85,12 +83,10 @@ public final class Membership {
   /** Checks in with a new active. {@code declare} tells it what the node holds and has sent. */
   public void checkIn(long view, Consumer<ToStripe> declare) {
     welcomed = false;
-    link.send(
-        out -> {
-          out.checkIn(new CheckIn(view, id, !joined, ++connections, highestStamp, name));
-          declare.accept(out);
-          out.checkedIn();
-        });
+    CheckIn checkIn = new CheckIn(view, id, !joined, ++connections, highestStamp, name);
+    link.begin(out -> out.checkIn(checkIn), highestStamp);
+    link.send(declare.andThen(ToStripe::checkedIn));
+    stampWaits.askAgain();
     renew();
   }
 
@@ -104,6 +100,7 @@ public final class Membership {
   /** Notes a stamp that the stripe has shown this node, which the next check-in reports. */
   public void onStamp(long stamp) {
     highestStamp = Math.max(highestStamp, stamp);
+    link.heard(stamp);
   }
 
   /** Takes an id that shows it to be the same node as another membership. */

@@ -2,6 +2,7 @@ package io.oneheap.node.link;
 
 import static java.util.stream.Collectors.joining;
 
+import io.oneheap.node.state.Waiter;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToStripe;
@@ -35,6 +36,8 @@ public final class Memberships {
    */
   public long unchecked;
 
+  public final Stamps stamps;
+
   private final Factory factory;
   private volatile Membership[] members;
   private @Nullable Function<Membership, ToNode> receivers;
@@ -45,7 +48,8 @@ public final class Memberships {
 
   private volatile long expiries;
 
-  public Memberships(List<Address> seeds, Factory factory) {
+  public Memberships(List<Address> seeds, Stamps stamps, Factory factory) {
+    this.stamps = stamps;
     this.factory = factory;
     this.members = new Membership[] {factory.create(0, seeds)};
   }
@@ -139,13 +143,40 @@ public final class Memberships {
     members = all;
   }
 
-  /** Returns the highest stamp that any stripe has shown this node. */
-  public long highestStamp() {
-    long highest = 0;
+  /** Returns a stamp that every stripe's stream has reached. */
+  public long lowestThrough() {
+    long lowest = Long.MAX_VALUE;
     for (Membership member : members) {
-      highest = Math.max(highest, member.highestStamp());
+      lowest = Math.min(lowest, member.timeline.through());
     }
-    return highest;
+    return lowest;
+  }
+
+  /**
+   * Returns whether these stripes have reached a stamp. If not, the waiter is woken as each does.
+   */
+  public boolean haveReached(long stripes, long stamp, Waiter waiter) {
+    boolean all = true;
+    for (long left = stripes; left != 0; left &= left - 1) {
+      all &= get(Long.numberOfTrailingZeros(left)).stampWaits.hasReached(stamp, waiter);
+    }
+    return all;
+  }
+
+  /** Returns the set of the stripes whose leases are good at a time. Any thread may ask. */
+  public long leasedAt(long nowNanos) {
+    Membership[] known = members;
+    long wallNanos = known[0].lease.wallNanos();
+    long leased = 0;
+    for (Membership member : known) {
+      leased |= member.lease.isValidAt(nowNanos, wallNanos) ? member.bit() : 0;
+    }
+    return leased;
+  }
+
+  /** Reads the clock that all the leases share. Any thread may call this. */
+  public long nowNanos() {
+    return get(0).lease.nowNanos();
   }
 
   /** Returns whether each of these stripes' leases is good now. */

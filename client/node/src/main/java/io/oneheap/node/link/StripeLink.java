@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
  * new view. What is sent while there is no active is dropped: a check-in says it all again.
  */
 public final class StripeLink {
+  private final Stamps stamps;
   private final Network network;
   private final LongSupplier clock;
   private final RandomGenerator random;
@@ -36,6 +37,10 @@ public final class StripeLink {
   private @Nullable ServerConnection speaking;
   private long heap;
   private long view;
+
+  /** The highest stamp that the active is known to have seen. It is shown any higher one first. */
+  private long shown;
+
   private boolean unflushed;
   private boolean expectsMore;
 
@@ -44,7 +49,12 @@ public final class StripeLink {
   public long bytesReceived;
 
   public StripeLink(
-      List<Address> seeds, Network network, LongSupplier clock, RandomGenerator random) {
+      List<Address> seeds,
+      Stamps stamps,
+      Network network,
+      LongSupplier clock,
+      RandomGenerator random) {
+    this.stamps = stamps;
     this.network = network;
     this.clock = clock;
     this.random = random;
@@ -61,7 +71,7 @@ public final class StripeLink {
 
   public void send(Consumer<ToStripe> messages) {
     if (active != null) {
-      active.send(messages);
+      active.send(afterStamp(messages));
       unflushed = true;
       expectsMore = false;
     }
@@ -77,7 +87,7 @@ public final class StripeLink {
   /** Sends a message that can wait for the next frame or tick. */
   public void sendWithNext(Consumer<ToStripe> message) {
     if (active != null) {
-      active.send(message);
+      active.send(afterStamp(message));
     }
   }
 
@@ -92,8 +102,34 @@ public final class StripeLink {
 
   public void sendUpkeep(Consumer<ToStripe> message) {
     if (active != null) {
-      active.sendUpkeep(message);
+      active.sendUpkeep(afterStamp(message));
     }
+  }
+
+  /** Sends the first message of a connection, to a stripe that has given stamps up to this one. */
+  void begin(Consumer<ToStripe> checkIn, long highestGiven) {
+    shown = Long.MAX_VALUE;
+    send(checkIn);
+    shown = highestGiven;
+  }
+
+  /** Notes a stamp that has come from the active. */
+  public void heard(long stamp) {
+    shown = Math.max(shown, stamp);
+    stamps.raise(stamp);
+  }
+
+  /** So whatever the stripe does for a message has a later stamp than all that came before it. */
+  private Consumer<ToStripe> afterStamp(Consumer<ToStripe> message) {
+    long highest = stamps.highest();
+    if (highest <= shown) {
+      return message;
+    }
+    shown = highest;
+    return stripe -> {
+      stripe.seen(highest);
+      message.accept(stripe);
+    };
   }
 
   public boolean isUnflushed() {

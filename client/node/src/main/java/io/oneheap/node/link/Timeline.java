@@ -24,8 +24,9 @@ public final class Timeline {
   private @Nullable NextStamp awaited;
 
   // The latest changes. A place is twice the change's stamp or, if that is unknown, odd.
-  private final long[] ids = new long[KEPT_CHANGES];
-  private final long[] places = new long[KEPT_CHANGES];
+  // They take no room until the first change.
+  private long[] ids = {};
+  private long[] places = {};
   private int next;
 
   /** Changes up to this place may be missing. */
@@ -69,9 +70,9 @@ public final class Timeline {
     add(id, 2 * through + 1);
   }
 
-  /** Notes that this node's own batch, whose stamp is {@link #through}, changed an object. */
-  public void saved(long id) {
-    add(id, 2 * through);
+  /** Notes that this node's own batch changed an object. Only a part's stamp is not the latest. */
+  public void saved(long id, long stamp) {
+    add(id, stamp == through ? 2 * through : 2 * through + 1);
   }
 
   /** Notes that any object may change unheard. */
@@ -86,7 +87,7 @@ public final class Timeline {
     } else if (forgottenPlace > 2 * stamp) {
       return false;
     }
-    for (int back = 1; back <= KEPT_CHANGES; back++) {
+    for (int back = 1; back <= places.length; back++) {
       int at = (next - back) & (KEPT_CHANGES - 1);
       if (places[at] <= 2 * stamp) {
         break;
@@ -99,9 +100,13 @@ public final class Timeline {
   }
 
   private void add(long id, long place) {
+    if (places.length == 0) {
+      ids = new long[KEPT_CHANGES];
+      places = new long[KEPT_CHANGES];
+    }
     forgottenPlace = Math.max(forgottenPlace, places[next]);
     ids[next] = id;
-    places[next] = place;
+    places[next] = Math.max(place, places[(next - 1) & (KEPT_CHANGES - 1)]); // They must not fall.
     next = (next + 1) & (KEPT_CHANGES - 1);
   }
 }

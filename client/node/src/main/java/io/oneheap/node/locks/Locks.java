@@ -91,7 +91,9 @@ public final class Locks {
       }
       lock.enter(strand.waiter, mode);
       strand.waiter.endProbe();
-      strand.holds.add(hold(strand, lock, mode));
+      long stamp = Math.max(lock.stampFor(mode), lock.dependencies().stamp());
+      strand.viewpoint().raiseFloor(stamp);
+      strand.holds.add(hold(strand, lock, mode, stamp));
       if (lock.dependencies().newestUnsettled() != null) {
         strand.dependencies = strand.dependencies.plus(lock.dependencies());
         dependents.addHeir(strand);
@@ -113,7 +115,7 @@ public final class Locks {
     return entered;
   }
 
-  private Hold hold(Strand strand, Lock lock, Mode mode) {
+  private Hold hold(Strand strand, Lock lock, Mode mode, long stamp) {
     if (strand.holds.count() == 0) {
       strand.reads.begin(changes);
     }
@@ -122,7 +124,7 @@ public final class Locks {
     hold.writesBefore = strand.writes().count();
     if (mode == Mode.WRITE) {
       long handedOnAt = Math.max(lock.handedOnAt, lock.dependencies().settledAt());
-      hold.horizon = new Horizon(handedOnAt, lock.dependencies());
+      hold.horizon = new Horizon(handedOnAt, lock.dependencies(), stamp);
     }
     return hold;
   }
@@ -143,6 +145,7 @@ public final class Locks {
       dependents.removeHeir(strand);
     }
     hold.lock.exit();
+    hold.lock.raiseStamp(hold.mode, strand.viewpoint().floor());
     PartlySaved.left(memberships, hold);
     if (hold.mode == Mode.WRITE) {
       handOn(strand, hold);
@@ -179,6 +182,7 @@ public final class Locks {
     from.reads.end();
     dependents.removeHeir(from);
     to.holds.add(hold);
+    to.viewpoint().raiseFloor(from.viewpoint().floor());
     to.dependencies = to.dependencies.plus(from.dependencies);
     dependents.addHeir(to);
   }
@@ -196,6 +200,7 @@ public final class Locks {
   public void downgrade(Strand strand, Hold hold) {
     strand.holds.downgrade(hold);
     hold.lock.downgrade();
+    hold.lock.raiseStamp(Mode.WRITE, strand.viewpoint().floor());
     handOn(strand, hold);
     advance(hold.lock);
   }
@@ -246,9 +251,10 @@ public final class Locks {
     }
   }
 
-  public void onGrant(long id, Mode mode, long token) {
+  public void onGrant(long id, Mode mode, long token, long stamp) {
     Lock lock = lockOf(cache.handle(id));
     lock.grant(mode, token, clock.getAsLong());
+    lock.raiseStamp(Mode.WRITE, stamp);
     changes.advance(); // A grant may stand for changes to objects that this node does not follow.
     lock.handedOnAt = changes.now();
     if (Ids.isBucket(id)) {
@@ -458,7 +464,9 @@ public final class Locks {
   private void giveBack(Lock lock, Mode keep) {
     Batch newest = lock.dependencies().newestUnsettled();
     long afterBatch = newest == null ? 0 : newest.number;
-    linkOf(lock).send(stripe -> stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch));
+    long stamp = Math.max(lock.stampFor(Mode.WRITE), lock.dependencies().stamp());
+    linkOf(lock)
+        .send(stripe -> stripe.giveBack(lock.handle.id(), lock.token, keep, afterBatch, stamp));
     lock.reduce(keep);
   }
 }

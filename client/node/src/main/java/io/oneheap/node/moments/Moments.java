@@ -4,27 +4,30 @@ import static io.oneheap.node.strand.Viewpoint.NOT_OPEN;
 
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Copies;
-import io.oneheap.node.link.Lease;
-import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.link.Timeline;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Moment;
 import io.oneheap.node.strand.SectionChecks;
+import io.oneheap.node.strand.ShownStripes;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.message.ToStripe;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Reads in a moment what the lock-free path could not. A followed copy serves if it is no newer
+ * Reads what the lock-free path could not. In a moment, a followed copy serves if it is no newer
  * than the moment, or if the moment can move on to it. The stripe supplies any other version, so
  * the node keeps no old ones in case they are wanted.
  */
@@ -32,11 +35,9 @@ public final class Moments {
   /** How long a call may be shown old versions, so that one that awaits a change finds out. */
   private static final long MAX_CALL_SECONDS = 30;
 
-  private final StripeLink link;
+  private final Memberships memberships;
   private final Cache cache;
   private final Copies copies;
-  private final Timeline timeline;
-  private final Lease lease;
   private final SectionChecks checks;
 
   /** The moments that wait for an answer, by number. */
@@ -45,24 +46,16 @@ public final class Moments {
   private long lastNumber;
   private long tickedAtNanos;
 
-  public Moments(
-      StripeLink link,
-      Cache cache,
-      Copies copies,
-      Timeline timeline,
-      Lease lease,
-      SectionChecks checks) {
-    this.link = link;
+  public Moments(Memberships memberships, Cache cache, Copies copies, SectionChecks checks) {
+    this.memberships = memberships;
     this.cache = cache;
     this.copies = copies;
-    this.timeline = timeline;
-    this.lease = lease;
     this.checks = checks;
     tick();
   }
 
   public void tick() {
-    tickedAtNanos = lease.nowNanos();
+    tickedAtNanos = memberships.nowNanos();
   }
 
   /** Returns whether the strand's snapshot is open, after asking for its stamp if need be. */
@@ -71,9 +64,11 @@ public final class Moments {
     if (!view.inSnapshot) {
       strand.restartMoment();
       view.inSnapshot = true;
+      view.isPinned = true;
       Moment moment = pin(strand);
+      moment.unheard = memberships.everyStripe();
       asking.put(moment.number, moment);
-      askAgain(moment);
+      sendToAll(stripe -> stripe.openMoment(moment.number));
     }
     return view.stamp != NOT_OPEN;
   }
@@ -84,7 +79,7 @@ public final class Moments {
     Moment moment = view.inSnapshot ? view.moment : null;
     if (moment != null) {
       asking.remove(moment.number);
-      link.send(stripe -> stripe.closeMoment(moment.number));
+      sendToAll(stripe -> stripe.closeMoment(moment.number));
       view.inSnapshot = false;
       strand.restartMoment();
     }
@@ -93,25 +88,35 @@ public final class Moments {
 
   /** Returns the object beneath the strand's draft, or null after asking for it. */
   public @Nullable Slots read(Strand strand, Handle handle) {
-    Viewpoint view = strand.viewpoint();
-    if (!view.isInMoment()) {
-      return copies.read(strand, handle);
-    }
     Slots version = strand.fetched;
     strand.fetched = null;
-    if (version == null) {
-      prepare(strand);
-      cache.use(handle);
-      copies.refresh(handle);
-      version = known(strand, handle);
-    }
-    if (version != null) {
-      excuseStall(strand);
-      limitAge(strand, handle);
-    } else if (!isTooNew(view, handle)) {
-      copies.fetchFor(strand, handle);
+    cache.use(handle);
+    copies.refresh(handle);
+    if (!strand.viewpoint().isInMoment()) {
+      Slots latest = known(strand, handle);
+      version = latest == null ? version : latest;
     } else {
+      if (version == null) {
+        prepare(strand, memberships.of(handle.id()).bit());
+        version = known(strand, handle);
+      }
+      if (version != null) {
+        excuseStall(strand);
+        limitAge(strand, handle);
+      }
+    }
+    if (version == null) {
+      askFor(strand, handle);
+    }
+    return version;
+  }
+
+  private void askFor(Strand strand, Handle handle) {
+    Viewpoint view = strand.viewpoint();
+    Membership owner = memberships.of(handle.id());
+    if (view.isInMoment() && isTooNew(view, handle)) {
       Moment moment = pin(strand);
+      moment.lost |= !view.isRecentOn(owner.bit());
       if (moment.lost || moment.younger.contains(handle)) {
         throw giveUp(moment);
       }
@@ -119,8 +124,18 @@ public final class Moments {
         fetch(moment, List.of(handle));
         fetchAhead(strand, moment); // More of their copies have come, and may be too new as well.
       }
+    } else if (handle.hasGoodCopy()) {
+      long needed = Math.max(view.limit(), handle.since);
+      long stripes = owner.bit();
+      if (view.isInMoment() && needed > view.shown.lowest()) {
+        view.awaitedStamp = view.awaitedStamp == 0 ? needed : view.awaitedStamp;
+        stripes |= view.shown.stripes();
+      }
+      memberships.haveReached(stripes, needed, strand.waiter);
+    } else {
+      owner.stampWaits.ask(view.limit());
+      copies.fetchFor(strand, handle);
     }
-    return version;
   }
 
   /** Asks for the versions that the strand would read. */
@@ -139,11 +154,13 @@ public final class Moments {
         moment, moment.ahead.stream().filter(each -> isTooNew(strand.viewpoint(), each)).toList());
   }
 
-  /** Opens the strand's moment, unless it is open. */
-  public void prepare(Strand strand) {
-    if (strand.viewpoint().stamp == NOT_OPEN) {
-      strand.viewpoint().open(lease.nowNanos());
+  /** Opens the strand's moment, unless it is open. These stripes' leases have just been checked. */
+  public void prepare(Strand strand, long stripes) {
+    Viewpoint view = strand.viewpoint();
+    if (view.stamp == NOT_OPEN || view.isBlank()) {
+      view.open();
     }
+    view.leasesChecked(stripes);
   }
 
   /**
@@ -178,26 +195,43 @@ public final class Moments {
     Viewpoint view = strand.viewpoint();
     if (strand.stall.isWaiting()) {
       view.openedNanos =
-          lease.nowNanos() - Math.max(0, strand.stall.sinceNanos() - view.openedNanos);
+          memberships.nowNanos() - Math.max(0, strand.stall.sinceNanos() - view.openedNanos);
     }
   }
 
-  /** Moves the strand's moment to the latest stamp, unless it has shown what has changed since. */
+  /**
+   * Lets the strand's moment go as far as the streams have come, and returns true. If it has shown
+   * what has changed since, this pins it instead.
+   */
   boolean moveOn(Strand strand) {
     Viewpoint view = strand.viewpoint();
-    view.isPinned =
-        view.isPinned
-            || !timeline.isUnchangedSince(view.stamp, strand.reads.noted.shown, strand.inherited);
-    if (!view.isPinned) {
-      view.open(lease.nowNanos());
+    if (view.isPinned) {
+      return false;
     }
-    return !view.isPinned;
+    ShownStripes shown = view.shown;
+    boolean unchanged = true;
+    for (long left = shown.stripes(); left != 0; left &= left - 1) {
+      int stripe = Long.numberOfTrailingZeros(left);
+      Timeline timeline = memberships.get(stripe).timeline;
+      if (timeline.isUnchangedSince(
+          shown.unchangedThrough(stripe), strand.reads.noted.shown, strand.inherited)) {
+        shown.extend(stripe, timeline.through());
+      } else {
+        unchanged = false;
+      }
+    }
+    if (unchanged) {
+      view.catchUp();
+    } else {
+      view.pin();
+    }
+    return unchanged;
   }
 
   /** Fixes the strand's moment at its stamp, so that the stripe can be asked about it. */
   public Moment pin(Strand strand) {
     Viewpoint view = strand.viewpoint();
-    view.isPinned = true;
+    view.pin();
     if (view.moment == null) {
       view.moment = new Moment(++lastNumber, strand, view.stamp);
     }
@@ -216,16 +250,30 @@ public final class Moments {
   }
 
   /** Requests die with their connection. Moments do not, since every server has their past. */
-  public void onCheckIn() {
-    asking.values().forEach(this::askAgain);
+  public void onCheckIn(Membership owner) {
+    for (Moment moment : asking.values()) {
+      if ((moment.unheard & owner.bit()) != 0) {
+        owner.link.send(stripe -> stripe.openMoment(moment.number));
+      }
+      send(
+          moment,
+          moment.asked.stream().filter(each -> memberships.of(each.id()) == owner).toList());
+    }
   }
 
-  public void onOpened(long number) {
-    Moment moment = asking.remove(number);
-    if (moment != null) {
-      moment.stamp = timeline.through();
-      moment.strand.viewpoint().open(lease.nowNanos());
-      moment.strand.wake();
+  public void onOpened(Membership from, long number) {
+    Moment moment = asking.get(number);
+    if (moment != null && moment.unheard != 0) {
+      moment.unheard &= ~from.bit();
+      if (moment.unheard == 0) {
+        asking.remove(number);
+        moment.strand.viewpoint().openSnapshot(moment);
+        if (memberships.count() > 1) {
+          sendToAll(stripe -> stripe.fixMoment(number, moment.stamp));
+          memberships.all().forEach(each -> each.stampWaits.ask(moment.stamp));
+        }
+        moment.strand.wake();
+      }
     }
   }
 
@@ -260,11 +308,19 @@ public final class Moments {
   public @Nullable Slots known(Strand strand, Handle handle) {
     Viewpoint view = strand.viewpoint();
     Slots copy = handle.goodCopy();
-    if (copy != null && (!view.isInMoment() || suits(strand, handle))) {
+    if (copy != null && suits(strand, handle)) {
+      view.awaitedStamp = 0;
       strand.reads.noted.shown |= Timeline.bitOf(handle.id());
       return withOverlays(strand, handle, copy);
     }
-    Slots past = moveOn(strand) ? null : past(strand, handle);
+    if (!view.isInMoment()) {
+      return null;
+    }
+    if (moveOn(strand) && view.awaitedStamp != 0 && view.awaitedStamp <= view.shown.lowest()) {
+      view.pin(); // The object changes faster than the other stripes can catch up with it.
+    }
+    boolean mayBeOld = view.isPinned && view.isRecentOn(memberships.of(handle.id()).bit());
+    Slots past = mayBeOld ? past(strand, handle) : null;
     if (past == null) {
       return null;
     }
@@ -281,9 +337,14 @@ public final class Moments {
   }
 
   private boolean suits(Strand strand, Handle handle) {
-    return handle.shape() == Slots.COLLECTED
-        || strand.inherited.since(handle) <= strand.viewpoint().stamp
-        || moveOn(strand);
+    Viewpoint view = strand.viewpoint();
+    Membership owner = memberships.of(handle.id());
+    long through = owner.timeline.through();
+    long since = handle.shape() == Slots.COLLECTED ? 0 : handle.since;
+    return view.admits(owner.stripe, since, through)
+        || (view.isInMoment()
+            && (view.admits(owner.stripe, strand.inherited.since(handle), through)
+                || (moveOn(strand) && view.admits(owner.stripe, since, through))));
   }
 
   private static @Nullable Slots past(Strand strand, Handle handle) {
@@ -297,7 +358,7 @@ public final class Moments {
 
   /** Returns whether fetching the latest version is sure not to help. */
   private static boolean isTooNew(Viewpoint view, Handle handle) {
-    return view.isPinned && handle.since > view.stamp;
+    return view.isPinned && handle.since > view.stamp && handle.shape() != Slots.COLLECTED;
   }
 
   private void fetch(Moment moment, List<Handle> handles) {
@@ -311,16 +372,12 @@ public final class Moments {
     }
   }
 
-  private void askAgain(Moment moment) {
-    if (moment.stamp == NOT_OPEN) {
-      link.send(stripe -> stripe.openMoment(moment.number));
-    } else {
-      send(moment, moment.asked);
-    }
+  private void sendToAll(Consumer<ToStripe> message) {
+    memberships.all().forEach(each -> each.link.send(message));
   }
 
   private void send(Moment moment, Collection<Handle> handles) {
     long[] ids = handles.stream().mapToLong(Handle::id).toArray();
-    link.sendIds(ids, (stripe, part) -> stripe.fetchAt(moment.number, moment.stamp, part));
+    memberships.sendIds(ids, (stripe, part) -> stripe.fetchAt(moment.number, moment.stamp, part));
   }
 }

@@ -6,6 +6,7 @@ import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Moment;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.protocol.Limits;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -72,18 +73,33 @@ public final class Scans {
       stopWaiting(strand);
       throw moments.giveUp(scan.moment);
     }
+    Viewpoint view = strand.viewpoint();
+    long all = memberships.everyStripe();
     if (scan == null) {
+      Moment moment = null;
+      if (view.isInMoment()) {
+        moments.prepare(strand, all);
+        // Several stripes would answer as of different stamps.
+        moment = moments.moveOn(strand) && memberships.count() == 1 ? null : moments.pin(strand);
+        view.leasesChecked(all);
+        if (moment != null && !view.isRecentOn(all)) {
+          moment.lost = true;
+          throw moments.giveUp(moment);
+        }
+      } else if (!memberships.haveReached(all, view.floor(), strand.waiter)) {
+        return null;
+      }
       scan = new Scan(++requests, strand, map.id(), afterBucket, limit);
       byStrand.put(strand, scan);
       unanswered.put(scan.request, scan);
-      if (strand.viewpoint().isInMoment()) {
-        moments.prepare(strand);
-        scan.moment = moments.moveOn(strand) ? null : moments.pin(strand);
-      }
+      scan.moment = moment;
       send(scan);
     } else if (scan.page != null) {
       byStrand.remove(strand);
       moments.excuseStall(strand);
+      if (scan.moment == null) {
+        view.afterWait();
+      }
       if (scan.isOld) {
         strand.holds.showedOld();
       }
@@ -123,8 +139,7 @@ public final class Scans {
     }
     if (scan.moment == null && scan.strand.viewpoint().isInMoment()) {
       // Nothing follows a page, so the moment must be this one, and can move no further.
-      // Several stripes have answered as of different stamps.
-      boolean suits = moments.moveOn(scan.strand) && memberships.count() == 1;
+      boolean suits = moments.moveOn(scan.strand);
       scan.moment = moments.pin(scan.strand);
       if (!suits) {
         send(scan);

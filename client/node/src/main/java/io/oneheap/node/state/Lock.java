@@ -30,6 +30,13 @@ public final class Lock {
   public final Handle handle;
   public final byte stripe;
   public long token;
+
+  /** At or above all that the lock's writers have seen or saved. */
+  private long stamp;
+
+  /** The same for its readers on this node. Other readers need not follow them. */
+  private long readersStamp;
+
   private byte granted = code(Mode.NONE);
   private byte requested = code(Mode.NONE);
 
@@ -106,6 +113,7 @@ public final class Lock {
 
   /** Keeps the dependencies until they are all settled. Then {@link #handedOnAt} covers them. */
   public void dependencies(Dependencies next) {
+    raiseStamp(Mode.WRITE, (next == Dependencies.NONE ? dependencies() : next).stamp());
     Batch newest = next.newestUnsettled();
     if (newest != null) {
       unsettled.put(handle.id(), next);
@@ -114,6 +122,20 @@ public final class Lock {
       unsettled.remove(handle.id());
     }
     hasDependencies = newest != null;
+  }
+
+  /** Returns the floor of a thread that takes the lock, apart from what it will depend on. */
+  public long stampFor(Mode mode) {
+    return mode == Mode.WRITE ? Math.max(stamp, readersStamp) : stamp;
+  }
+
+  /** Notes what a holder in this mode has seen or saved. */
+  public void raiseStamp(Mode mode, long floor) {
+    if (mode == Mode.WRITE) {
+      stamp = Math.max(stamp, floor);
+    } else {
+      readersStamp = Math.max(readersStamp, floor);
+    }
   }
 
   /** Returns whether the node has no grant, and no use for one. */

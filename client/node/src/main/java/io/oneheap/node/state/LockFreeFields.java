@@ -38,6 +38,9 @@ public abstract class LockFreeFields extends Ref {
    */
   public volatile long since;
 
+  /** The object's stripe. It is set before the copy opens. */
+  public byte stripe;
+
   LockFreeFields(long id) {
     super(id);
   }

@@ -19,6 +19,13 @@ public final class Inheritance implements Timeline.Inherited {
 
   private @Nullable Long2ObjectOpenHashMap<List<Saved>> changes;
 
+  private long highestStamp;
+
+  /** Returns the stamp of the latest change that the strand has ever inherited. */
+  long highestStamp() {
+    return highestStamp;
+  }
+
   /** Call these two before the change is folded into the copy. */
   public void edited(Handle handle, Edit edit, long stamp) {
     add(handle, new Saved(stamp, handle.followed ? handle.since : stamp, edit, null));
@@ -30,6 +37,7 @@ public final class Inheritance implements Timeline.Inherited {
 
   public void copy(Inheritance other) {
     clear();
+    highestStamp = Math.max(highestStamp, other.highestStamp);
     if (other.changes != null) {
       Long2ObjectOpenHashMap<List<Saved>> copied = other.changes.clone();
       copied.replaceAll((id, list) -> new ArrayList<>(list));
@@ -74,6 +82,7 @@ public final class Inheritance implements Timeline.Inherited {
   }
 
   private void add(Handle handle, Saved change) {
+    highestStamp = Math.max(highestStamp, change.stamp);
     if (changes == null) {
       changes = new Long2ObjectOpenHashMap<>(4);
     }

@@ -22,8 +22,14 @@ public final class Moment {
   /** For a fork, the moment that it has joined. */
   public Moment origin = this;
 
-  /** A snapshot has none until the stripe has answered. */
+  /** A snapshot has none until every stripe has answered. */
   public long stamp;
+
+  /** The set of the stripes that have yet to do so. */
+  public long unheard;
+
+  /** The viewpoint's set of leased stripes, for its forks. */
+  long leased;
 
   /** The stripe can no longer answer for it. Copies that are old enough still can. */
   public boolean lost;
@@ -47,6 +53,7 @@ public final class Moment {
     this.number = number;
     this.strand = strand;
     this.stamp = stamp;
+    this.leased = strand.viewpoint().leased;
     this.generation = strand.viewpoint().generation;
   }
 

@@ -25,7 +25,10 @@ public final class NotedReads {
   public boolean hasPaused;
 
   /** The newest stamp that a read may show. */
-  private long limit = Viewpoint.NOT_OPEN;
+  private long limit;
+
+  /** The set of the stripes that have reached that stamp, and whose leases were checked. */
+  private long stripes;
 
   /** Whether a lock or a snapshot answers for the lease, even outside a call. */
   private boolean isVouched;
@@ -43,6 +46,7 @@ public final class NotedReads {
     long id = handle.id();
     boolean suits =
         handle.since <= limit
+            && (stripes >>> handle.stripe & 1) != 0
             && (isVouched || inCall[0] || inRendering[0])
             && (!isListing || isListed(id));
     if (suits) {
@@ -58,6 +62,7 @@ public final class NotedReads {
   /** Notes a read that took the full path. */
   void add(Handle handle, long newest, boolean vouched, boolean listing) {
     limit = newest;
+    stripes |= 1L << handle.stripe;
     isVouched = vouched;
     isListing = listing;
     int place = placeOf(handle.id());
@@ -67,8 +72,13 @@ public final class NotedReads {
 
   /** Call this whenever the moment changes, or the sections for which reads are listed. */
   void forget() {
-    limit = Viewpoint.NOT_OPEN;
+    forgetStripes();
     used = 0;
+  }
+
+  /** Call this whenever the floor or the moment's stamp rises. */
+  void forgetStripes() {
+    stripes = 0;
   }
 
   private boolean isListed(long id) {

@@ -42,6 +42,7 @@ public final class SectionChecks {
       return false;
     } else if (owed != null) {
       strand.section.owed = null;
+      strand.viewpoint().raiseFloor(owed.stamp());
       strand.restartMoment();
     }
     long needed = stripes | strand.holds.stripes();

@@ -1,6 +1,5 @@
 package io.oneheap.node.strand;
 
-import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Edit;
@@ -58,9 +57,8 @@ public final class Strand {
   private @Nullable Handle bodyLock;
 
   public Strand(Runnable wake, Memberships memberships) {
-    Membership membership = memberships.get(0);
     this.waiter = new Waiter(wake);
-    this.viewpoint = new Viewpoint(membership.timeline, membership.lease, reads, holds);
+    this.viewpoint = new Viewpoint(memberships, reads, holds);
   }
 
   public boolean holdsWriteLock() {
@@ -200,6 +198,7 @@ public final class Strand {
   public void restartMoment() {
     if (!isInSnapshot()) {
       viewpoint.restart();
+      viewpoint.raiseFloor(inherited.highestStamp());
       inherited.clear();
     }
   }

@@ -1,6 +1,7 @@
 package io.oneheap.node.strand;
 
-import io.oneheap.node.link.Lease;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.link.Timeline;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
@@ -13,6 +14,10 @@ import org.jspecify.annotations.Nullable;
  * rendering or a snapshot they all show one <i>moment</i>, which is just a stamp. Any other read
  * shows the latest copy.
  *
+ * <p>Each stripe's stream comes at its own pace. So a thread has a <i>floor</i>, the highest stamp
+ * that it has seen or is ordered after, and reads a copy only once its stripe has reached that. A
+ * moment starts at the floor, and moves up as it meets newer copies.
+ *
  * <p>The methods that begin a call or read a copy are for the strand's own thread. They take no
  * lock, send nothing and allocate nothing. The core uses the rest, while that thread is in a call
  * on it.
@@ -21,15 +26,19 @@ public final class Viewpoint {
   /** Below every stamp, so no copy suits it. */
   public static final long NOT_OPEN = -1;
 
-  private static final long LATEST = Long.MAX_VALUE;
-
   private final boolean[] inCall;
   private final boolean[] inRendering;
-  private final Timeline timeline;
-  private final Lease lease;
+  private final Memberships memberships;
   private final Reads reads;
   private final Holds holds;
   private final Queries queries = new Queries();
+
+  public final ShownStripes shown;
+
+  private long floor;
+
+  /** The set of the stripes whose leases were good when the moment opened, or in this section. */
+  long leased;
 
   public boolean inSnapshot;
   public long stamp = NOT_OPEN;
@@ -37,6 +46,9 @@ public final class Viewpoint {
 
   /** Whether the moment has shown something that is no longer so, and must keep its stamp. */
   public boolean isPinned;
+
+  /** The stamp that a read is waiting to move the moment to, or 0. */
+  public long awaitedStamp;
 
   /** What the stripe has been asked about this moment, if anything. */
   public @Nullable Moment moment;
@@ -56,13 +68,37 @@ public final class Viewpoint {
   /** Whether a fork of this call has taken a lock, and so may have written or seen later state. */
   private volatile boolean forkHasLocked;
 
-  Viewpoint(Timeline timeline, Lease lease, Reads reads, Holds holds) {
+  Viewpoint(Memberships memberships, Reads reads, Holds holds) {
     inCall = reads.noted.inCall;
     inRendering = reads.noted.inRendering;
     this.reads = reads;
-    this.timeline = timeline;
-    this.lease = lease;
+    this.memberships = memberships;
+    this.shown = new ShownStripes(memberships.count());
     this.holds = holds;
+  }
+
+  public long floor() {
+    return floor;
+  }
+
+  /** Has later reads show nothing older than a stamp, once any open moment has ended. */
+  public void raiseFloor(long seen) {
+    if (seen > floor) {
+      floor = seen;
+      reads.noted.forgetStripes();
+    }
+  }
+
+  /** Follows a wait for another thread, which may have seen anything that the node has. */
+  public void afterWait() {
+    raiseFloor(memberships.stamps.highest());
+  }
+
+  /** Lets the tasks that start from now on see all that this thread has. */
+  public void handOverFloor() {
+    if (memberships.count() > 1) {
+      memberships.stamps.handOver(floor);
+    }
   }
 
   /**
@@ -119,6 +155,7 @@ public final class Viewpoint {
 
   /** Follows a parallel stream, after which the call must see what its forks did under locks. */
   public void afterForks() {
+    afterWait();
     Viewpoint whole = caller == null ? this : caller;
     if (whole.forkHasLocked && !inSnapshot) {
       forkHasLocked = false;
@@ -133,33 +170,38 @@ public final class Viewpoint {
 
   /** Returns the version that this thread would read, or null: then ask the node. */
   public @Nullable Slots clean(Handle handle) {
-    long limit = limit();
+    Membership owner = memberships.of(handle.id());
+    long through = throughOf(owner);
     Slots version = handle.clean();
-    return version != null && shows(handle, limit) ? version : null;
+    return version != null && shows(handle, owner, through) ? version : null;
   }
 
   /** Like {@link #clean}, for one slot. Check {@link #stillShows} after reading that. */
   public @Nullable SlotSource cleanSource(Handle handle) {
-    long limit = limit();
+    Membership owner = memberships.of(handle.id());
+    long through = throughOf(owner);
     SlotSource source = handle.cleanSource();
-    return source != null && shows(handle, limit) ? source : null;
+    return source != null && shows(handle, owner, through) ? source : null;
   }
 
   /**
    * Returns whether a slot that was just read is not too new, as one that changed in place may be.
    */
   public boolean stillShows(Handle handle) {
-    return !isInMoment() || handle.since <= stamp;
+    return handle.since <= limit();
   }
 
   /** Returns the {@link SlotSource#decodedValues} of {@link #cleanSource}, or none. */
   public @Nullable Object[] cleanValues(Handle handle) {
-    long limit = limit();
+    Membership owner = memberships.of(handle.id());
+    long through = throughOf(owner);
     @Nullable Object[] values = handle.cleanValues();
-    if (values.length == 0 || !shows(handle, limit)) {
+    if (values.length == 0 || !shows(handle, owner, through)) {
       return Slots.NO_VALUES;
     }
-    reads.noted.add(handle, limit, inSnapshot || holds.count() > 0, reads.isListing());
+    // What is noted outlives a call, and then serves its section only if it was at the floor.
+    boolean vouched = inSnapshot || (holds.count() > 0 && limit() == floor);
+    reads.noted.add(handle, limit(), vouched, reads.isListing());
     return values;
   }
 
@@ -167,7 +209,9 @@ public final class Viewpoint {
   public @Nullable Slots latest(Handle handle) {
     close();
     reads.forgetEarly();
-    return isInMoment() || holds.count() == 0 || lease.isValid() ? clean(handle) : null;
+    return isInMoment() || holds.count() == 0 || memberships.of(handle.id()).lease.isValid()
+        ? clean(handle)
+        : null;
   }
 
   public boolean isInMoment() {
@@ -195,13 +239,16 @@ public final class Viewpoint {
   }
 
   /** Reads as another thread does in its moment, until {@link #leave}. */
-  public void join(Viewpoint other, long otherStamp) {
+  public void join(Moment shared) {
+    Viewpoint other = shared.strand.viewpoint();
     close();
     inCall[0] = other.inCall[0];
     inRendering[0] = other.inRendering[0];
     inSnapshot = other.inSnapshot;
     openedNanos = other.openedNanos;
-    stamp = otherStamp;
+    leased = shared.leased;
+    isPinned = true;
+    moveTo(shared.stamp);
   }
 
   /** Ends a fork. The thread may have run it while waiting in a call of its own. */
@@ -212,11 +259,83 @@ public final class Viewpoint {
     close();
   }
 
-  public void open(long nowNanos) {
+  /** Opens a moment, or moves on one that has shown nothing. */
+  public void open() {
+    catchUp();
+    leased = memberships.leasedAt(openedNanos); // Before the stamp, which a renewal raises first.
+    moveTo(Math.max(floor, memberships.stamps.renewed()));
+  }
+
+  /** Opens a snapshot that every stripe has just answered. */
+  public void openSnapshot(Moment snapshot) {
+    catchUp();
+    leased = memberships.everyStripe();
+    moveTo(memberships.stamps.highest());
+    snapshot.leased = leased;
+    snapshot.stamp = stamp;
+  }
+
+  /** Notes that all that the moment has shown is still the latest. */
+  public void catchUp() {
     reads.noted.forget();
     reads.catchUp();
-    stamp = timeline.through();
-    openedNanos = nowNanos;
+    openedNanos = memberships.nowNanos();
+  }
+
+  /** Returns whether the open moment could still take any stamp. */
+  public boolean isBlank() {
+    return shown.stripes() == 0 && !isPinned;
+  }
+
+  /** Fixes the open moment at the latest stamp that suits all that it has shown. */
+  public void pin() {
+    if (!isPinned) {
+      isPinned = true;
+      moveTo(Math.min(shown.lowest(), memberships.stamps.highest()));
+    }
+  }
+
+  /** Notes that these stripes' leases are good now. */
+  public void leasesChecked(long stripes) {
+    if (stamp >= memberships.stamps.renewed()) {
+      leased |= stripes;
+    }
+  }
+
+  /** Returns whether these stripes' versions as of the moment are sure to be recent. */
+  public boolean isRecentOn(long stripes) {
+    return (leased & stripes) == stripes;
+  }
+
+  /**
+   * Returns whether the thread may read a copy that is good from {@code since} up to {@code
+   * through}. If so, its floor and its moment have risen to that copy.
+   */
+  public boolean admits(int stripe, long since, long through) {
+    if (Math.max(limit(), since) > through) {
+      return false;
+    } else if (!isInMoment()) {
+      raiseFloor(since);
+      return true;
+    } else if (since > stamp) {
+      if (isPinned || since > shown.lowest()) {
+        return false;
+      }
+      moveTo(since);
+    }
+    shown.add(stripe, through);
+    return true;
+  }
+
+  /** Returns the newest stamp that a read may show with no more ado. */
+  public long limit() {
+    return isInMoment() ? stamp : floor;
+  }
+
+  private void moveTo(long later) {
+    stamp = later;
+    floor = Math.max(floor, later);
+    reads.noted.forgetStripes();
   }
 
   /** Closes the moment, because the thread is now ordered after what it may lack. */
@@ -232,6 +351,9 @@ public final class Viewpoint {
     reads.noted.forget();
     stamp = NOT_OPEN;
     reads.noted.shown = 0;
+    shown.clear();
+    leased = 0;
+    awaitedStamp = 0;
     isPinned = false;
     queries.clear();
     if (moment != null) {
@@ -243,29 +365,37 @@ public final class Viewpoint {
   }
 
   /**
-   * Returns the newest stamp that a read may show. Call it before loading the copy: a copy that is
-   * followed after that has missed nothing up to the stamp.
+   * Returns how far a stripe's stream has come, or {@link #NOT_OPEN} without its lease. Call it
+   * before loading the copy: a copy that is followed after that has missed nothing up to the stamp.
    */
-  private long limit() {
+  private long throughOf(Membership owner) {
     if (!isInMoment()) {
       reads.catchUp();
-      // The release of a lock checks the lease, and so vouches for what was read under it.
-      return holds.count() > 0 || (lease.isValid() && !reads.isEarlyDue()) ? LATEST : NOT_OPEN;
+      return hasLease(owner) && !reads.isEarlyDue() ? owner.timeline.through() : NOT_OPEN;
+    } else if (stamp == NOT_OPEN) {
+      if (reads.isEarlyDue()) {
+        return NOT_OPEN;
+      }
+      open();
+    } else if (isBlank()) {
+      reads.catchUp();
     }
-    return stamp != NOT_OPEN ? stamp : tryToOpen();
+    return isRecentOn(owner.bit()) ? owner.timeline.through() : NOT_OPEN;
   }
 
-  private long tryToOpen() {
-    long nowNanos = lease.nowNanos();
-    if (lease.isValidAt(nowNanos) && !reads.isEarlyDue()) {
-      open(nowNanos);
+  /** The release of a lock checks its stripe's lease, and so vouches for what was read there. */
+  private boolean hasLease(Membership owner) {
+    if (holds.count() > 0 && ((holds.stripes() | leased) & owner.bit()) != 0) {
+      return true;
     }
-    return stamp;
+    boolean valid = owner.lease.isValid();
+    leased |= valid ? owner.bit() : 0;
+    return valid;
   }
 
   /** Call it after loading the copy. The handle's stamp is then that copy's, or a later one. */
-  private boolean shows(Handle handle, long limit) {
-    boolean suits = handle.since <= limit;
+  private boolean shows(Handle handle, Membership owner, long through) {
+    boolean suits = admits(owner.stripe, handle.since, through);
     if (suits) {
       reads.noted.shown |= Timeline.bitOf(handle.id());
       reads.add(handle.id());

@@ -28,7 +28,7 @@ public final class TaskMoments {
     if (!checks.finish(strand, checks.mayGoOn(strand))) {
       return null;
     }
-    moments.prepare(strand);
+    moments.prepare(strand, 0);
     return moments.pin(strand).origin;
   }
 
@@ -44,7 +44,7 @@ public final class TaskMoments {
     } else if (view.keepsItsMoment() || view.reads(shared)) {
       return false; // The thread runs a part of its own work.
     }
-    view.join(shared.strand.viewpoint(), shared.stamp);
+    view.join(shared);
     moments.pin(task).origin = shared;
     if (!shared.strand.equals(task)) {
       task.inherited.copy(shared.strand.inherited);

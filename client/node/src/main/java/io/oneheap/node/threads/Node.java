@@ -146,7 +146,7 @@ public final class Node implements AutoCloseable {
 
   /** Starts a new object. It takes two steps, so that images can refer to one another. */
   public Handle create(long id, int type) {
-    return Handle.create(id, type);
+    return core.create(id, type);
   }
 
   /** Gives a new object its image. The first batch that refers to the object will create it. */

@@ -52,11 +52,6 @@ public final class LockMessages {
      */
     void giveBack(long lock, long token, Mode keep, long afterBatch, long stamp);
 
-    /** Gives up a grant whose holders have seen nothing of another stripe. */
-    default void giveBack(long lock, long token, Mode keep, long afterBatch) {
-      giveBack(lock, token, keep, afterBatch, 0);
-    }
-
     /**
      * Asks whether a thread is using a lock that this node is queued for. The answer is the grant
      * or {@link ToNode#busy}, and the node stays queued either way.

@@ -13,6 +13,7 @@ public final class MomentCodec {
   private static final int PAST_COPY = Tags.MOMENT + 5;
   private static final int MOMENT_LOST = Tags.MOMENT + 6;
   private static final int CLOSE_MOMENT = Tags.MOMENT + 7;
+  private static final int FIX_MOMENT = Tags.MOMENT + 8;
 
   private MomentCodec() {}
 
@@ -21,6 +22,11 @@ public final class MomentCodec {
     @Override
     default void openMoment(long moment) {
       begin(OPEN_MOMENT).writeVar(moment);
+    }
+
+    @Override
+    default void fixMoment(long moment, long stamp) {
+      begin(FIX_MOMENT).writeVar(moment).writeVar(stamp);
     }
 
     @Override
@@ -49,6 +55,7 @@ public final class MomentCodec {
   static void readToStripe(int tag, Input in, MomentMessages.ToStripe to) {
     switch (tag) {
       case OPEN_MOMENT -> to.openMoment(in.readVar());
+      case FIX_MOMENT -> to.fixMoment(in.readVar(), in.readVar());
       case CLOSE_MOMENT -> to.closeMoment(in.readVar());
       case FETCH_AT -> to.fetchAt(in.readVar(), in.readVar(), Ids.readAll(in));
       case SCAN_AT ->

@@ -11,6 +11,11 @@ public final class MomentMessages {
     /** Opens a snapshot of the saved state, which is kept until it or the connection closes. */
     void openMoment(long moment);
 
+    /**
+     * Gives a snapshot of several stripes its stamp, which covers what each had when it answered.
+     */
+    void fixMoment(long moment, long stamp);
+
     void closeMoment(long moment);
 
     /** Asks for objects as they were at a stamp. The answers carry the moment's number. */

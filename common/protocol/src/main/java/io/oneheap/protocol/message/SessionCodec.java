@@ -100,8 +100,8 @@ public final class SessionCodec {
     }
 
     @Override
-    default void expired(long lastBatch) {
-      begin(EXPIRED).writeSigned(lastBatch);
+    default void expired(long lastBatch, long through) {
+      begin(EXPIRED).writeSigned(lastBatch).writeVar(through);
     }
 
     @Override
@@ -120,7 +120,7 @@ public final class SessionCodec {
       case ROLE -> to.role(readRole(in));
       case REJECTED -> to.rejected(in.readText());
       case WELCOME -> to.welcome(in.readVar(), in.readVar(), in.readVar());
-      case EXPIRED -> to.expired(in.readSigned());
+      case EXPIRED -> to.expired(in.readSigned(), in.readVar());
       case RENEWED -> to.renewed(in.readFixed());
       case INSPECT -> to.inspect(in.readVar(), in.readBoolean());
       default -> throw Tags.unknown(tag);

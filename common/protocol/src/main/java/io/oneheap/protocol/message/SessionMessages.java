@@ -54,8 +54,9 @@ public final class SessionMessages {
      * effect.
      *
      * @param lastBatch as in {@link #welcome}, or {@link #FORGOTTEN}
+     * @param through at or above the stamp of each of its batches
      */
-    void expired(long lastBatch);
+    void expired(long lastBatch, long through);
 
     /** A mirror has confirmed the view since the renewal that carried {@code sentAt} arrived. */
     void renewed(long sentAt);

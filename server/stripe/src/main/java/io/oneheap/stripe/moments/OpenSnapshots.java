@@ -23,6 +23,9 @@ import java.util.stream.LongStream;
  * first batch to change an object after one opens leaves its old version here, so an object costs
  * the same however often it changes. With none open this costs nothing.
  *
+ * <p>With several stripes, a snapshot's stamp is known only once all have answered its node. Until
+ * then every version is kept.
+ *
  * <p>It lasts for one view. After that a snapshot has only the store's past, like any moment.
  */
 public final class OpenSnapshots {
@@ -33,40 +36,54 @@ public final class OpenSnapshots {
 
   private record Key(NodeStream stream, long moment) {}
 
+  /** The stamps that a snapshot may turn out to have. */
+  private record Span(long from, long to) {}
+
   /** A version that was current until just before a stamp. */
   private record Kept(long id, long untilStamp, StoredVersion version) {}
 
   private final ObjectStore store;
 
-  /** Each open snapshot's stamp, oldest first. */
-  private final Map<Key, Long> open = new LinkedHashMap<>();
+  /** The open snapshots, oldest first. */
+  private final Map<Key, Span> open = new LinkedHashMap<>();
 
   private final ArrayDeque<Kept> kept = new ArrayDeque<>();
   private final Long2ObjectOpenHashMap<ArrayDeque<Kept>> keptById = new Long2ObjectOpenHashMap<>();
   private final TreeSet<Long> changedBuckets = new TreeSet<>();
+  private final boolean isOnlyStripe;
+  private long oldestStamp = Long.MAX_VALUE;
   private long newestStamp;
   private long keptBytes;
 
-  public OpenSnapshots(ObjectStore store) {
+  public OpenSnapshots(ObjectStore store, boolean isOnlyStripe) {
+    this.isOnlyStripe = isOnlyStripe;
     this.store = store;
   }
 
-  /** The stamp must be that of the last saved batch. */
-  public void open(NodeStream stream, long moment, long stamp) {
-    newestStamp = stamp;
+  /** No saved batch may have a later stamp than {@code through}. */
+  public void open(NodeStream stream, long moment, long through) {
     open.remove(new Key(stream, moment));
-    open.put(new Key(stream, moment), stamp);
-    trim();
+    open.put(new Key(stream, moment), new Span(through, isOnlyStripe ? through : Long.MAX_VALUE));
+    openChanged();
+  }
+
+  /** Gives a snapshot its stamp, if it is still open. */
+  public void fix(NodeStream stream, long moment, long stamp) {
+    Span span = open.get(new Key(stream, moment));
+    if (span != null && span.from() <= stamp && stamp <= span.to()) {
+      open.put(new Key(stream, moment), new Span(stamp, stamp));
+      openChanged();
+    }
   }
 
   public void close(NodeStream stream, long moment) {
     open.remove(new Key(stream, moment));
-    trim();
+    openChanged();
   }
 
   public void closeAll(NodeStream stream) {
     open.keySet().removeIf(key -> key.stream().equals(stream));
-    trim();
+    openChanged();
   }
 
   public void beforeBatch(Input changes, long stamp) {
@@ -98,7 +115,7 @@ public final class OpenSnapshots {
 
   /** Returns whether a snapshot is open at a stamp. Its forks ask under numbers of their own. */
   boolean has(long stamp) {
-    return open.containsValue(stamp);
+    return open.containsValue(new Span(stamp, stamp));
   }
 
   /** Returns an object as it was at a stamp that this {@link #has}, with stamp 0 if it was not. */
@@ -137,10 +154,23 @@ public final class OpenSnapshots {
     return MapIndex.mapsOf(bucket.body()).longStream().filter(owner -> owner == map).count();
   }
 
+  private void openChanged() {
+    findStamps();
+    trim();
+  }
+
+  private void findStamps() {
+    oldestStamp = Long.MAX_VALUE;
+    newestStamp = 0;
+    for (Span span : open.values()) {
+      oldestStamp = Math.min(oldestStamp, span.from());
+      newestStamp = Math.max(newestStamp, span.to());
+    }
+  }
+
   /** Forgets the versions that no open snapshot can ask for, and snapshots that need too many. */
   private void trim() {
     while (true) {
-      long oldestStamp = open.isEmpty() ? Long.MAX_VALUE : open.values().iterator().next();
       while (!kept.isEmpty() && kept.getFirst().untilStamp() <= oldestStamp) {
         forget(kept.removeFirst());
       }
@@ -148,6 +178,7 @@ public final class OpenSnapshots {
         return;
       }
       open.remove(open.keySet().iterator().next());
+      findStamps();
     }
   }
 

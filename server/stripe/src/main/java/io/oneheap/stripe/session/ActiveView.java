@@ -91,7 +91,7 @@ public final class ActiveView implements SavedState.Observer {
     PartWaits waits = new PartWaits(saved);
     this.copies = new CopyTracker(saved.store(), waits);
     this.locks = new LockTable(tokens::next, clock, saved.parts(), copies, counters, meters);
-    this.snapshots = new OpenSnapshots(saved.store());
+    this.snapshots = new OpenSnapshots(saved.store(), settings.topology().count() == 1);
     this.moments = new PastReader(saved, clock, copies, waits, snapshots);
     this.cycles =
         new Cycles(

@@ -248,7 +248,7 @@ final class Admissions {
           to -> {
             saved.parts().retell(incarnation.id, to);
             active.calls.tellAnswers(to, incarnation.id);
-            to.expired(incarnation.lastBatch());
+            to.expired(incarnation.lastBatch(), active.clock.through());
           });
     } else if (node.session != null) {
       node.session.endWith(to -> tellExpired(to, incarnation.id));
@@ -285,12 +285,12 @@ final class Admissions {
   private void tellExpired(ToNode to, long id) {
     Incarnation incarnation = saved.roster().expired(id);
     if (incarnation == null) {
-      to.expired(ToNode.FORGOTTEN);
+      to.expired(ToNode.FORGOTTEN, active.clock.through());
     } else {
       incarnation.tellRefusals(to);
       saved.parts().retell(id, to);
       active.calls.tellAnswers(to, id);
-      to.expired(incarnation.lastBatch());
+      to.expired(incarnation.lastBatch(), active.clock.through());
     }
   }
 }

@@ -377,6 +377,12 @@ public final class NodeSession implements ToStripe {
   }
 
   @Override
+  public void fixMoment(long moment, long stamp) {
+    NodeStream stream = stream();
+    active().snapshots.fix(stream, moment, stamp);
+  }
+
+  @Override
   public void closeMoment(long moment) {
     NodeStream stream = stream();
     active().snapshots.close(stream, moment);

@@ -277,7 +277,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   }
 
   @Override
-  public void expired(long last) {
+  public void expired(long last, long stamp) {
     throw new IllegalStateException("A synthetic node has expired");
   }
 

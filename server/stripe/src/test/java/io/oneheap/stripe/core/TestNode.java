@@ -206,7 +206,8 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
-  public void expired(long last) {
+  public void expired(long last, long stamp) {
+    through = stamp;
     heard.add("expired " + (last == FORGOTTEN ? "and forgotten" : last));
   }
 

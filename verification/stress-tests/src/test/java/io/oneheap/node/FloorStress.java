@@ -1,0 +1,115 @@
+package io.oneheap.node;
+
+import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
+import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
+
+import io.oneheap.node.link.Lease;
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
+import io.oneheap.node.link.Stamps;
+import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.net.Network;
+import java.util.List;
+import java.util.SplittableRandom;
+import org.openjdk.jcstress.annotations.Actor;
+import org.openjdk.jcstress.annotations.JCStressTest;
+import org.openjdk.jcstress.annotations.Outcome;
+import org.openjdk.jcstress.annotations.State;
+import org.openjdk.jcstress.infra.results.JJ_Result;
+import org.openjdk.jcstress.infra.results.J_Result;
+
+/** A thread's check of its floor races the core, which moves a copy from stamp 1 to stamp 2. */
+public final class FloorStress {
+  /** The read has to take the slow path. */
+  private static final long SLOW = -1;
+
+  private FloorStress() {}
+
+  /** A node with one cached object, whose only slot holds its stamp. */
+  private static final class Cached {
+    private final Handle handle = Handle.create(1, 1);
+    private final Membership member;
+    private final Strand strand;
+
+    Cached(long floor) {
+      Network none =
+          (address, listener) -> {
+            throw new UnsupportedOperationException();
+          };
+      Stamps stamps = new Stamps();
+      SplittableRandom random = new SplittableRandom(0);
+      StripeLink link = new StripeLink(List.of(), stamps, none, () -> 0, random);
+      member = new Membership(0, "", link, new Lease(() -> 0, () -> 0), random);
+      member.lease.renewed(1);
+      strand = new Strand(() -> {}, new Memberships(List.of(), stamps, (index, seeds) -> member));
+      strand.viewpoint().raiseFloor(floor);
+      change(1);
+    }
+
+    /** Does what an invalidation, the stream's advance and a new copy do, in that order. */
+    void change(long stamp) {
+      handle.close();
+      member.timeline.advance(stamp);
+      handle.since = stamp;
+      handle.open(Slots.of(stamp));
+    }
+
+    /** Reads as a field's read does. */
+    long read() {
+      Object[] values = handle.cleanValues();
+      if (values.length == 0 || !strand.reads.noted.tryToAdd(handle)) {
+        values = strand.viewpoint().cleanValues(handle);
+      }
+      return values.length == 0 ? SLOW : (Long) values[0];
+    }
+  }
+
+  /** The stream reaches the floor only after the old copy has closed. */
+  @JCStressTest
+  @Outcome(
+      id = {"2", "-1"},
+      expect = ACCEPTABLE)
+  @Outcome(expect = FORBIDDEN, desc = "The thread read a copy from below its floor.")
+  @State
+  public static class BelowTheFloor {
+    private final Cached node = new Cached(2);
+
+    @Actor
+    public void core() {
+      node.change(2);
+    }
+
+    @Actor
+    public void reader(J_Result result) {
+      result.r1 = node.read();
+    }
+  }
+
+  /** A call's second read takes the path of noted reads. */
+  @JCStressTest
+  @Outcome(
+      id = {"1, 1", "2, 2", "-1, 1", "-1, 2"},
+      expect = ACCEPTABLE)
+  @Outcome(expect = FORBIDDEN, desc = "The floor, or the moment, does not fit what was read.")
+  @State
+  public static class InACall {
+    private final Cached node = new Cached(0);
+
+    @Actor
+    public void core() {
+      node.change(2);
+    }
+
+    @Actor
+    public void reader(JJ_Result result) {
+      node.strand.viewpoint().enterCall();
+      long first = node.read();
+      long second = node.read();
+      result.r1 = first == second ? first : first == SLOW || second == SLOW ? SLOW : 0;
+      result.r2 = Math.max(1, node.strand.viewpoint().floor());
+    }
+  }
+}
