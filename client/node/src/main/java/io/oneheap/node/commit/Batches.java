@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -130,12 +131,13 @@ public final class Batches {
   /** Returns the locks of a strand, and of those whose task it runs. */
   private static List<Lock> locksOf(Strand strand) {
     List<Lock> locks = new ArrayList<>(strand.holds.count());
-    for (Hold hold : strand.holds.all()) {
-      locks.add(hold.lock);
-    }
-    for (Strand parent : strand.parents.strands()) {
-      parent.holds.all().forEach(hold -> locks.add(hold.lock));
-    }
+    Consumer<Hold> add =
+        hold -> {
+          locks.add(hold.lock);
+          locks.addAll(hold.standsFor);
+        };
+    strand.holds.all().forEach(add);
+    strand.parents.strands().forEach(parent -> parent.holds.all().forEach(add));
     return locks;
   }
 

@@ -420,6 +420,11 @@ public final class NodeCore {
     return memberships.hasAnyLease();
   }
 
+  /** Any thread may ask it about the stripes' ids and expiries. */
+  public Memberships memberships() {
+    return memberships;
+  }
+
   /** Says what is known of each server, for an error message. */
   public String describeServers() {
     return memberships.describe();

@@ -42,6 +42,9 @@ public abstract class CacheFields extends CopyFields {
   /** Whether its stripe has said, after the node rejoined, that the object is gone. */
   public boolean isCollected;
 
+  /** For a map: one more than the node's count of expiries when it was last found to exist. */
+  public int foundIn;
+
   CacheFields(long id, Creation creation) {
     super(id, creation);
   }

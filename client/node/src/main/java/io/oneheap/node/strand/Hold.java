@@ -4,6 +4,7 @@ import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Horizon;
 import io.oneheap.node.state.Lock;
 import io.oneheap.protocol.Mode;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A lock that a strand holds. */
@@ -32,8 +33,17 @@ public final class Hold {
   public @Nullable String splitAt;
   public boolean isPartlySaved;
 
+  /**
+   * The locks that other strands hold on this strand's behalf, and that its batches are under too.
+   */
+  public List<Lock> standsFor = List.of();
+
+  /** The set of the stripes of those locks and of its own. */
+  long stripes;
+
   public Hold(Lock lock, Mode mode, long sinceNanos) {
     this.lock = lock;
+    this.stripes = 1L << lock.stripe;
     this.mode = mode;
     this.sinceNanos = sinceNanos;
   }

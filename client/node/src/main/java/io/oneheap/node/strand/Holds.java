@@ -7,6 +7,7 @@ import io.oneheap.protocol.Mode;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -52,7 +53,7 @@ public final class Holds {
   public void vouched() {
     long held = 0;
     for (int i = 0; i < holds.size() && held != stripes; i++) {
-      held |= 1L << holds.get(i).lock.stripe;
+      held |= holds.get(i).stripes;
     }
     stripes = held;
   }
@@ -91,9 +92,17 @@ public final class Holds {
   public void add(Hold hold) {
 
     anyKeptMoment &= !holds.isEmpty();
-    stripes = stripes() | 1L << hold.lock.stripe;
+    stripes = stripes() | hold.stripes;
     holds.add(hold);
     writeHolds += hold.mode == Mode.WRITE ? 1 : 0;
+  }
+
+  /** Has a held lock stand for those that other strands hold on this one's behalf. */
+  public void standFor(Handle own, List<Handle> others) {
+    Hold hold = require(own);
+    hold.standsFor = others.stream().map(other -> other.lock).filter(Objects::nonNull).toList();
+    hold.standsFor.forEach(lock -> hold.stripes |= 1L << lock.stripe);
+    stripes |= hold.stripes;
   }
 
   public void downgrade(Hold hold) {

@@ -131,12 +131,18 @@ public final class Node implements AutoCloseable {
 
   /**
    * Throws if a map has been collected. Call it after reading the map's buckets, which would seem
-   * to be merely empty.
+   * to be merely empty. Only an expiry lets that happen, so the map's own stripe is rarely needed.
    */
   public void requireUncollected(Strand strand, Handle map) {
-    if (Ids.isMortal(map.id())) {
+    int membership = (int) core.memberships().expiries() + 1;
+    if (map.foundIn != membership && Ids.isMortal(map.id())) {
       read(strand, map);
+      map.foundIn = membership;
     }
+  }
+
+  public int stripeOf(long id) {
+    return core.memberships().stripeOf(id);
   }
 
   /** Returns an id for a new object. Rarely, it waits for the stripe. */

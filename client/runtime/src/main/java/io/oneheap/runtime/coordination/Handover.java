@@ -9,6 +9,7 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.Passes;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,7 @@ final class Handover implements Passes.Issuer {
       plain.unlock();
     }
     try {
+      strand.viewpoint().afterWait(); // The next holder must see what was written under a pass.
       if (strand.holds(handle)) {
         node.release(strand, handle);
       }
@@ -102,7 +104,7 @@ final class Handover implements Passes.Issuer {
   /** Returns a lock that this thread holds, and that lasts no longer than the shared one. */
   Handle takePass() {
     if (pass == null) {
-      Handle taken = Passes.take();
+      Handle taken = Passes.take(List.of(handle));
       try {
         fencingToken();
       } catch (HeapException e) {
@@ -117,7 +119,7 @@ final class Handover implements Passes.Issuer {
   /** Saves the holder's writes, as leaving the shared lock would. */
   void publish() {
     if (node.strand().holdsWriteLock()) {
-      Handle held = pass != null ? pass : Passes.take();
+      Handle held = pass != null ? pass : Passes.take(List.of(handle));
       pass = null;
       node.release(node.strand(), held);
     }

@@ -186,7 +186,7 @@ public final class HeldMonitors {
 
   private Handle takePass() {
     if (pass == null) {
-      Handle taken = Passes.take();
+      Handle taken = Passes.take(proxies().stream().map(proxy -> proxy.handle).toList());
       try { // A pass from after an expiry would let writes out under a lock that is lost.
         proxies().forEach(InheritedMonitor::requireHeld);
       } catch (HeapException e) {

@@ -25,7 +25,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class InheritedMonitor {
   final Object monitor;
-  private final Handle handle;
+  final Handle handle;
   private final Strand holder;
 
   /** Throws if a write raced the sharing. Null unless {@link #holder} is a proxy. */
@@ -142,6 +142,7 @@ public final class InheritedMonitor {
   private void release() {
     if (isProxy()) {
       Carriers.takeOver(holder); // In an outage the release sleeps.
+      holder.viewpoint().afterWait(); // The next holder must see what was written under a pass.
       Shared.node().releaseSpent(holder, handle); // Each thread's pass has told it the outcome.
     } else {
       Shared.node().release(holder, handle);

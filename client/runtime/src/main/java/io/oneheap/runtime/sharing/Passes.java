@@ -3,7 +3,9 @@ package io.oneheap.runtime.sharing;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -40,12 +42,16 @@ public final class Passes {
     return false;
   }
 
-  /** Takes a new lock that nobody else knows. It lets the thread write, and its release saves. */
-  public static Handle take() {
+  /**
+   * Takes a new lock that nobody else knows. It lets the thread write, and its release saves. Its
+   * batches count as published under the {@code proxied} locks.
+   */
+  public static Handle take(List<Handle> proxied) {
     Node node = Shared.node();
-    Handle pass = node.create(node.newId(0), 0);
+    Handle pass = node.create(node.newId(Ids.partition(proxied.get(0).id())), 0);
     node.define(pass, Slots.of());
     node.acquire(node.strand(), pass, Mode.WRITE);
+    node.strand().holds.standFor(pass, proxied);
     node.strand().writes().add(); // Its release also saves what was written before it.
     return pass;
   }

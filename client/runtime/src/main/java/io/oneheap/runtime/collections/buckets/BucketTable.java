@@ -19,6 +19,7 @@ import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.types.StableHash;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Function;
@@ -171,24 +172,29 @@ public final class BucketTable {
   /**
    * Makes many changes in few batches. It waits for a lock only while it holds none of the others,
    * so it cannot deadlock where one change at a time would not. The grants that arrive while one
-   * batch is being saved make up the next.
+   * batch is being saved make up the next. It takes one stripe at a time, since a batch over
+   * several costs more.
    *
    * @param buckets ids, since so many handles at once would flush the cache
    */
   void writeAll(Strand strand, long[] buckets, Change change) {
     DroppedFrames.watch(
         () -> {
-          writeInWindows(strand, buckets, change);
+          for (int stripe : Arrays.stream(buckets).mapToInt(node::stripeOf).distinct().toArray()) {
+            IntStream all = IntStream.range(0, buckets.length);
+            int[] indexes = all.filter(index -> node.stripeOf(buckets[index]) == stripe).toArray();
+            writeInWindows(strand, buckets, indexes, change);
+          }
           return true;
         });
   }
 
-  private void writeInWindows(Strand strand, long[] buckets, Change change) {
+  private void writeInWindows(Strand strand, long[] buckets, int[] indexes, Change change) {
     List<Handle> requested = new ArrayList<>();
-    for (int done = 0; done < buckets.length; ) {
-      int window = Math.min(buckets.length - done, ReadAhead.maxWindow(node));
+    for (int done = 0; done < indexes.length; ) {
+      int window = Math.min(indexes.length - done, ReadAhead.maxWindow(node));
       while (requested.size() < window) {
-        Handle bucket = node.handle(buckets[done + requested.size()]);
+        Handle bucket = node.handle(buckets[indexes[done + requested.size()]]);
         node.request(bucket, Mode.WRITE);
         requested.add(bucket);
       }
@@ -200,7 +206,7 @@ public final class BucketTable {
           held++;
         }
         for (Handle bucket : requested.subList(0, held)) {
-          change.apply(done++, bucket, readLocked(strand, bucket));
+          change.apply(indexes[done++], bucket, readLocked(strand, bucket));
         }
       } finally {
         node.releaseFirst(strand, requested, held);
@@ -209,7 +215,7 @@ public final class BucketTable {
     }
   }
 
-  /** One of the changes in {@link #writeAll}, which makes them in order. */
+  /** One of the changes in {@link #writeAll}, which makes those of a bucket in order. */
   interface Change {
     void apply(int index, Handle bucket, Slots version);
   }
