@@ -10,6 +10,7 @@ import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.settings.Capacity;
+import io.oneheap.stripe.settings.Ownership;
 import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.function.Consumer;
@@ -23,6 +24,7 @@ public final class BatchLogger {
   private final Clock clock;
   private final Appender log;
   private final ServerSettings settings;
+  private final Ownership own;
   private final Consumer<Input> check;
   private final Consumer<Input> beforeLogging;
   private final OpenParts openParts;
@@ -48,6 +50,7 @@ public final class BatchLogger {
     this.clock = clock;
     this.log = log;
     this.settings = settings;
+    this.own = new Ownership(settings);
     this.check = check;
     this.beforeLogging = beforeLogging;
     this.openParts = new OpenParts(saved.parts());
@@ -113,18 +116,10 @@ public final class BatchLogger {
   /** Counts a new batch or part that is well formed. Returns the objects that it changes. */
   private LongList accept(Sent sent, BatchWindow window) {
     LongList ids = ObjectStore.check(sent.changes());
-    if (settings.topology().count() > 1) {
-      ids.forEach(this::checkOwned);
-    }
+    own.checkAll(ids);
     check.accept(sent.changes());
     window.logging(sent.number(), sent.confirmed(), sent.changes().remaining());
     return ids;
-  }
-
-  private void checkOwned(long id) {
-    if (!settings.owns(id)) {
-      throw new MalformedException("object " + id + " belongs to another stripe");
-    }
   }
 
   private void checkPlace(Sent sent, Part part) {
@@ -134,14 +129,16 @@ public final class BatchLogger {
             .filter(stripe -> stripe < settings.topology().count())
             .distinct()
             .count();
-    Participant own = new Participant(settings.stripe(), sent.incarnation(), sent.number());
-    if (stripes < 2 || stripes < part.participants().size() || !part.participants().contains(own)) {
+    Participant self = new Participant(settings.stripe(), sent.incarnation(), sent.number());
+    if (stripes < 2
+        || stripes < part.participants().size()
+        || !part.participants().contains(self)) {
       throw new MalformedException("part " + sent.number() + " names the wrong participants");
     }
     if (part.done() < 0 || part.done() >= sent.number()) {
       throw new MalformedException("part " + sent.number() + " is done before it is sent");
     }
-    part.locks().forEach(this::checkOwned);
+    own.checkAll(part.locks());
   }
 
   private void logBatch(Sent sent) {

@@ -29,6 +29,7 @@ import io.oneheap.stripe.metrics.ThrottledLog;
 import io.oneheap.stripe.moments.OpenSnapshots;
 import io.oneheap.stripe.moments.PastReader;
 import io.oneheap.stripe.resolver.Resolver;
+import io.oneheap.stripe.settings.Ownership;
 import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -46,6 +47,7 @@ public final class ActiveView implements SavedState.Observer {
   final OtherStripes others;
   final ThrottledLog notices;
   final Meters meters;
+  final Ownership own;
   final Clock clock;
   final NodeStreams streams;
   final BatchLogger batches;
@@ -79,6 +81,7 @@ public final class ActiveView implements SavedState.Observer {
     this.log = log;
     this.others = others;
     this.meters = meters;
+    this.own = new Ownership(settings);
     this.notices = notices;
     Long2ObjectMap<MemberNode> members = new Long2ObjectLinkedOpenHashMap<>();
     this.tokens =

@@ -25,6 +25,7 @@ import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.member.Outboxes;
 import io.oneheap.stripe.member.Outboxes.Outbox;
 import io.oneheap.stripe.metrics.ThrottledLog;
+import io.oneheap.stripe.settings.Ownership;
 import java.util.ArrayDeque;
 import java.util.List;
 import java.util.Objects;
@@ -191,10 +192,10 @@ public final class NodeSession implements ToStripe {
     NodeLocks claimant = checkedInNode().locks;
     if (phase == Phase.CHECKING_IN) {
       expect(mode != Mode.NONE && token >= 0 && token <= Grant.MAX_TOKEN, "a claim of no grant");
-      active().locks.claim(claimant, lock, mode, token);
+      active().locks.claim(claimant, own().check(lock), mode, token);
     } else {
       expect(mode == Mode.WRITE && token == 0, "a claim");
-      active().locks.claimNew(claimant, lock);
+      active().locks.claimNew(claimant, own().check(lock));
     }
   }
 
@@ -240,7 +241,7 @@ public final class NodeSession implements ToStripe {
   public void acquire(long lock, Mode mode, List<Want> wants) {
     expect(mode != Mode.NONE, "a request for no mode");
     stream().checkBacklog();
-    active().locks.acquire(checkedInNode().locks, lock, mode, wants);
+    active().locks.acquire(checkedInNode().locks, own().check(lock), mode, own().check(wants));
   }
 
   @Override
@@ -268,7 +269,7 @@ public final class NodeSession implements ToStripe {
   @Override
   public void lend(long lock, List<Want> wants) {
     stream().checkBacklog();
-    active().locks.lend(checkedInNode().locks, lock, wants);
+    active().locks.lend(checkedInNode().locks, lock, own().check(wants));
   }
 
   @Override
@@ -291,7 +292,7 @@ public final class NodeSession implements ToStripe {
     if (!active().calls.isHot(caller.member, lock)) {
       // The grant that follows takes this along, so the thread wakes once.
       (caller.locks.mode(lock) == Mode.WRITE ? outbox.now() : outbox.soon()).queued(number);
-      active().locks.acquire(caller.locks, lock, Mode.WRITE, wants);
+      active().locks.acquire(caller.locks, own().check(lock), Mode.WRITE, own().check(wants));
     } else {
       boolean waits = !caller.batches.hasSaved(shipment.afterBatch());
       active().calls.ship(caller.member, lock, number, shipment, parcel, waits);
@@ -331,7 +332,7 @@ public final class NodeSession implements ToStripe {
   @Override
   public void fetch(List<Want> wants) {
     stream().checkBacklog();
-    active().copies.fetch(stream(), wants);
+    active().copies.fetch(stream(), own().check(wants));
   }
 
   @Override
@@ -392,7 +393,7 @@ public final class NodeSession implements ToStripe {
   public void fetchAt(long moment, long stamp, long[] ids) {
     NodeStream stream = stream();
     stream.checkBacklog();
-    active().moments.fetchAt(stream, moment, stamp, ids);
+    active().moments.fetchAt(stream, moment, stamp, own().check(ids));
   }
 
   @Override
@@ -449,6 +450,10 @@ public final class NodeSession implements ToStripe {
   public void leave() {
     AdmittedNode leaver = welcomedNode();
     active().admissions.expire(leaver, "left");
+  }
+
+  private Ownership own() {
+    return active().own;
   }
 
   private ActiveView active() {

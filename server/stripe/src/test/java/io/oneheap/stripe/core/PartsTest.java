@@ -380,6 +380,18 @@ class PartsTest {
     assertThat(List.of(a.pipe.isClosed(), b.pipe.isClosed())).containsOnly(true);
   }
 
+  @Test
+  void askingForAnotherStripesLockOrObjectEndsTheConnection() {
+    long foreign = Ids.of(MORTAL, 1);
+    a.say(s -> s.acquire(foreign, WRITE, List.of()));
+    b.say(s -> s.claim(foreign, WRITE, 0));
+    c.fetch(foreign, NO_COPY);
+    for (TestNode node : List.of(a, b, c)) {
+      node.hearsNothing();
+      assertThat(node.pipe.isClosed()).isTrue();
+    }
+  }
+
   private TestAttempt attempt(TestNode writer) {
     return new TestAttempt(writer, elsewhere);
   }
