@@ -26,6 +26,11 @@ public final class Roster {
     return Objects.requireNonNull(live.get(id), "only live incarnations are in the log");
   }
 
+  /** Returns whether no node has ever joined. */
+  public boolean isEmpty() {
+    return live.isEmpty() && expired.isEmpty();
+  }
+
   public boolean isLive(long id) {
     return live.containsKey(id);
   }

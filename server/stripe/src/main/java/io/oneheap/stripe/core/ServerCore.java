@@ -7,6 +7,7 @@ import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.message.ToPeer;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.protocol.net.Network;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.protocol.operator.Vitals;
@@ -84,6 +85,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private final AcceptedLinks links = new AcceptedLinks(this::role, this::peerSession);
   private final Replica replica;
   private @Nullable ActiveView active;
+  private @Nullable OtherStripes others;
   private Supplier<List<String>> otherWarnings = List::of;
   private Role role;
   private long tickedAtNanos;
@@ -272,7 +274,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     }
     switch (greeting) {
       case NODE -> {
-        caller.node = new NodeSession(connection, outboxes, notices, () -> role, () -> active);
+        caller.node = new NodeSession(connection, outboxes, notices, () -> role, this::forNodes);
         caller.node.roleChanged(role);
       }
       case SERVER -> caller.peer = PeerLink.accept(connection, replica, counters);
@@ -331,6 +333,15 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     return role;
   }
 
+  /**
+   * A stripe that no node has used serves none until it has met all the others. Else one that was
+   * created anew, in place of a lost one, would show its share of the heap as empty.
+   */
+  private @Nullable ActiveView forNodes() {
+    boolean hasMet = others != null && others.haveAllAnswered();
+    return hasMet || !saved.roster().isEmpty() ? active : null;
+  }
+
   private @Nullable ToPeer peerSession(int stripe) {
     return active == null ? null : new PeerSession(active, stripe);
   }
@@ -345,7 +356,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   }
 
   private void announceRole() {
-    boolean isActive = active != null;
+    boolean isActive = forNodes() != null;
     long view = active != null ? active.view() : replica.view();
     if (role.heap() == replica.heap() && role.view() == view && role.active() == isActive) {
       return;
@@ -381,17 +392,15 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
     @Override
     public void activated(long view) {
+      Network network = PeerLink.counting(host.network(), counters);
+      others = new OtherStripes(settings.topology(), replica.heap(), view, network);
       active =
           new ActiveView(
               view,
               host.calendar().instant(),
               saved,
               new Appender(replica),
-              new OtherStripes(
-                  settings.topology(),
-                  replica.heap(),
-                  view,
-                  PeerLink.counting(host.network(), counters)),
+              others,
               settings,
               counters,
               meters,
@@ -404,6 +413,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     public void deactivated() {
       Objects.requireNonNull(active).end();
       active = null;
+      others = null;
       LOG.info("No longer serving view {}", role.view());
       announceRole();
     }

@@ -7,6 +7,7 @@ import io.oneheap.protocol.net.Network;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.Topology;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.IntConsumer;
@@ -36,6 +37,7 @@ public final class OtherStripes {
   private final @Nullable DialledServer[] actives;
   private final long[] views;
   private final long[] unreachedNanos;
+  private final BitSet answered = new BitSet();
   private long links;
 
   public OtherStripes(Topology topology, long stripeId, long view, Network network) {
@@ -63,6 +65,11 @@ public final class OtherStripes {
         active.hangUp();
       }
     }
+  }
+
+  /** Returns whether some server of each has shown that it belongs to this heap. */
+  public boolean haveAllAnswered() {
+    return answered.cardinality() == actives.length - 1;
   }
 
   public boolean reaches(int stripe) {
@@ -129,6 +136,9 @@ public final class OtherStripes {
     long wanted = StripeId.sibling(stripeId, stripe);
     server.mismatch =
         hello.stripeId() == 0 ? null : StripeId.mismatch(hello.stripeId(), wanted).orElse(null);
+    if (hello.stripeId() == wanted) {
+      answered.set(stripe);
+    }
     boolean serves = hello.stripeId() == wanted && hello.active();
     DialledServer known = actives[stripe];
     if (server == known) {

@@ -3,6 +3,7 @@ package io.oneheap.stripe.core;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.Request;
@@ -80,6 +81,10 @@ class LayoutTest {
     assertThat(heap.stripe(0).status().warnings())
         .anyMatch(warning -> warning.matches("a:7 holds stripe 2 of the heap .* from a backup."))
         .anyMatch(warning -> warning.startsWith("It reaches no active of stripe 2."));
+    TestNode node = wiped.stranger();
+    node.checkIn(claims -> {});
+    node.hearsNothing();
+    assertThat(node.roles).isNotEmpty().noneMatch(Role::active);
   }
 
   private static MemoryDirectory directoryOf(long stripeId) throws IOException {

@@ -37,6 +37,7 @@ final class TestHeap {
       stripes.add(new TestStripe(this, index, capacityBytes, replica, garbage));
     }
     stripes.forEach(TestStripe::awaitServing);
+    tick(ServerCore.TICK_NANOS); // The stripes meet.
   }
 
   /** Leaves it to the caller to add the stripes. */

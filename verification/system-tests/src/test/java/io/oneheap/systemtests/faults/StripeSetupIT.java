@@ -2,7 +2,10 @@ package io.oneheap.systemtests.faults;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assertions.assertThrows;
 
+import io.oneheap.HeapException;
+import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
@@ -13,6 +16,7 @@ import io.oneheap.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -20,6 +24,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Mistakes in setting up several stripes are refused, with their cause and remedy. */
 class StripeSetupIT {
+  private static final String ON_STRIPE_1 = "held0";
+
   @RegisterExtension
   final TestCluster cluster = new TestCluster(spec -> spec.withStripes(2).withSize(1));
 
@@ -60,6 +66,9 @@ class StripeSetupIT {
   void aStripeThatWasWipedAndCreatedAnewServesNoNode() throws IOException {
     LocalCluster servers = cluster.servers();
     LocalServer wiped = servers.server(1);
+    TestNode earlier = cluster.node();
+    earlier.run(heap -> Tally.of(heap, ON_STRIPE_1).add(1));
+    earlier.process().kill();
     wiped.wipe();
     ServerDisks.init(folder, 2);
     Files.createDirectories(wiped.directory());
@@ -71,9 +80,18 @@ class StripeSetupIT {
         Program.oneheap(folder, "status", "--servers", servers.addresses()).finish();
     assertThat(status.exitCode()).isOne();
     assertThat(status.err()).contains("holds stripe 1 of the heap", "restore the whole heap");
-    assertThatThrownBy(() -> cluster.node().run(heap -> Tally.of(heap, "any")))
-        .hasMessageContaining("restore the whole heap");
+    TestNode node = cluster.node("-Doneheap.timeout=2s");
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(2), () -> failureOn(node).contains("restore the whole heap")))
+        .isTrue();
     servers.killAll();
     assertThatThrownBy(() -> servers.restartFrom(0)).hasMessageContaining("Nothing was changed");
+  }
+
+  /** Fails if the node is served, since it would then take the lost root for a new one. */
+  private static String failureOn(TestNode node) {
+    return assertThrows(HeapException.class, () -> node.run(heap -> Tally.of(heap, ON_STRIPE_1)))
+        .getMessage();
   }
 }
