@@ -31,7 +31,8 @@ final class MomentReads {
   /** A server has no past from before a snapshot that it loaded, or beyond collected garbage. */
   boolean mayBeLost() {
     return cluster.trace.count("snapshots loaded") > 0
-        || cluster.trace.count("server condemns") > 0;
+        || cluster.trace.count("server condemns") > 0
+        || cluster.trace.count("verdicts prepared") > 0;
   }
 
   boolean isLost() {

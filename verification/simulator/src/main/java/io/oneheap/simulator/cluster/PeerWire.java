@@ -1,6 +1,7 @@
 package io.oneheap.simulator.cluster;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.message.CycleMessages;
 import io.oneheap.protocol.message.ToPeerCodec;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
@@ -40,6 +41,9 @@ final class PeerWire implements Connection, Connection.Listener {
     if (greeted && !ToPeerCodec.isHello(new Input(frame))) {
       for (Wire.Message message : cluster.decoder.toPeer(frame)) {
         cluster.trace.note(name, message.kind(), message.arguments().toArray());
+        if (message.arguments().contains(CycleMessages.Step.PROMISE)) {
+          cluster.trace.add("verdicts prepared", 1);
+        }
         cluster.cues.reach(message.kind(), server.host());
       }
     }

@@ -1,0 +1,194 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.world.World.MILLISECOND;
+import static io.oneheap.simulator.world.World.SECOND;
+
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.OutcomeUnknownException;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedThread;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.model.LockedCell;
+import org.junit.jupiter.api.Test;
+
+/** One call or snapshot reads one state of several stripes. */
+class StripeMomentScenariosTest extends StripesStory {
+  private static final long PAUSE_NANOS = 200 * MILLISECOND;
+
+  @Test // L-late, M-R6stamp, L-commitstamp
+  void aBatchIsAfterAMomentOnEveryStripeThoughOneVotedLow() {
+    runAhead(one);
+    var writer = writerOfBoth(a);
+    var reader = beginCall(b, one.field(), one.neighbour());
+
+    succeeds(writer.unlock(one.lock()));
+
+    sees(reader, one.neighbour(), 0);
+  }
+
+  @Test // L-momentthrough, L-pastearly
+  void aCopyServesAMomentOnlyOnceItsStripeHasReachedIt() {
+    var reader = ran(b.thread().read(one.neighbour()));
+    Faults.Fault late = holdMessagesTo(b, 1);
+    succeeds(writerOfBoth(a).unlock(one.lock()));
+    aWhile();
+
+    waits(reader.call(() -> reader.read(one.field()).read(one.neighbour())));
+    late.heal();
+
+    sees(reader, one.neighbour(), 1);
+  }
+
+  @Test // L-pastwait, L-pastsaved
+  void aPastVersionWaitsForAnUndecidedPart() {
+    Runnable decide = commitUndecidedOn(1, writerOfBoth(a));
+    var reader = beginCall(b, one.field(), one.neighbour());
+    succeeds(join("c").thread().increment(sim.layout.volatiles.get(0))); // It cannot move on.
+    sim.world.runFor(PAUSE_NANOS);
+
+    waits(reader);
+    decide.run();
+
+    sees(reader, one.neighbour(), 1);
+  }
+
+  @Test // L-momentfold, L-pastown
+  void aMomentDoesNotShowHalfOfItsOwnNodesLaterBatch() {
+    var writer = writerOfBoth(a);
+    var reader = beginCall(a, one.field(), one.neighbour());
+
+    succeeds(writer.unlock(one.lock()));
+
+    sees(reader, one.neighbour(), 0);
+  }
+
+  @Test // L-momentvote, L-momentwait
+  void aMomentDoesNotMoveOnPastItsOwnNodesVote() {
+    begin(TWO_STRIPES.withGroups(3));
+    LockedCell later = sim.layout.groups.get(2).detail();
+    var writer = writerOfBoth(a);
+    var reader = a.thread();
+    reader.call(
+        () ->
+            reader
+                .read(one.field())
+                .sleep(60 * MILLISECOND)
+                .read(later)
+                .sleep(PAUSE_NANOS)
+                .read(one.neighbour()));
+    aWhile();
+    Faults.Fault late = holdMessagesTo(a, 1);
+    writer.unlock(one.lock());
+    until("prepared", a, 0);
+    for (int i = 0; i < 3; i++) {
+      succeeds(b.thread().increment(later));
+    }
+    sim.world.runFor(60 * MILLISECOND);
+
+    late.heal();
+
+    sees(reader, one.neighbour(), 0);
+  }
+
+  @Test // L-momentlow, L-ownfloor
+  void aMomentOnAQuietStripeShowsWhatTheThreadSavedOnABusyOne() {
+    var thread = ran(a.thread().read(two.detail()));
+    runAhead(one);
+    thread.increment(one.detail());
+
+    thread.call(() -> thread.read(two.detail()).read(one.detail()));
+
+    sees(thread, one.detail(), 1);
+  }
+
+  @Test // L-momentfloor
+  void whatASnapshotShowedIsNotUndoneAfterIt() {
+    var reader = ran(b.thread().read(two.detail()));
+    succeeds(a.thread().increment(two.detail()).increment(one.detail()));
+
+    reader.snapshot(() -> reader.read(one.detail())).read(two.detail());
+
+    sees(reader, two.detail(), 1);
+  }
+
+  @Test // L-rejoinfloor, L-momentowed
+  void aMomentShowsABatchWhoseResultCameWithAnExpiry() {
+    begin(TWO_STRIPES.withTimeLimit(1500 * MILLISECOND));
+    var writer = ran(a.thread().read(two.detail()).lock(one.lock()).write(one.detail()));
+    sim.faults.cut(a, stripe(0).servers, false, true);
+    writer.unlock(one.lock());
+    aWhile();
+    runAhead(two);
+    sim.faults.cutOff(a, 0);
+    fails(writer, OutcomeUnknownException.class);
+    sim.faults.healAll();
+
+    writer.call(() -> writer.read(two.detail()).read(one.detail()));
+
+    sees(writer, one.detail(), 1);
+  }
+
+  @Test // L-horizon
+  void aMomentWhosePastOneStripeHasLostThrows() {
+    var writer = writerOfBoth(a);
+    var reader = beginCall(b, one.field(), one.neighbour());
+    succeeds(writer.unlock(one.lock()));
+    aWhile();
+
+    sim.trace.add("snapshots loaded", 1);
+    stripe(1).active().store().past().clear();
+
+    fails(reader, HeapUnavailableException.class);
+  }
+
+  @Test
+  void aSnapshotShowsWhatABusyStripeSavedThoughItStartsOnAQuietOne() {
+    var reader = ran(b.thread().read(one.detail()).read(two.detail()));
+    Faults.Fault late = holdMessagesTo(b, 0);
+    runAhead(one);
+    succeeds(a.thread().increment(one.detail()));
+
+    waits(reader.snapshot(() -> reader.read(two.detail()).read(one.detail())));
+    late.heal();
+
+    sees(reader, one.detail(), 1);
+  }
+
+  @Test
+  void aMomentFromAQuietStripeDoesNotShowTheDistantPastOfABusyOne() {
+    Faults.Fault cut = sim.faults.cutOff(b, 0);
+    sim.dismiss(a);
+    SimulatedNode c = join("c");
+    sim.faults.cutOff(c, 1); // So nobody shows stripe 1 the stamps of stripe 0.
+    for (int i = 0; i < 10; i++) {
+      succeeds(c.thread().increment(one.detail()));
+    }
+    sim.world.runFor(4 * SECOND);
+    var reader = beginCall(b, two.detail(), one.detail());
+
+    cut.heal();
+
+    sees(reader, one.detail(), 10);
+  }
+
+  @Test
+  void aMomentThatIsPinnedJustHighEnoughReadsOn() {
+    var reader = ran(b.thread().read(two.detail()).read(one.detail()));
+    Faults.Fault late = holdMessagesTo(b, 1);
+    runAhead(one);
+    succeeds(b.thread().read(one.list()));
+    waits(reader.call(() -> reader.read(two.detail()).read(one.detail()).read(one.list())));
+    succeeds(a.thread().increment(one.detail()));
+    aWhile();
+
+    late.heal();
+
+    sees(reader, one.list(), 20);
+  }
+
+  /** Returns a thread in a call, between its two reads. */
+  private SimulatedThread beginCall(SimulatedNode node, LockedCell first, LockedCell second) {
+    SimulatedThread reader = node.thread();
+    return waits(reader.call(() -> reader.read(first).sleep(PAUSE_NANOS).read(second)));
+  }
+}
