@@ -7,27 +7,27 @@ import java.util.List;
  * Where a call comes from, as far as the stripe of its lock cannot tell.
  *
  * @param floor the caller's. The body reads nothing older.
- * @param elsewhere the locks that the caller holds on other stripes. The call takes effect only
- *     while it still has them.
+ * @param locks those that the caller holds, if the heap has several stripes. The call takes effect
+ *     only while it still has them.
  */
-public record Origin(long floor, List<Holding> elsewhere) {
+public record Origin(long floor, List<Holding> locks) {
   public static final Origin NONE = new Origin(0, List.of());
 
   /** A lock, and its holder's incarnation on that lock's stripe. */
   public record Holding(long lock, long incarnation) {}
 
   public Output write(Output out) {
-    out.writeVar(floor).writeVar(elsewhere.size());
-    elsewhere.forEach(held -> out.writeVar(held.lock).writeFixed(held.incarnation));
+    out.writeVar(floor).writeVar(locks.size());
+    locks.forEach(held -> out.writeVar(held.lock).writeFixed(held.incarnation));
     return out;
   }
 
   public static Origin read(Input in) {
     long floor = in.readVar();
-    List<Holding> elsewhere = new ArrayList<>(0);
+    List<Holding> locks = new ArrayList<>(0);
     for (int left = in.readCount(Shipment.MAX_IDS); left > 0; left--) {
-      elsewhere.add(new Holding(Ids.read(in), in.readFixed()));
+      locks.add(new Holding(Ids.read(in), in.readFixed()));
     }
-    return new Origin(floor, elsewhere);
+    return new Origin(floor, locks);
   }
 }

@@ -8,16 +8,15 @@ import java.util.function.LongConsumer;
  * What a shipped section takes along from its caller. It names objects and has no copies, so any
  * stripe can pass it on.
  *
- * @param floor the highest stamp that the caller has seen. The body reads nothing older.
  * @param afterBatch the caller's batch that creates the new objects among these, or 0. The call
- *     goes on once that is saved.
+ *     goes on once that is saved. It is on the stripe of the call's lock.
  * @param locks those that the caller holds. They stay on its node until the call has its answer.
  * @param needs the objects that the body is likely to use, each with the caller's version
  * @param bases what the drafts were based on
  * @param drafts the caller's unpublished writes, as {@link Changes} that create nothing
  */
 public record Shipment(
-    long floor,
+    Origin origin,
     long afterBatch,
     List<HeldLock> locks,
     List<Want> needs,
@@ -43,7 +42,7 @@ public record Shipment(
   }
 
   public void write(Output out) {
-    out.writeVar(floor).writeVar(afterBatch).writeVar(locks.size());
+    origin.write(out).writeVar(afterBatch).writeVar(locks.size());
     for (HeldLock lock : locks) {
       out.writeVar(lock.id).writeChoice(lock.mode).writeVar(lock.depth);
     }
@@ -55,7 +54,7 @@ public record Shipment(
   }
 
   public static Shipment read(Input in) {
-    long floor = in.readVar();
+    Origin origin = Origin.read(in);
     long afterBatch = in.readVar();
     List<HeldLock> locks = new ArrayList<>(0);
     for (int left = in.readCount(MAX_IDS); left > 0; left--) {
@@ -67,7 +66,7 @@ public record Shipment(
       throw new MalformedException("a shipped section carries too much");
     }
     List<Premises.Base> bases = drafts.hasRemaining() ? Premises.read(in).bases() : List.of();
-    return new Shipment(floor, afterBatch, locks, needs, bases, drafts);
+    return new Shipment(origin, afterBatch, locks, needs, bases, drafts);
   }
 
   @Override

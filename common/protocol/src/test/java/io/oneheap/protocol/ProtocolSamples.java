@@ -17,6 +17,7 @@ import java.util.List;
 /** One of every value, step and message, with the means to record them. */
 final class ProtocolSamples {
   private static final long ID = Ids.of(300, 5);
+  private static final Origin ORIGIN = new Origin(58, List.of(new Origin.Holding(ID, -59)));
 
   private ProtocolSamples() {}
 
@@ -148,9 +149,9 @@ final class ProtocolSamples {
     to.scanAt(21, 25, 22, ID, Ids.bucket(23), 24);
     to.holds(22, new long[] {26, 27}, true);
     to.revalidate(new long[] {25});
-    to.call(ID, 28, new Input(encode("argument")));
+    to.call(ID, 28, ORIGIN, new Input(encode("argument")));
     to.offer(ID, 51, List.of(new Want(52, 53)), shipment(), new Input(encode("input")));
-    to.reply(-54, 55, new Input(encode("cause")));
+    to.reply(-54, 55, 56, new Input(encode("cause")));
     to.decline(-29, 30);
     to.confirmCalls(33, new long[] {31, 32});
     to.inspected(50, new Input(body()));
@@ -186,8 +187,8 @@ final class ProtocolSamples {
     to.report(22, 23, 24);
     to.collected(new long[] {25});
     to.unreachable(new long[] {25, 26});
-    to.serve(ID, -27, 28, new Input(encode("argument")));
-    to.answered(29, new Input(encode("result")));
+    to.serve(ID, -27, 28, ORIGIN, new Input(encode("argument")));
+    to.answered(29, 57, new Input(encode("result")));
     to.serveShipped(ID, -51, 52, shipment(), new Input(encode("input")));
     to.queued(53);
     to.answersForgotten();
@@ -200,7 +201,7 @@ final class ProtocolSamples {
     Changes.splice(drafts, 0, 1, 2);
     Changes.end(drafts);
     return new Shipment(
-        60,
+        ORIGIN,
         61,
         List.of(new Shipment.HeldLock(62, Mode.WRITE, 2)),
         List.of(new Want(ID, 63)),
@@ -243,7 +244,7 @@ final class ProtocolSamples {
   private static Object comparable(Object argument) {
     if (argument instanceof Shipment shipment) {
       return List.of(
-          shipment.floor(),
+          shipment.origin(),
           shipment.afterBatch(),
           shipment.locks(),
           shipment.needs(),

@@ -13,7 +13,7 @@ class DelegationSabotageTest {
   void withoutRefusingASecondAnswerACallTakesEffectTwice() throws Exception {
     assertBreaks(
         Promise.CALLED_ONCE,
-        new Sabotage.Cut("stripe.commit.SavedState", "outcomeOf", "admits", true));
+        new Sabotage.Cut("stripe.commit.SavedState", "checkPremises", "admits", true));
   }
 
   @Test

@@ -88,7 +88,7 @@ class SabotageTest {
   void withoutTheDependencyCheckARefusedBatchTakesEffectThroughTheNext() throws Exception {
     assertBreaks(
         Promise.HONEST_FAILURES,
-        new Sabotage.Cut("stripe.commit.SavedState", "outcomeOf", "hasRefusedAny", false));
+        new Sabotage.Cut("stripe.commit.SavedState", "checkPremises", "hasRefusedAny", false));
   }
 
   @Test

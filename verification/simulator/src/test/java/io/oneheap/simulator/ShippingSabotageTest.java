@@ -37,7 +37,7 @@ class ShippingSabotageTest {
     assertStoryBreaks(
         "aRunThatComesAfterItsCallWasDeclinedHasNoEffect",
         Promise.CALLED_ONCE.name(),
-        new Sabotage.Cut("stripe.commit.SavedState", "outcomeOf", "admits", true));
+        new Sabotage.Cut("stripe.commit.SavedState", "checkPremises", "admits", true));
   }
 
   @Test

@@ -15,9 +15,11 @@ import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.NodeReport.Use;
+import io.oneheap.protocol.net.Topology;
 import io.oneheap.simulator.cluster.Cues;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.workload.Cashier;
 import io.oneheap.simulator.workload.Payer;
@@ -228,6 +230,103 @@ class ShippingScenariosTest extends Story {
     assertThat(a.core.occupants().sightings()).isEmpty();
   }
 
+  @Test
+  void aSeatStepOverTwoStripesTakesFiveRoundTrips_andReadingItsSessionOneMore() {
+    Booker booker = bookerOnThreeStripes();
+    Handle session = booker.newSession(besideTheLock(1));
+    aWhile();
+    long parts = sim.trace.count("part");
+    long roundTrips =
+        booker.timed(
+            () -> {
+              booker.lockAndStep(session);
+              booker.offer("take", session);
+              booker.release(session);
+            });
+
+    assertThat(roundTrips).isEqualTo(5);
+    assertThat(sim.trace.count("part")).isEqualTo(parts + 2);
+    assertThat(booker.timed(() -> booker.look(session))).isEqualTo(1);
+    assertThat(booker.seen).containsExactly(1, 1);
+  }
+
+  @Test
+  void aCallerMayOverwriteWhatItsSectionWroteOnAnotherStripe() {
+    Booker booker = bookerOnThreeStripes();
+    Handle session = booker.newSession(besideTheLock(1));
+    booker.timed(() -> booker.lockAndStep(session));
+    booker.timed(() -> booker.look(session));
+    Faults.Fault invalidations = sim.faults.stall(a, besideTheLock(1), false, true);
+    booker.timed(() -> booker.offer("take", session));
+    invalidations.heal();
+    booker.timed(
+        () -> {
+          booker.steps.add(() -> booker.core.set(booker.strand, session, STEP, 2));
+          booker.addToCart(booker.strand, session);
+          booker.release(session);
+          booker.look(session);
+        });
+
+    assertThat(booker.seen).containsExactly(2, 2);
+  }
+
+  @Test
+  void aRunOverSeveralStripesGathersTheCallsThatCameDuringTheLast() {
+    List<Booker> bookers = new ArrayList<>(List.of(bookerOnThreeStripes()));
+    SimulatedNode c = join("c");
+    List<Handle> sessions = new ArrayList<>();
+    for (int i = 0; i < 40; i++) {
+      bookers.add(new Booker(i % 2 == 0 ? a : c));
+    }
+    for (Booker booker : bookers) {
+      sessions.add(booker.newSession(besideTheLock(1 + sessions.size() % 2)));
+    }
+    long start = sim.world.nowNanos();
+    for (int i = 0; i < bookers.size(); i++) {
+      bookers.get(i).takeSeat(sessions.get(i));
+      sim.world.runFor(ROUND_TRIP_NANOS / 4);
+    }
+    long lastCall = sim.world.nowNanos();
+    bookers.forEach(booker -> sim.await("a seat", booker.steps::isEmpty));
+
+    assertThat(bookers).allSatisfy(booker -> assertThat(booker.seen).containsExactly(1, 1));
+    assertThat(lastCall - start).isGreaterThan(10 * ROUND_TRIP_NANOS);
+    assertThat(sim.world.nowNanos() - lastCall).isLessThan(9 * ROUND_TRIP_NANOS);
+  }
+
+  @Test
+  void aStripeThatIsDownStallsOnlyTheCallersThatNeedIt() {
+    Booker lucky = bookerOnThreeStripes();
+    Booker unlucky = new Booker(a);
+    Handle near = lucky.newSession(besideTheLock(1));
+    Handle far = unlucky.newSession(besideTheLock(2));
+    unlucky.timed(() -> unlucky.lockAndStep(far));
+    Faults.Fault silence = sim.faults.stall(b, besideTheLock(2), true, true);
+    unlucky.offer("take", far);
+    unlucky.release(far);
+    unlucky.look(far);
+    sim.world.runFor(100 * MILLISECOND);
+
+    assertThat(lucky.timed(() -> lucky.takeSeat(near))).isEqualTo(6);
+    assertThat(unlucky.steps.isEmpty()).isFalse();
+    silence.heal();
+    sim.await("the other seat", unlucky.steps::isEmpty);
+    assertThat(unlucky.seen).containsExactly(1, 1);
+  }
+
+  /** Returns a thread whose node has learnt that a seat step needs its session's cart. */
+  private Booker bookerOnThreeStripes() {
+    begin(Setup.PLAIN.withStripes(3));
+    Booker booker = bookerOfAHotLock();
+    Handle first = booker.newSession(besideTheLock(1));
+    booker.timed(() -> booker.takeSeat(first));
+    return booker;
+  }
+
+  private static int besideTheLock(int steps) {
+    return (Topology.stripeOf(HOT, 3) + steps) % 3;
+  }
+
   /** An offer that finds the lock on another node warms it, so the next one is shipped. */
   private Booker bookerOfAHotLock() {
     Booker booker = bookerOfAColdLock();
@@ -269,8 +368,12 @@ class ShippingScenariosTest extends Story {
     }
 
     Handle newSession() {
-      Handle cart = core.create(Ids.of(++lastSerial, 0), 2, Slots.of());
-      Handle session = core.create(Ids.of(++lastSerial, 0), 3, Slots.of(0, cart));
+      return newSession(0);
+    }
+
+    Handle newSession(int stripe) {
+      Handle cart = core.create(Ids.of(++lastSerial, stripe), 2, Slots.of());
+      Handle session = core.create(Ids.of(++lastSerial, stripe), 3, Slots.of(0, cart));
       steps.add(() -> core.acquire(strand, session, Mode.WRITE));
       steps.add(() -> core.set(strand, session, STEP, 0));
       release(session);

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -130,9 +131,18 @@ public final class Copies {
 
   /** Asks for those of {@code handles} that have no good copy and are not yet asked for. */
   public void fetch(List<Handle> handles) {
+    fetch(handles, handle -> !handle.hasGoodCopy());
+  }
+
+  /** Also asks for followed copies, which the caller expects to be invalidated. */
+  public void recheck(List<Handle> handles) {
+    fetch(handles, handle -> handle.creation == Creation.SAVED);
+  }
+
+  private void fetch(List<Handle> handles, Predicate<Handle> isWanted) {
     List<Want> wants = new ArrayList<>();
     for (Handle handle : handles) {
-      if (!handle.hasGoodCopy() && fetches.putIfAbsent(handle, new ArrayList<>()) == null) {
+      if (isWanted.test(handle) && fetches.putIfAbsent(handle, new ArrayList<>()) == null) {
         cache.admit(handle);
         handle.pins++;
         wants.add(Wants.of(handle));

@@ -70,10 +70,6 @@ public final class Batches {
     this.windows = spanning.windows;
   }
 
-  public void unmark(Strand strand, boolean keep) {
-    drafting.unmark(strand, keep);
-  }
-
   public long published() {
     return published;
   }
@@ -122,14 +118,14 @@ public final class Batches {
     for (Lock lock : locksOf(strand)) {
       stripes |= 1L << lock.stripe;
     }
-    for (Origin.Holding held : callers == null ? List.<Origin.Holding>of() : callers.elsewhere()) {
+    for (Origin.Holding held : callers == null ? List.<Origin.Holding>of() : callers.locks()) {
       stripes |= memberships.of(held.lock()).bit();
     }
     return stripes;
   }
 
   /** Returns the locks of a strand, and of those whose task it runs. */
-  private static List<Lock> locksOf(Strand strand) {
+  public static List<Lock> locksOf(Strand strand) {
     List<Lock> locks = new ArrayList<>(strand.holds.count());
     Consumer<Hold> add =
         hold -> {

@@ -11,10 +11,12 @@ import java.util.Collection;
  * @param stripe the one that has the calls
  * @param answers a list of {@link Answers}
  * @param writeLocks those that the callers hold, which may excuse a lost update
- * @param elsewhere the callers' locks on other stripes, which must take part
+ * @param nodes the callers' incarnations on that stripe
+ * @param locks all the locks of the callers that it writes for, whose stripes must take part
  */
 public record Callers(
     int stripe,
     Output answers,
     Collection<Long> writeLocks,
-    Collection<Origin.Holding> elsewhere) {}
+    Collection<Long> nodes,
+    Collection<Origin.Holding> locks) {}

@@ -102,7 +102,7 @@ public final class EncodedBatch {
 
   /** Has each share name the locks, and the callers, on its stripe. */
   void addLocks(List<Lock> held) {
-    List<Holding> ofCallers = callers == null ? List.of() : List.copyOf(callers.elsewhere());
+    List<Holding> ofCallers = callers == null ? List.of() : List.copyOf(callers.locks());
     List<Long> ids =
         Stream.concat(
                 held.stream().map(lock -> lock.handle.id()), ofCallers.stream().map(Holding::lock))
@@ -110,10 +110,12 @@ public final class EncodedBatch {
     for (Share share : shares) {
       share.locks = on(share, ids, id -> id);
       share.callers =
-          on(share, ofCallers, Holding::lock).stream()
-              .map(Holding::incarnation)
-              .distinct()
-              .toList();
+          callers != null && callers.stripe() == share.stripe
+              ? List.copyOf(callers.nodes())
+              : on(share, ofCallers, Holding::lock).stream()
+                  .map(Holding::incarnation)
+                  .distinct()
+                  .toList();
     }
   }
 

@@ -12,9 +12,11 @@ import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.conflicts.RecentChanges;
 import io.oneheap.node.delegation.BroughtCopies;
 import io.oneheap.node.delegation.CallExecutors;
+import io.oneheap.node.delegation.CallNeeds;
 import io.oneheap.node.delegation.Calls;
 import io.oneheap.node.delegation.CarriedDrafts;
 import io.oneheap.node.delegation.InnerLocks;
+import io.oneheap.node.delegation.NewObjects;
 import io.oneheap.node.delegation.Offers;
 import io.oneheap.node.delegation.RunBatches;
 import io.oneheap.node.delegation.SetAsideCalls;
@@ -116,15 +118,8 @@ final class NodeAssembly {
         new Sections(memberships, checks, stalls, cache, locks, batches, drafting, taskOrder);
     objects = new ObjectAccess(checks, stalls, copies, moments, locks, drafting, spanning);
     innerLocks = new InnerLocks(checks, locks, sections, clock);
-    CarriedDrafts carried = new CarriedDrafts(cache, copies, objects);
-    RunBatches runs =
-        new RunBatches(
-            checks, batches, drafting, taskOrder, dependents, changes, carried, innerLocks);
-    SetAsideCalls setAside = new SetAsideCalls(memberships, checks, locks, sections, objects);
-    BroughtCopies brought = new BroughtCopies(cache, copies, this::letGo);
-    executors =
-        new CallExecutors(
-            memberships, checks, cache, locks, sections, runs, setAside, brought, clock);
+    CallNeeds needs = new CallNeeds(memberships, cache, copies);
+    executors = newExecutors(dependents, needs);
     calls =
         new Calls(
             memberships,
@@ -137,7 +132,31 @@ final class NodeAssembly {
             occupants,
             changes,
             clock);
-    offers = new Offers(memberships, checks, conflicts, batches, drafting, sections, calls);
+    NewObjects newObjects = new NewObjects(memberships, checks, batches, drafting);
+    offers =
+        new Offers(
+            memberships,
+            checks,
+            conflicts,
+            batches,
+            drafting,
+            sections,
+            locks,
+            newObjects,
+            needs,
+            calls);
+  }
+
+  private CallExecutors newExecutors(Dependents dependents, CallNeeds needs) {
+    CarriedDrafts carried = new CarriedDrafts(cache, copies, objects);
+    RunBatches runs =
+        new RunBatches(
+            checks, batches, drafting, taskOrder, dependents, changes, carried, innerLocks);
+    SetAsideCalls setAside =
+        new SetAsideCalls(memberships, checks, locks, sections, objects, drafting);
+    BroughtCopies brought = new BroughtCopies(cache, copies, this::letGo);
+    return new CallExecutors(
+        memberships, checks, cache, locks, sections, runs, setAside, brought, needs, clock);
   }
 
   private static Membership membership(

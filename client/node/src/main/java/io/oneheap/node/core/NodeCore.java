@@ -314,7 +314,7 @@ public final class NodeCore {
    * must now release.
    */
   public List<Handle> endAtomic(Strand strand, boolean keep) {
-    node.batches.unmark(strand, keep);
+    node.drafting.unmark(strand, keep);
     if (!keep) {
       TaskOrder.dropped(strand);
     }

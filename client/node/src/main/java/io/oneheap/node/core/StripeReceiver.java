@@ -6,6 +6,7 @@ import io.oneheap.node.link.StripeLink;
 import io.oneheap.node.locks.Occupants;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.message.Role;
@@ -43,8 +44,8 @@ final class StripeReceiver implements ToNode {
     node.gcReporter.onCheckIn(membership);
     node.revalidation.onCheckIn(membership);
     node.moments.onCheckIn(membership);
-    node.calls.onCheckIn();
-    node.executors.forgetQueues();
+    node.calls.onCheckIn(membership);
+    node.executors.forgetQueues(membership);
     if (membership.isLeaving()) {
       link.send(ToStripe::leave);
     }
@@ -62,6 +63,7 @@ final class StripeReceiver implements ToNode {
     unfollowAll();
     through(through);
     window.onWelcome(lastBatch, through);
+    node.stalls.wakeAll();
   }
 
   @Override
@@ -87,8 +89,8 @@ final class StripeReceiver implements ToNode {
     node.spanning.onExpired(membership);
     window.onExpired(lastBatch, through);
     node.locks.onExpired(membership);
-    node.calls.onExpired(lastBatch == FORGOTTEN);
-    node.executors.forgetQueues();
+    node.calls.onExpired(membership, lastBatch == FORGOTTEN);
+    node.executors.forgetQueues(membership);
     node.memberships.startAfresh(membership);
     node.revalidation.onExpired(membership);
     node.stalls.wakeAll();
@@ -243,15 +245,15 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
-  public void serve(long lock, long caller, long number, Input parcel) {
+  public void serve(long lock, long caller, long number, Origin origin, Input parcel) {
     link.expectActive();
-    node.executors.onServe(lock, caller, number, null, parcel);
+    node.executors.onServe(lock, caller, number, origin, null, parcel);
   }
 
   @Override
   public void serveShipped(long lock, long caller, long number, Shipment shipment, Input parcel) {
     link.expectActive();
-    node.executors.onServe(lock, caller, number, shipment, parcel);
+    node.executors.onServe(lock, caller, number, shipment.origin(), shipment, parcel);
   }
 
   @Override
@@ -261,15 +263,15 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
-  public void answered(long number, Input parcel) {
+  public void answered(long number, long stamp, Input parcel) {
     link.expectActive();
-    node.calls.onAnswered(number, parcel, membership.isWelcomed());
+    node.calls.onAnswered(number, stamp, parcel);
   }
 
   @Override
   public void answersForgotten() {
     link.expectActive();
-    node.calls.onAnswersForgotten();
+    node.calls.onAnswersForgotten(membership);
   }
 
   @Override

@@ -13,24 +13,20 @@ import io.oneheap.node.strand.ShippedBody;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Serves the calls on one lock. Its strand queues for the lock like any other, but has no thread of
  * its own: the core drives it, and lends it to a worker for each {@link Run}.
  *
- * <p>It keeps the lock until its last run has a result. So runs follow one another without waiting,
- * and no other thread ever depends on one: the stripe may refuse a run for another node's sake.
+ * <p>It keeps the lock until its last run has a result, so no other thread ever depends on one: the
+ * stripe may refuse a run for another node's sake. On one stripe, runs follow one another without
+ * waiting. A run that must wait for the last one takes in the calls that come meanwhile.
  */
 final class CallExecutor {
   /** Bounds the answers in one batch. */
   private static final int RUN_CALLS = 512;
-
-  /** By now the stripe may have declined a call, and would then refuse its whole run. */
-  private static final long STALE_NANOS = 1_000_000_000;
 
   private record Unsettled(Batch batch, Run run) {}
 
@@ -39,7 +35,7 @@ final class CallExecutor {
   private final Sections sections;
   private final CallExecutors executors;
   private final Strand strand;
-  private final ArrayDeque<ServedCall> queue = new ArrayDeque<>(2);
+  private final CallQueue queue;
   private final ArrayDeque<Unsettled> unsettled = new ArrayDeque<>(2);
 
   /** Null while the executor is idle. */
@@ -62,12 +58,14 @@ final class CallExecutor {
       SectionChecks checks,
       Sections sections,
       RunBatches runs,
+      CallNeeds needs,
       CallExecutors executors) {
     this.checks = checks;
     this.runs = runs;
     this.sections = sections;
     this.executors = executors;
     this.strand = new Strand(this::wake, memberships);
+    this.queue = new CallQueue(needs, new Strand(() -> executors.due(this), memberships));
   }
 
   boolean isIdle() {
@@ -78,9 +76,12 @@ final class CallExecutor {
   void add(Handle target, ServedCall call) {
     lock = target;
     target.isServed = true;
+    boolean isFirst = queue.isEmpty();
     queue.add(call);
-    if (queue.size() == 1) {
+    if (isFirst) {
       advance();
+    } else if (queue.hasUnready()) {
+      executors.due(this);
     }
   }
 
@@ -92,39 +93,42 @@ final class CallExecutor {
 
   /** Returns a run for the worker, or null if there is none after all. */
   @Nullable Run lendTo(Strand thread, long nowNanos) {
-    while (!queue.isEmpty() && nowNanos - queue.element().arrivedNanos > STALE_NANOS) {
-      decline(queue.remove());
-    }
-    if (lock == null || queue.isEmpty() || strand.holds.count() == 0 || hasFailed()) {
+    Handle target = lock;
+    boolean mayRun =
+        target != null
+            && strand.holds.count() > 0
+            && !hasFailed()
+            && (ended == null || mayExtend(ended, target));
+    int room = RUN_CALLS - (ended == null ? 0 : ended.answered.size());
+    List<ServedCall> calls = mayRun ? queue.take(room, nowNanos) : List.of();
+    if (target == null || calls.isEmpty()) {
       advance();
       return null;
     }
-    List<ServedCall> calls = new ArrayList<>(Math.min(queue.size(), RUN_CALLS));
-    while (!queue.isEmpty() && calls.size() < RUN_CALLS) {
-      calls.add(queue.remove());
-    }
-    runs.begin(strand);
+    runs.begin(strand, ended == null);
+    Run run = new Run(this, strand, target, calls, ended, runs, executors.clock);
+    ended = null;
     worker = thread;
     servedSinceEntry = true;
-
-    return new Run(this, strand, lock, calls, runs, executors.clock);
+    return run;
   }
 
   /** Deals with a call that was undone. If its body lacked something, it may be tried again. */
   void sendBack(Handle target, ServedCall call, @Nullable ShippedBody body, String cause) {
     String why = body == null || body.trap == null ? cause : body.trap;
     if (body == null) {
-      decline(call);
+      Replies.decline(call);
     } else if (body.missing != null && call.timesSetAside < SetAsideCalls.TRIES) {
       executors.setAside(target, new Lack(call, body.missing, body.missingMode, why));
     } else {
-      executors.replies.sendBack(call, why);
+      Replies.sendBack(call, why);
     }
   }
 
   void takeBack(Run run) {
     worker = null;
     ended = run;
+    queue.putBack(run.leftOver());
     advance();
   }
 
@@ -139,7 +143,14 @@ final class CallExecutor {
   /** Does whatever the executor's state now calls for. */
   void advance() {
     Handle target = lock;
-    if (target == null || worker != null || (ended != null && !publish(ended))) {
+    if (target == null || worker != null) {
+      return;
+    }
+    Run waiting = ended;
+    if (waiting != null && !publish(waiting)) {
+      if (mayExtend(waiting, target)) {
+        serveIfReady();
+      }
       return;
     }
     while (!unsettled.isEmpty() && unsettled.element().batch().isSettled()) {
@@ -152,8 +163,30 @@ final class CallExecutor {
     if (queue.isEmpty()) {
       stopWaiting(target);
     } else if (strand.holds.count() > 0 || enter(target)) {
+      serveIfReady();
+    }
+  }
+
+  private void serveIfReady() {
+    if (queue.hasUnready()) {
+      queue.review(runs.floorOf(strand), executors.nowNanos());
+      servedSinceEntry |= queue.isStuck(executors.nowNanos());
+      executors.atNextTick(this);
+      Batch last = strand.dependencies.newestUnsettled();
+      if (last != null) { // Its stamp will raise the floor.
+        last.wakeWhenSettled(strand.waiter);
+      }
+    }
+    if (queue.hasReady()) {
       executors.ready(this);
     }
+  }
+
+  private boolean mayExtend(Run run, Handle target) {
+    return strand.dependencies.newestUnsettled() != null
+        && run.answered.size() < RUN_CALLS
+        && strand.holds.count() <= InnerLocks.RUN_LOCKS
+        && !mustYield(target);
   }
 
   private boolean mustYield(Handle target) {
@@ -175,10 +208,9 @@ final class CallExecutor {
     }
     try {
       return checks.finish(
-          strand, checks.mayGoOn(strand) && sections.enter(strand, target, Mode.WRITE));
+          strand, checks.mayGoOn(strand, target) && sections.enter(strand, target, Mode.WRITE));
     } catch (HeapException e) {
-      queue.forEach(this::decline);
-      queue.clear();
+      queue.declineAll();
       stopWaiting(target);
       return false;
     }
@@ -203,33 +235,24 @@ final class CallExecutor {
     }
   }
 
-  /** Returns false if the run must wait for the lease, or for room. */
+  /** Returns false if the run must wait: for a lease, for room or for the last run. */
   private boolean publish(Run run) {
-    List<ServedCall> again = run.leftOver();
     try {
       if (runs.isVoid(strand)) { // Nothing has left, and the executor lets go of the lock next.
-        again = Stream.concat(run.answered.stream(), again.stream()).toList();
-      } else if (!run.answered.isEmpty()) {
-        if (!runs.isReady(strand) || !publishNow(run)) {
-          return false;
-        }
+        queue.putBack(run.answered);
+      } else if (!run.answered.isEmpty()
+          && !checks.finish(strand, checks.mayGoOn(strand) && send(run))) {
+        return false;
       }
     } catch (HeapException e) {
-      run.answered.forEach(this::decline);
+      run.answered.forEach(Replies::decline);
     }
     ended = null;
     runs.end(strand);
-    for (int i = again.size() - 1; i >= 0; i--) {
-      queue.addFirst(again.get(i));
-    }
     return true;
   }
 
-  private void decline(ServedCall call) {
-    executors.replies.decline(call.caller, call.number);
-  }
-
-  private boolean publishNow(Run run) {
+  private boolean send(Run run) {
     if (runs.needsBatch(run)) {
       EncodedBatch encoded = runs.encode(run);
       if (encoded == null) {
@@ -237,13 +260,12 @@ final class CallExecutor {
       }
       Batch batch = runs.publish(strand, encoded);
       if (batch == null) {
-        run.answered.forEach(this::decline);
+        run.answered.forEach(Replies::decline);
         return true;
       }
       unsettled.add(new Unsettled(batch, run));
     } else {
-      checks.finish(strand, true);
-      executors.replies.sendAll(run.answers.toInput());
+      Replies.sendAll(run, runs.floorOf(strand));
     }
     executors.served(run.answered.size());
     return true;

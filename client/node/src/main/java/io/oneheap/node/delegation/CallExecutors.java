@@ -1,6 +1,7 @@
 package io.oneheap.node.delegation;
 
 import io.oneheap.node.cache.Cache;
+import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.sections.Sections;
@@ -11,10 +12,13 @@ import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Shipment;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -51,7 +55,7 @@ public final class CallExecutors {
   private final Supplier<CallExecutor> newExecutor;
   private final SetAsideCalls setAside;
   private final BroughtCopies brought;
-  final Replies replies;
+  private final CallNeeds needs;
   final LongSupplier clock;
 
   /** By lock, least recently called first. */
@@ -60,6 +64,7 @@ public final class CallExecutors {
   private final ArrayDeque<CallExecutor> due = new ArrayDeque<>();
   private final ArrayDeque<CallExecutor> ready = new ArrayDeque<>();
   private final ArrayDeque<Strand> idleWorkers = new ArrayDeque<>();
+  private final Set<CallExecutor> dueAtTick = new LinkedHashSet<>();
   private boolean workerAtHand;
   private long served;
 
@@ -75,14 +80,15 @@ public final class CallExecutors {
       RunBatches runs,
       SetAsideCalls setAside,
       BroughtCopies brought,
+      CallNeeds needs,
       LongSupplier clock) {
     this.memberships = memberships;
     this.cache = cache;
     this.locks = locks;
     this.setAside = setAside;
     this.brought = brought;
-    this.replies = new Replies(memberships.get(0).link);
-    this.newExecutor = () -> new CallExecutor(memberships, checks, sections, runs, this);
+    this.needs = needs;
+    this.newExecutor = () -> new CallExecutor(memberships, checks, sections, runs, needs, this);
     this.clock = clock;
     this.nowNanos = clock.getAsLong();
   }
@@ -105,39 +111,39 @@ public final class CallExecutors {
     if (flow.isBeingServed()) {
       return false;
     }
-    note(flow, memberships.get(0).id());
+    note(flow, memberships.of(lock.id()).id());
     return true;
   }
 
   /** The lock is on its way to a thread whose call was declined, and will not arrive cold. */
   void expect(Handle lock) {
-    note(flowOf(lock.id()), memberships.get(0).id());
+    note(flowOf(lock.id()), memberships.of(lock.id()).id());
   }
 
   /** With a shipment, the stripe has found the lock hot. */
   public void onServe(
-      long id, long caller, long number, @Nullable Shipment shipment, Input parcel) {
+      long id, long caller, long number, Origin origin, @Nullable Shipment shipment, Input parcel) {
+    Membership owner = memberships.of(id);
     Handle lock = cache.handle(id);
-    long through = memberships.get(0).timeline.through();
     boolean cold = shipment == null && !isWarm(id) && (lock.lock == null || !lock.lock.isInUse());
     Flow flow = flowOf(id);
     note(flow, caller);
     if (cold || (flow.streakCalls > SOLE_CALLS && nowNanos - flow.streakSinceNanos > SOLE_NANOS)) {
-      if (caller != memberships.get(0).id()) {
+      if (caller != owner.id()) {
         locks.letGo(lock); // That saves a recall.
       }
-      replies.decline(caller, number);
-    } else if (shipment != null && shipment.floor() > through) {
-      replies.decline(caller, number); // The body could miss what its caller has seen.
-    } else {
-      if (shipment != null) {
-        brought.note(shipment);
-      }
-      List<Long> held = shipment == null ? Parcels.readLocks(parcel, cache) : shipment.writeLocks();
-      @Nullable Object[] arguments = Parcels.read(parcel, cache);
-      serve(
-          flow, lock, new ServedCall(caller, number, held, arguments, shipment, nowNanos, through));
+      owner.link.send(stripe -> stripe.decline(caller, number));
+      return;
     }
+    if (shipment != null) {
+      brought.note(shipment);
+    }
+    List<Long> held = shipment == null ? Parcels.readLocks(parcel, cache) : shipment.writeLocks();
+    @Nullable Object[] arguments = Parcels.read(parcel, cache);
+    ServedCall call =
+        new ServedCall(owner, caller, number, origin, held, arguments, shipment, nowNanos);
+    needs.onArrival(call);
+    serve(flow, lock, call);
   }
 
   private void serve(Flow flow, Handle lock, ServedCall call) {
@@ -197,6 +203,14 @@ public final class CallExecutors {
     }
   }
 
+  void atNextTick(CallExecutor executor) {
+    dueAtTick.add(executor);
+  }
+
+  long nowNanos() {
+    return nowNanos;
+  }
+
   public boolean hasDue() {
     return !due.isEmpty() || setAside.hasDue();
   }
@@ -211,17 +225,20 @@ public final class CallExecutors {
     }
   }
 
-  public void forgetQueues() {
-    setAside.forgetAll();
-    for (Flow flow : flows.values()) {
-      if (flow.executor != null) {
-        flow.executor.forgetQueue();
-      }
-    }
+  public void forgetQueues(Membership owner) {
+    setAside.forgetAll(owner);
+    flows.forEach(
+        (lock, flow) -> {
+          if (flow.executor != null && memberships.of(lock) == owner) {
+            flow.executor.forgetQueue();
+          }
+        });
   }
 
   public void tick() {
     nowNanos = clock.getAsLong();
+    dueAtTick.forEach(this::due);
+    dueAtTick.clear();
     setAside.tick();
     brought.tick();
     while (!flows.isEmpty() && nowNanos - flows.get(flows.firstLongKey()).lastNanos > WARM_NANOS) {

@@ -2,7 +2,9 @@ package io.oneheap.node.delegation;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
+import io.oneheap.node.commit.Batches;
 import io.oneheap.node.conflicts.Conflicts;
+import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.locks.Occupants;
@@ -12,6 +14,7 @@ import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.HeldLock;
+import io.oneheap.node.state.Lock;
 import io.oneheap.node.strand.ChangeClock;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Hold;
@@ -20,10 +23,14 @@ import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.message.ToStripe;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -39,6 +46,7 @@ public final class Calls {
   /** A call that has left. It keeps its objects from being collected until it is answered. */
   static final class Call {
     final Handle lock;
+    final Membership owner;
     final @Nullable Object[] arguments;
 
     /** When the answer came, by the node's count of changes. */
@@ -50,11 +58,15 @@ public final class Calls {
     boolean isOffer;
 
     private final Strand caller;
-    private final Batch fate = new Batch(0, Batch.SEVERAL, 0);
+
+    /** Its stamp is the answer's. */
+    final Batch fate = new Batch(0, Batch.SEVERAL, 0);
+
     private @Nullable Object[] answer = Parcels.DECLINED;
     private boolean outlivedConnection;
 
-    private Call(Strand caller, Handle lock, @Nullable Object[] arguments) {
+    private Call(Strand caller, Handle lock, Membership owner, @Nullable Object[] arguments) {
+      this.owner = owner;
       this.caller = caller;
       this.lock = lock;
       this.arguments = arguments;
@@ -85,8 +97,12 @@ public final class Calls {
   private final Map<Strand, Call> byStrand = new HashMap<>();
   private final Output scratch = new Output();
   private long lastNumber;
-  private boolean unconfirmed;
-  private boolean forgotten;
+
+  // Sets of stripes: those ever called, those that keep answers, and those that have dropped some.
+  private long called;
+  private long unconfirmed;
+  private long forgotten;
+
   private long confirmAtNanos;
 
   public Calls(
@@ -127,10 +143,13 @@ public final class Calls {
     if (call == null) {
       if (staysHere(strand, lock)) {
         return Parcels.DECLINED;
-      } else if (!sections.saveAll(strand)) {
+      } else if (!areStripesUp(strand, lock) || !sections.saveAll(strand)) {
         return null;
-      } else if (!Parcels.unsavedIn(arguments).isEmpty()
-          || !pack(lock, withLocks(strand, arguments))) {
+      }
+      checks.throwIfFailed(strand); // It may have lost a lock while it waited.
+      Origin origin = originOf(strand, 0);
+      if (!Parcels.unsavedIn(arguments).isEmpty()
+          || !pack(lock, origin, withLocks(strand, arguments))) {
         return Parcels.DECLINED;
       }
       call =
@@ -138,7 +157,7 @@ public final class Calls {
               strand,
               lock,
               arguments,
-              (stripe, number, parcel) -> stripe.call(lock.id(), number, parcel));
+              (stripe, number, parcel) -> stripe.call(lock.id(), number, origin, parcel));
     }
     @Nullable Object[] answer = await(strand, call);
     // Without a new try, a failover would put every caller in the lock's queue.
@@ -160,8 +179,7 @@ public final class Calls {
   boolean staysHere(Strand strand, Handle lock) {
     boolean stays =
         !strand.section.awaitingResult
-            && (memberships.count() > 1
-                || strand.isAtomic()
+            && (strand.isAtomic()
                 || strand.body() != null
                 || strand.shipped != null
                 || executors.runsHere(lock));
@@ -171,20 +189,49 @@ public final class Calls {
     return stays;
   }
 
+  /**
+   * Returns false if the strand must wait for a stripe that its call would need. A run over a
+   * stripe that is down, or the strand itself with the lock, would hold up all the lock's other
+   * callers.
+   */
+  boolean areStripesUp(Strand strand, Handle lock) {
+    if (memberships.count() == 1 || strand.section.awaitingResult) {
+      return true;
+    }
+    long stripes = memberships.of(lock.id()).bit() | strand.holds.stripes();
+    for (Handle drafted : strand.drafts.handles()) {
+      stripes |= memberships.of(drafted.id()).bit();
+    }
+    return (checks.mayGoOn(strand, stripes) && memberships.areServing(stripes))
+        || checks.finish(strand, false);
+  }
+
+  /** The call's body must also see everything up to {@code stamp}. */
+  Origin originOf(Strand strand, long stamp) {
+    List<Origin.Holding> held = new ArrayList<>(0);
+    for (Lock lock : memberships.count() == 1 ? List.<Lock>of() : Batches.locksOf(strand)) {
+      held.add(new Origin.Holding(lock.handle.id(), memberships.get(lock.stripe).id()));
+    }
+    return new Origin(Math.max(stamp, strand.viewpoint().floor()), held);
+  }
+
   /** Readies the arguments for {@link #send}, and returns whether the call can be made. */
-  boolean pack(Handle lock, @Nullable Object[] arguments) {
+  boolean pack(Handle lock, Origin origin, @Nullable Object[] arguments) {
     scratch.clear();
     return open.size() < Answers.OPEN_CALLS
+        && !Parcels.anyCollected(arguments)
+        && origin.locks().size() <= Shipment.MAX_IDS
         && lock.creation == Creation.SAVED
         && Parcels.write(scratch, arguments);
   }
 
   Call send(Strand strand, Handle lock, @Nullable Object[] arguments, Message message) {
-    Call call = new Call(strand, lock, arguments);
+    Call call = new Call(strand, lock, memberships.of(lock.id()), arguments);
     occupants.calls(strand, lock);
     open.put(++lastNumber, call);
     byStrand.put(strand, call);
-    memberships.get(0).link.send(stripe -> message.write(stripe, lastNumber, scratch.toInput()));
+    called |= call.owner.bit();
+    call.owner.link.send(stripe -> message.write(stripe, lastNumber, scratch.toInput()));
     return call;
   }
 
@@ -195,6 +242,7 @@ public final class Calls {
       return null;
     }
     byStrand.remove(strand);
+    strand.viewpoint().raiseFloor(call.fate.stamp);
     strand.restartMoment();
     stalls.done(strand);
     if (!call.fate.isSettled()) {
@@ -213,16 +261,18 @@ public final class Calls {
   }
 
   /** Before a welcome, an expiry follows, and the caller must wait for that to void its copies. */
-  public void onAnswered(long number, Input parcel, boolean welcomed) {
+  public void onAnswered(long number, long stamp, Input parcel) {
     Call call = open.get(number);
     if (call != null) {
+      memberships.stamps.raise(stamp);
+      call.fate.stamp = stamp;
       call.answer = Parcels.read(parcel, cache);
       if (call.answer.length == 0) {
         executors.expect(call.lock);
       }
-      if (welcomed) {
+      if (call.owner.isWelcomed()) {
         open.remove(number);
-        unconfirmed = true;
+        unconfirmed |= call.owner.bit();
         settle(call, null);
       }
     }
@@ -246,37 +296,44 @@ public final class Calls {
     locks.unpin(call.fate);
   }
 
-  public void onAnswersForgotten() {
-    forgotten = true;
+  public void onAnswersForgotten(Membership owner) {
+    forgotten |= owner.bit();
   }
 
-  public void onCheckIn() {
-    unconfirmed = lastNumber > 0;
-    open.forEach(
-        (number, call) -> {
-          call.outlivedConnection = true;
-          memberships.get(0).link.send(stripe -> stripe.decline(memberships.get(0).id(), number));
-        });
+  public void onCheckIn(Membership owner) {
+    unconfirmed |= called & owner.bit();
+    for (long number : openOn(owner)) {
+      open.get(number).outlivedConnection = true;
+      owner.link.send(stripe -> stripe.decline(owner.id(), number));
+    }
   }
 
-  public void onExpired(boolean allForgotten) {
-    for (Call call : open.values()) {
-      boolean unknown = (forgotten || allForgotten) && call.answer.length == 0;
+  public void onExpired(Membership owner, boolean allForgotten) {
+    boolean anyForgotten = allForgotten || (forgotten & owner.bit()) != 0;
+    for (long number : openOn(owner)) {
+      Call call = open.remove(number);
+      boolean unknown = anyForgotten && call.answer.length == 0;
+      call.fate.stamp = unknown ? memberships.stamps.highest() : call.fate.stamp;
       settle(call, unknown ? Failures.FORGOTTEN : null);
     }
-    open.clear();
-    forgotten = false;
+    forgotten &= ~owner.bit();
   }
 
   public void tick() {
     long now = clock.getAsLong();
-    if (unconfirmed && now - confirmAtNanos >= 0) {
-      unconfirmed = false;
-      confirmAtNanos = now + CONFIRM_NANOS;
-      memberships
-          .get(0)
-          .link
-          .send(stripe -> stripe.confirmCalls(lastNumber, open.keySet().toLongArray()));
+    if (unconfirmed == 0 || now - confirmAtNanos < 0) {
+      return;
     }
+    for (Membership owner : memberships.all()) {
+      if ((unconfirmed & owner.bit()) != 0) {
+        owner.link.send(stripe -> stripe.confirmCalls(lastNumber, openOn(owner)));
+      }
+    }
+    unconfirmed = 0;
+    confirmAtNanos = now + CONFIRM_NANOS;
+  }
+
+  private long[] openOn(Membership owner) {
+    return open.keySet().longStream().filter(number -> open.get(number).owner == owner).toArray();
   }
 }

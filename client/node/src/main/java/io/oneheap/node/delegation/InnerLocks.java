@@ -95,7 +95,7 @@ public final class InnerLocks {
   }
 
   private boolean enter(Strand strand, Handle lock, Mode mode) {
-    return checks.mayGoOn(strand)
+    return checks.mayGoOn(strand, lock)
         && locks.isFreeFor(strand, lock, mode)
         && sections.enter(strand, lock, mode);
   }
@@ -137,9 +137,21 @@ public final class InnerLocks {
     }
   }
 
+  /** Keeps the stripes of the locks that only earlier runs used out of the next run's batch. */
+  void releaseUnused(Strand strand) {
+    List<Hold> holds = strand.holds.all();
+    for (int i = holds.size() - 1; i > 0; i--) {
+      Batch last = holds.get(i).keptFor;
+      if (last != null && last.isSettled()) {
+        exit(strand, holds.get(i));
+      }
+    }
+  }
+
   /** The lock's next holder must not depend on the strand's later runs. */
   private void exit(Strand strand, Hold hold) {
     Dependencies runs = strand.dependencies;
+    strand.viewpoint().raiseFloor(runs.stamp());
     strand.dependencies = Dependencies.NONE;
     locks.exit(strand, hold);
     strand.dependencies = runs;

@@ -1,31 +1,33 @@
 package io.oneheap.node.delegation;
 
-import static java.util.Objects.requireNonNull;
-
 import io.oneheap.node.cache.Wants;
 import io.oneheap.node.commit.Batches;
 import io.oneheap.node.commit.Drafting;
-import io.oneheap.node.commit.EncodedBatch;
 import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.link.Memberships;
+import io.oneheap.node.locks.Locks;
 import io.oneheap.node.locks.PartlySaved;
 import io.oneheap.node.sections.Sections;
+import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
+import io.oneheap.node.state.Horizon;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Shipment.HeldLock;
 import io.oneheap.protocol.Want;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -47,11 +49,11 @@ public final class Offers {
   private final Drafting drafting;
   private final Sections sections;
   private final Calls calls;
+  private final Locks locks;
+  private final NewObjects newObjects;
+  private final CallNeeds needs;
   private final Footprints footprints = new Footprints();
   private final Output drafts = new Output();
-
-  /** Publishes the first images of new objects. No thread depends on it. */
-  private final Strand creator;
 
   private long shipped;
 
@@ -62,6 +64,9 @@ public final class Offers {
       Batches batches,
       Drafting drafting,
       Sections sections,
+      Locks locks,
+      NewObjects newObjects,
+      CallNeeds needs,
       Calls calls) {
     this.memberships = memberships;
     this.checks = checks;
@@ -70,7 +75,9 @@ public final class Offers {
     this.drafting = drafting;
     this.sections = sections;
     this.calls = calls;
-    this.creator = new Strand(() -> {}, memberships);
+    this.locks = locks;
+    this.newObjects = newObjects;
+    this.needs = needs;
   }
 
   public long shipped() {
@@ -81,21 +88,22 @@ public final class Offers {
   public @Nullable Outcome offer(Strand strand, Handle lock, @Nullable Object[] parcel) {
     Calls.Call call = calls.of(strand);
     if (call == null) {
-      if (calls.staysHere(strand, lock)) {
+      Boolean created = newObjects.areSavedFor(strand);
+      if (created == null) {
+        return null;
+      } else if (!created || calls.staysHere(strand, lock)) {
         return DECLINED;
-      } else if (!sections.awaitDependencies(strand)
+      } else if (!calls.areStripesUp(strand, lock)
+          || !sections.awaitDependencies(strand)
           || (strand.hasDrafts() && !checks.finish(strand, batches.hasBases(strand)))) {
         return null;
       }
+      checks.throwIfFailed(strand); // It may have lost a lock while it waited.
       List<Unseen> unseen = new ArrayList<>(0);
       if (conflicts.check(strand, unseen) != null || !unseen.isEmpty()) {
         return DECLINED; // In place, the release says whether anything is wrong.
       }
-      call = send(strand, lock, parcel);
-      if (call == null) {
-        return TOO_MUCH;
-      }
-      call.isOffer = true;
+      return send(strand, lock, parcel);
     }
     @Nullable Object[] answer = calls.await(strand, call);
     if (answer == null) {
@@ -114,36 +122,56 @@ public final class Offers {
     return new Outcome(null, (String) answer[0]);
   }
 
-  private Calls.@Nullable Call send(Strand strand, Handle lock, @Nullable Object[] parcel) {
+  /** Makes the call, or first creates its new objects, and goes on with the offer. */
+  private @Nullable Outcome send(Strand strand, Handle lock, @Nullable Object[] parcel) {
     List<Handle> known = new ArrayList<>(strand.drafts.handles());
     Parcels.forEachHandle(parcel, known::add);
     List<Handle> unsaved = new ArrayList<>(known);
     List<Base> bases = packDrafts(strand, unsaved);
+    if (unsaved.stream().anyMatch(handle -> handle.isCollected)) {
+      return DECLINED; // In place, the release refuses the batch.
+    }
     unsaved.removeIf(handle -> handle.creation == Creation.SAVED);
+    Origin origin = calls.originOf(strand, highestStampOf(bases));
     if (drafts.size() > Answers.PARCEL_BYTES
         || strand.holds.count() > Shipment.MAX_IDS
-        || !calls.pack(lock, parcel)) {
-      return null;
+        || !calls.pack(lock, origin, parcel)) {
+      return TOO_MUCH;
     }
-    long afterBatch = unsaved.isEmpty() ? 0 : create(unsaved);
-    if (afterBatch < 0) {
-      return null;
+    Batch creations = unsaved.isEmpty() ? null : newObjects.publish(unsaved);
+    if (creations == null && !unsaved.isEmpty()) {
+      return TOO_MUCH;
+    } else if (creations != null && creations.stripe != memberships.stripeOf(lock.id())) {
+      newObjects.expect(strand, creations);
+      return offer(strand, lock, parcel);
     }
     Shipment shipment =
         new Shipment(
-            memberships.get(0).timeline.through(),
-            afterBatch,
+            origin,
+            creations == null ? 0 : creations.number,
             locksOf(strand),
             footprints.needs(parcel[0], lock, known),
             bases,
             drafts.toInput());
     // These matter only if the lock comes here.
-    List<Want> wants = lock.isShipped ? List.of() : Wants.of(Wants.underLock(lock));
-    return calls.send(
-        strand,
-        lock,
-        parcel,
-        (stripe, number, packed) -> stripe.offer(lock.id(), number, wants, shipment, packed));
+    List<Want> wants = lock.isShipped ? List.of() : Wants.of(locks.likelyUnder(lock));
+    Calls.Call call =
+        calls.send(
+            strand,
+            lock,
+            parcel,
+            (stripe, number, packed) -> stripe.offer(lock.id(), number, wants, shipment, packed));
+    call.isOffer = true;
+    return offer(strand, lock, parcel);
+  }
+
+  /** The holder checks the drafts from their bases on, so it must have come as far. */
+  private static long highestStampOf(List<Base> bases) {
+    long highest = 0;
+    for (Base base : bases) {
+      highest = base.stamp() == Shipment.AS_CREATED ? highest : Math.max(highest, base.stamp());
+    }
+    return highest;
   }
 
   /** Fills {@link #drafts}, adds the objects that they store to a list, and returns their bases. */
@@ -168,21 +196,6 @@ public final class Offers {
     return bases;
   }
 
-  /**
-   * Publishes new objects as they were first shared. Nothing refers to them yet, so no program can
-   * tell. Returns the batch's number, or -1 if there is no room for it.
-   */
-  private long create(List<Handle> unsaved) {
-    // An empty draft makes the batch carry the creation.
-    unsaved.forEach(handle -> drafting.draft(creator, handle, Slots.of()));
-    EncodedBatch batch = batches.encode(creator, null);
-    boolean sent = batch != null && batches.publish(batch) == null;
-    long number = sent ? requireNonNull(creator.dependencies.newestUnsettled()).number : -1;
-    drafting.dropDrafts(creator);
-    creator.dependencies = Dependencies.NONE;
-    return number;
-  }
-
   private static List<HeldLock> locksOf(Strand strand) {
     List<HeldLock> locks = new ArrayList<>(strand.holds.count());
     for (Hold hold : strand.holds.all()) {
@@ -195,11 +208,17 @@ public final class Offers {
   private void takeIn(Strand strand, Calls.Call call, Receipt receipt) {
     shipped++;
     Object section = call.arguments[0];
+    Horizon answered = new Horizon(call.answeredAt, Dependencies.NONE, call.fate.stamp);
+    LongSet written = new LongLinkedOpenHashSet(2);
     receipt.read(
         type -> footprints.learn(section, type),
-        (id, slot) -> strand.reads.shippedWrites.add(id, slot, call.answeredAt));
+        (id, slot) -> {
+          strand.reads.shippedWrites.add(id, slot, answered);
+          written.add(id);
+        });
     if (receipt.isSaved()) {
       drafting.dropDrafts(strand);
+      needs.onSaved(call.owner, written);
       PartlySaved.shipped(memberships, strand, call.lock, String.valueOf(section));
     }
   }

@@ -66,6 +66,12 @@ final class Parcels {
     }
   }
 
+  static boolean anyCollected(@Nullable Object[] values) {
+    boolean[] found = {false};
+    forEachHandle(values, handle -> found[0] |= handle.isCollected);
+    return found[0];
+  }
+
   /** Returns those objects among the values that the stripe may not have yet. */
   static List<Handle> unsavedIn(@Nullable Object[] values) {
     List<Handle> unsaved = new ArrayList<>(0);

@@ -1,8 +1,6 @@
 package io.oneheap.node.delegation;
 
-import io.oneheap.node.link.StripeLink;
 import io.oneheap.protocol.Answers;
-import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 
@@ -10,24 +8,29 @@ import io.oneheap.protocol.Values;
 final class Replies {
   private static final int CAUSE_CHARS = 1000;
 
-  private final StripeLink link;
+  private Replies() {}
 
-  Replies(StripeLink link) {
-    this.link = link;
+  static void decline(ServedCall call) {
+    call.membership.link.send(stripe -> stripe.decline(call.caller, call.number));
   }
 
-  void decline(long caller, long number) {
-    link.send(stripe -> stripe.decline(caller, number));
-  }
-
-  void sendBack(ServedCall call, String cause) {
+  static void sendBack(ServedCall call, String cause) {
     Output parcel = new Output();
     Values.write(parcel, cause.substring(0, Math.min(cause.length(), CAUSE_CHARS)));
-    link.send(stripe -> stripe.reply(call.caller, call.number, parcel.toInput()));
+    call.membership.link.send(
+        stripe -> stripe.reply(call.caller, call.number, 0, parcel.toInput()));
   }
 
-  /** Sends a list of {@link Answers} whose bodies only read, and only what is saved. */
-  void sendAll(Input answers) {
-    link.send(stripe -> Answers.readList(answers, stripe::reply));
+  /** Answers a run whose bodies only read, and only what is saved up to a stamp. */
+  static void sendAll(Run run, long stamp) {
+    run.answered
+        .get(0)
+        .membership
+        .link
+        .send(
+            stripe ->
+                Answers.readList(
+                    run.answers.toInput(),
+                    (caller, number, parcel) -> stripe.reply(caller, number, stamp, parcel)));
   }
 }

@@ -6,11 +6,14 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.ShippedBody;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Values;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
@@ -29,11 +32,14 @@ public final class Run {
   private static final long RUN_NANOS = 5_000_000;
 
   final CallExecutor executor;
-  final Output answers = new Output();
-  final List<ServedCall> answered = new ArrayList<>();
+  final Output answers;
+  final List<ServedCall> answered;
 
   /** What the answers refer to must exist, and stay, until they are saved. */
-  final List<@Nullable Object[]> results = new ArrayList<>();
+  final List<@Nullable Object[]> results;
+
+  /** The locks of the callers whose calls have written. */
+  final Set<Origin.Holding> holdings;
 
   boolean takenBack;
 
@@ -52,13 +58,19 @@ public final class Run {
   /** Set when the strand has lost its lock or an earlier run, which voids all its work. */
   private boolean isVoid;
 
+  /** It goes on from where {@code unsent} has ended, if there is one. */
   Run(
       CallExecutor executor,
       Strand strand,
       Handle lock,
       List<ServedCall> calls,
+      @Nullable Run unsent,
       RunBatches batches,
       LongSupplier clock) {
+    this.answers = unsent == null ? new Output() : unsent.answers;
+    this.answered = unsent == null ? new ArrayList<>() : unsent.answered;
+    this.results = unsent == null ? new ArrayList<>() : unsent.results;
+    this.holdings = unsent == null ? new LinkedHashSet<>() : unsent.holdings;
     this.executor = executor;
     this.strand = strand;
     this.lock = lock;
@@ -113,6 +125,7 @@ public final class Run {
 
   private boolean begin(ServedCall call, long nowNanos) {
     isInCall = true;
+    strand.viewpoint().raiseFloor(call.floor());
     strand.drafts.beginUndoable();
     Shipment shipment = call.shipment;
     if (shipment != null) {
@@ -155,6 +168,9 @@ public final class Run {
     }
     Answers.add(answers, call.caller, call.number, parcel.toInput());
     answered.add(call);
+    if (wrote) {
+      holdings.addAll(call.origin.locks());
+    }
     results.add(values);
     end();
   }

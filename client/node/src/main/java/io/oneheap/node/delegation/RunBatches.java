@@ -14,7 +14,6 @@ import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.tasks.TaskOrder;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -48,10 +47,17 @@ public final class RunBatches {
     this.changes = changes;
   }
 
-  /** A run relies on nothing that an earlier one read. */
-  void begin(Strand strand) {
+  /** A new run relies on nothing that an earlier one read. */
+  void begin(Strand strand, boolean isNew) {
     strand.restartMoment();
-    strand.reads.begin(changes);
+    if (isNew) {
+      strand.reads.begin(changes);
+    }
+  }
+
+  /** Returns a stamp at or above all that the strand has read or saved. */
+  long floorOf(Strand strand) {
+    return Math.max(strand.viewpoint().floor(), strand.dependencies.stamp());
   }
 
   /** Gives a shipped body its caller's drafts, and the lock that it lacked last time. */
@@ -95,17 +101,14 @@ public final class RunBatches {
     innerLocks.releaseSettled(strand);
   }
 
-  /** Returns false if the run must wait for the lease. */
-  boolean isReady(Strand strand) {
-    return checks.mayGoOn(strand) || checks.finish(strand, false);
-  }
-
   /** Returns null if the run's batch must wait. */
   @Nullable EncodedBatch encode(Run run) {
-    EncodedBatch batch =
-        batches.encode(run.strand(), new Callers(0, run.answers, callersLocks(run), List.of()));
-    checks.finish(run.strand(), batch != null);
-    return batch;
+    innerLocks.releaseUnused(run.strand());
+    Set<Long> nodes = new LinkedHashSet<>();
+    run.answered.forEach(call -> nodes.add(call.caller));
+    int stripe = run.answered.get(0).membership.stripe;
+    return batches.encode(
+        run.strand(), new Callers(stripe, run.answers, writeLocksOf(run), nodes, run.holdings));
   }
 
   /** Returns whether the run has written, or has read what is not yet saved. */
@@ -128,7 +131,7 @@ public final class RunBatches {
     return strand.dependencies.newestUnsettled();
   }
 
-  private static Set<Long> callersLocks(Run run) {
+  private static Set<Long> writeLocksOf(Run run) {
     Set<Long> locks = new LinkedHashSet<>();
     for (ServedCall call : run.answered) {
       locks.addAll(call.callersLocks);

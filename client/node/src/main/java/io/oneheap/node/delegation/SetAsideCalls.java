@@ -1,6 +1,8 @@
 package io.oneheap.node.delegation;
 
 import io.oneheap.HeapException;
+import io.oneheap.node.commit.Drafting;
+import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.sections.ObjectAccess;
@@ -46,7 +48,7 @@ public final class SetAsideCalls {
   private final Locks locks;
   private final Sections sections;
   private final ObjectAccess objects;
-  private final Replies replies;
+  private final Drafting drafting;
   private final Set<Entry> entries = new LinkedHashSet<>();
   private final ArrayDeque<Entry> due = new ArrayDeque<>();
 
@@ -55,13 +57,14 @@ public final class SetAsideCalls {
       SectionChecks checks,
       Locks locks,
       Sections sections,
-      ObjectAccess objects) {
+      ObjectAccess objects,
+      Drafting drafting) {
     this.memberships = memberships;
     this.checks = checks;
     this.locks = locks;
     this.sections = sections;
     this.objects = objects;
-    this.replies = new Replies(memberships.get(0).link);
+    this.drafting = drafting;
   }
 
   /** Runs {@code resume} when the call can try again. */
@@ -94,7 +97,9 @@ public final class SetAsideCalls {
     return lack.mode == Mode.NONE
         ? objects.read(strand, lack.missing, 0) != null
         : checks.finish(
-            strand, checks.mayGoOn(strand) && sections.enter(strand, lack.missing, lack.mode));
+            strand,
+            checks.mayGoOn(strand, lack.missing)
+                && sections.enter(strand, lack.missing, lack.mode));
   }
 
   void tick() {
@@ -106,19 +111,23 @@ public final class SetAsideCalls {
   }
 
   /** The calls came on a connection that has ended, so the stripe declines them. */
-  void forgetAll() {
-    List.copyOf(entries).forEach(this::remove);
+  void forgetAll(Membership owner) {
+    entries.stream()
+        .filter(entry -> entry.lack.call.membership == owner)
+        .toList()
+        .forEach(this::remove);
   }
 
   private void giveUp(Entry entry) {
     if (entry.isWaiting) {
-      replies.sendBack(entry.lack.call, entry.lack.cause);
+      Replies.sendBack(entry.lack.call, entry.lack.cause);
     }
     remove(entry);
   }
 
   private void remove(Entry entry) {
     entries.remove(entry);
+    drafting.dropDrafts(entry.strand); // A batch that fails leaves its heirs empty ones.
     if (entry.isWaiting) {
       entry.isWaiting = false;
       objects.cancel(entry.strand, entry.lack.missing);

@@ -198,6 +198,17 @@ public final class Memberships {
     return leased;
   }
 
+  /** Returns whether each of these stripes also has an active that has welcomed the node. */
+  public boolean areServing(long stripes) {
+    for (long left = stripes; left != 0; left &= left - 1) {
+      Membership member = get(Long.numberOfTrailingZeros(left));
+      if (!member.link.hasActive() || !member.isWelcomed()) {
+        return false;
+      }
+    }
+    return hasLeases(stripes);
+  }
+
   public boolean hasAnyLease() {
     return leased() != 0;
   }

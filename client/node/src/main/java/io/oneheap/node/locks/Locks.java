@@ -191,6 +191,7 @@ public final class Locks {
   public void unpin(Batch batch) {
     for (Lock lock : batch.pinned()) {
       lock.pins--;
+      lock.raiseStamp(Mode.WRITE, batch.stamp);
       lock.handedOnAt = changes.now();
       advance(lock);
     }

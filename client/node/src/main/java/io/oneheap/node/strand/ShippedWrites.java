@@ -2,6 +2,7 @@ package io.oneheap.node.strand;
 
 import io.oneheap.node.state.Change;
 import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Horizon;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -10,21 +11,21 @@ import java.util.List;
  * of another node's, but the section has seen them, and may overwrite them.
  */
 public final class ShippedWrites {
-  /** A slot, or {@link Edit#ANY_SLOT}, and when the call's answer came. */
-  private record Write(long id, int slot, long time) {}
+  /** A slot, or {@link Edit#ANY_SLOT}, and the changes up to the call's answer. */
+  private record Write(long id, int slot, Horizon answered) {}
 
   private final List<Write> writes = new ArrayList<>(0);
 
-  public void add(long id, int slot, long time) {
+  public void add(long id, int slot, Horizon answered) {
     writes.removeIf(write -> write.id == id && write.slot == slot);
-    writes.add(new Write(id, slot, time));
+    writes.add(new Write(id, slot, answered));
   }
 
   /** Returns whether the section's own write is, or has replaced, this change to a slot. */
   public boolean cover(long id, int slot, Change change) {
     for (Write write : writes) {
       boolean same = write.slot == slot || write.slot == Edit.ANY_SLOT || slot == Edit.ANY_SLOT;
-      if (write.id == id && same && change.time() <= write.time) {
+      if (write.id == id && same && write.answered.covers(change)) {
         return true;
       }
     }

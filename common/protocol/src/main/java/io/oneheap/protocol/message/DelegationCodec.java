@@ -2,6 +2,7 @@ package io.oneheap.protocol.message;
 
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Want;
@@ -25,8 +26,8 @@ public final class DelegationCodec {
   /** Writes what a node sends. */
   public interface ToStripeWriter extends DelegationMessages.ToStripe, MessageSink {
     @Override
-    default void call(long lock, long number, Input parcel) {
-      begin(CALL).writeVar(lock).writeVar(number).writeSized(parcel);
+    default void call(long lock, long number, Origin origin, Input parcel) {
+      origin.write(begin(CALL).writeVar(lock).writeVar(number)).writeSized(parcel);
     }
 
     @Override
@@ -38,8 +39,8 @@ public final class DelegationCodec {
     }
 
     @Override
-    default void reply(long caller, long number, Input parcel) {
-      begin(REPLY).writeFixed(caller).writeVar(number).writeSized(parcel);
+    default void reply(long caller, long number, long stamp, Input parcel) {
+      begin(REPLY).writeFixed(caller).writeVar(number).writeVar(stamp).writeSized(parcel);
     }
 
     @Override
@@ -55,10 +56,10 @@ public final class DelegationCodec {
 
   static void readToStripe(int tag, Input in, DelegationMessages.ToStripe to) {
     switch (tag) {
-      case CALL -> to.call(Ids.read(in), in.readVar(), in.readSized());
+      case CALL -> to.call(Ids.read(in), in.readVar(), Origin.read(in), in.readSized());
       case OFFER ->
           to.offer(Ids.read(in), in.readVar(), Want.readAll(in), Shipment.read(in), in.readSized());
-      case REPLY -> to.reply(in.readFixed(), in.readVar(), in.readSized());
+      case REPLY -> to.reply(in.readFixed(), in.readVar(), in.readVar(), in.readSized());
       case DECLINE -> to.decline(in.readFixed(), in.readVar());
       case CONFIRM_CALLS -> to.confirmCalls(in.readVar(), Ids.readAll(in));
       default -> throw Tags.unknown(tag);
@@ -68,8 +69,10 @@ public final class DelegationCodec {
   /** Writes what a server sends. */
   public interface ToNodeWriter extends DelegationMessages.ToNode, MessageSink {
     @Override
-    default void serve(long lock, long caller, long number, Input parcel) {
-      begin(SERVE).writeVar(lock).writeFixed(caller).writeVar(number).writeSized(parcel);
+    default void serve(long lock, long caller, long number, Origin origin, Input parcel) {
+      origin
+          .write(begin(SERVE).writeVar(lock).writeFixed(caller).writeVar(number))
+          .writeSized(parcel);
     }
 
     @Override
@@ -86,8 +89,8 @@ public final class DelegationCodec {
     }
 
     @Override
-    default void answered(long number, Input parcel) {
-      begin(ANSWERED).writeVar(number).writeSized(parcel);
+    default void answered(long number, long stamp, Input parcel) {
+      begin(ANSWERED).writeVar(number).writeVar(stamp).writeSized(parcel);
     }
 
     @Override
@@ -98,12 +101,13 @@ public final class DelegationCodec {
 
   static void readToNode(int tag, Input in, DelegationMessages.ToNode to) {
     switch (tag) {
-      case SERVE -> to.serve(Ids.read(in), in.readFixed(), in.readVar(), in.readSized());
+      case SERVE ->
+          to.serve(Ids.read(in), in.readFixed(), in.readVar(), Origin.read(in), in.readSized());
       case SERVE_SHIPPED ->
           to.serveShipped(
               Ids.read(in), in.readFixed(), in.readVar(), Shipment.read(in), in.readSized());
       case QUEUED -> to.queued(in.readVar());
-      case ANSWERED -> to.answered(in.readVar(), in.readSized());
+      case ANSWERED -> to.answered(in.readVar(), in.readVar(), in.readSized());
       case ANSWERS_FORGOTTEN -> to.answersForgotten();
       default -> throw Tags.unknown(tag);
     }

@@ -1,6 +1,7 @@
 package io.oneheap.protocol.message;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Want;
 import java.util.List;
@@ -17,7 +18,7 @@ public final class DelegationMessages {
      * @param number rises with each of this node's calls
      * @param parcel as {@code Answers} defines it
      */
-    void call(long lock, long number, Input parcel);
+    void call(long lock, long number, Origin origin, Input parcel);
 
     /**
      * Offers a section. If its lock is hot, this is a {@link #call}. If not, it is a request for
@@ -28,8 +29,10 @@ public final class DelegationMessages {
     /**
      * Answers a call that has had no effect, and that this node will not run again. Nothing is
      * saved: if the reply is lost, the call is declined.
+     *
+     * @param stamp the floor of its body
      */
-    void reply(long caller, long number, Input parcel);
+    void reply(long caller, long number, long stamp, Input parcel);
 
     /**
      * Declines a call unless it has an answer. Either way, the caller is told the answer that is
@@ -46,7 +49,7 @@ public final class DelegationMessages {
   /** From a server to a node. */
   public interface ToNode {
     /** Asks the node to run another's call, or its own, and to answer it in a batch. */
-    void serve(long lock, long caller, long number, Input parcel);
+    void serve(long lock, long caller, long number, Origin origin, Input parcel);
 
     /** Does {@link #serve} for an offer. Copies of what it needs follow, where they are small. */
     void serveShipped(long lock, long caller, long number, Shipment shipment, Input parcel);
@@ -57,8 +60,11 @@ public final class DelegationMessages {
     /**
      * Gives a call's only answer, after the invalidations that it caused. It may come more than
      * once. An expiry follows all the answers, and the calls that are then left never take effect.
+     *
+     * @param stamp at or above all that the body has seen or saved. This stripe may not have saved
+     *     it.
      */
-    void answered(long number, Input parcel);
+    void answered(long number, long stamp, Input parcel);
 
     /**
      * Comes before {@link SessionMessages.ToNode#expired} if the stripe has dropped answers that

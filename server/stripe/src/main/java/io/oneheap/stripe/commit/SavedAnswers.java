@@ -17,6 +17,9 @@ import java.util.function.Supplier;
 /**
  * What is saved about delegated calls. A call's first answer in the log is its only one, and an
  * expired caller gets no more. So a body may run twice, but takes effect once.
+ *
+ * <p>A run over several stripes <i>claims</i> its calls when its part is prepared. From then on
+ * only its outcome can answer them, even if a caller expires meanwhile.
  */
 public final class SavedAnswers {
   private static final byte[] DECLINED = {};
@@ -27,6 +30,7 @@ public final class SavedAnswers {
   private static final int FORGET = 2;
   private static final int ACCOUNT = 3;
   private static final int ANSWER = 4;
+  private static final int CLAIM = 5;
 
   /** One incarnation's part in calls. */
   private static final class Account {
@@ -36,6 +40,8 @@ public final class SavedAnswers {
     LongSet open = LongSet.of();
     final Long2ObjectOpenHashMap<byte[]> unconfirmed = new Long2ObjectOpenHashMap<>();
 
+    final LongSet claimed = new LongOpenHashSet(0);
+
     /** Its last run that was refused. Only runs depend on runs, so other batches ignore it. */
     long lastRefusedRun;
 
@@ -44,7 +50,7 @@ public final class SavedAnswers {
     }
 
     boolean awaits(long number) {
-      return !isConfirmed(number) && !unconfirmed.containsKey(number);
+      return !isConfirmed(number) && !unconfirmed.containsKey(number) && !claimed.contains(number);
     }
   }
 
@@ -81,6 +87,7 @@ public final class SavedAnswers {
         case FORGET -> forget(id);
         case ACCOUNT -> account(id).lastRefusedRun = in.readVar();
         case ANSWER -> account(id).unconfirmed.put(in.readVar(), copyOf(in.readSized()));
+        case CLAIM -> account(id).claimed.add(in.readVar());
         default -> throw new IllegalStateException("A record of calls has the kind " + kind);
       }
     }
@@ -115,10 +122,31 @@ public final class SavedAnswers {
             answer(caller, number, saved ? copyOf(parcel) : DECLINED, told));
   }
 
+  void claim(Records.Batch run) {
+    Answers.read(run.changes(), (caller, number, parcel) -> account(caller).claimed.add(number));
+  }
+
+  /** Answers the calls that a run has claimed. An abort declines them. */
+  void decide(Records.Batch run, boolean saved, Answers.Visitor told) {
+    Answers.read(
+        run.changes(),
+        (caller, number, parcel) -> {
+          Account account = accounts.get(caller);
+          byte[] answer = saved ? copyOf(parcel) : DECLINED;
+          if (account == null || !account.claimed.remove(number)) {
+            return; // Its caller is forgotten.
+          } else if (roster.isLive(caller)) {
+            answer(caller, number, answer, told);
+          } else if (!account.isConfirmed(number)) {
+            account.unconfirmed.put(number, answer);
+          }
+        });
+  }
+
   private void answer(long caller, long number, byte[] parcel, Answers.Visitor told) {
     if (roster.isLive(caller)) {
       Account account = account(caller);
-      if (!account.isConfirmed(number)) {
+      if (!account.isConfirmed(number) && !account.claimed.contains(number)) {
         byte[] first = account.unconfirmed.putIfAbsent(number, parcel);
         told.answer(caller, number, new Input(first == null ? parcel : first));
       }
@@ -128,7 +156,7 @@ public final class SavedAnswers {
   /** An expired caller's answers stay, for when it comes back, until a record forgets them. */
   void expired(long caller) {
     Account account = accounts.get(caller);
-    if (account != null && account.unconfirmed.isEmpty()) {
+    if (account != null && account.unconfirmed.isEmpty() && account.claimed.isEmpty()) {
       accounts.remove(caller);
     }
   }
@@ -177,6 +205,9 @@ public final class SavedAnswers {
           Output out = chunk.get().writeByte(ACCOUNT).writeFixed(id);
           out.writeVar(account.lastRefusedRun).writeByte(CONFIRM).writeFixed(id);
           Ids.writeAll(out.writeVar(account.confirmed), account.open.toLongArray());
+          for (long number : account.claimed) {
+            chunk.get().writeByte(CLAIM).writeFixed(id).writeVar(number);
+          }
           forEachOf(
               id,
               (caller, number, parcel) ->

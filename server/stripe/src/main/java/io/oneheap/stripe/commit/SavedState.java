@@ -195,8 +195,7 @@ public final class SavedState implements Records.Visitor {
     Refusal refusal = checkPremises(batch, sender, isRun);
     if (parts.removeBar(PartId.of(batch)) || blocked) {
       refusal = Refusal.ABORTED;
-    } else if (isRun || !part.callers().stream().allMatch(roster::isLive)) {
-      // A run is declined, because nothing keeps its calls from being answered before its outcome.
+    } else if (!part.callers().stream().allMatch(roster::isLive)) {
       refusal = Refusal.DEPENDS_ON_REFUSED;
     }
     ObjectStore.Trial trial =
@@ -209,6 +208,9 @@ public final class SavedState implements Records.Visitor {
     }
     PreparedPart prepared = new PreparedPart(batch, part, trial.growthBytes());
     parts.prepare(prepared);
+    if (isRun) {
+      answers.claim(batch);
+    }
     if (observer != null) {
       observer.prepared(prepared);
     }
@@ -227,6 +229,9 @@ public final class SavedState implements Records.Visitor {
             : commit(part.batch, stamp);
     if (observer != null) {
       observer.decided(part, stamp, outcome);
+    }
+    if (Answers.isRun(part.batch.changes())) {
+      answers.decide(part.batch, stamp != Part.ABORTED, this::answered);
     }
   }
 

@@ -5,14 +5,18 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.Origin;
+import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.ToNode;
+import io.oneheap.stripe.commit.PreparedPart;
 import io.oneheap.stripe.commit.SavedAnswers;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.locks.LockTable;
 import io.oneheap.stripe.log.Appender;
+import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.settings.ServerSettings;
@@ -42,14 +46,20 @@ public final class CallRouter {
    *
    * @param to its holder, or null while it is {@link Waiting}
    * @param needs what it may change, which its caller will read next
+   * @param isTold whether the caller has had its answer, ahead of the saved one
    */
-  private record Forward(@Nullable NodeStream to, long atNanos, List<Want> needs) {}
+  private record Forward(@Nullable NodeStream to, long atNanos, List<Want> needs, boolean isTold) {
+    Forward(@Nullable NodeStream to, long atNanos, List<Want> needs) {
+      this(to, atNanos, needs, false);
+    }
+  }
 
   /** A shipped call whose new objects are not yet saved. */
   private record Waiting(long lock, long number, Shipment shipment, Input parcel) {}
 
   private record Departure(long caller, long atNanos) {}
 
+  private final SavedState saved;
   private final SavedAnswers answers;
   private final Appender log;
   private final LockTable locks;
@@ -83,6 +93,7 @@ public final class CallRouter {
       CopyTracker copies,
       Long2ObjectMap<MemberNode> members,
       long keptNanos) {
+    this.saved = saved;
     this.answers = saved.answers();
     this.log = log;
     this.locks = locks;
@@ -95,12 +106,12 @@ public final class CallRouter {
     }
   }
 
-  public void call(MemberNode caller, long lock, long number, Input parcel) {
+  public void call(MemberNode caller, long lock, long number, Origin origin, Input parcel) {
     Answers.checkParcel(parcel, keep); // The holder may have made its report already.
     keep.accept(lock);
     NodeStream holder = holderFor(caller, lock);
     if (forward(caller, number, holder, List.of())) {
-      requireNonNull(holder).afterThrough().serve(lock, caller.incarnation, number, parcel);
+      requireNonNull(holder).afterThrough().serve(lock, caller.incarnation, number, origin, parcel);
     }
   }
 
@@ -149,7 +160,7 @@ public final class CallRouter {
       if (isOpen && accepted) {
         ship(caller, call.lock, call.number, call.shipment, call.parcel, false);
       } else if (isOpen) {
-        answered(caller.incarnation, call.number, DECLINED);
+        answered(caller.incarnation, call.number, 0, DECLINED);
       }
     }
     if (calls != null && calls.isEmpty()) {
@@ -162,7 +173,7 @@ public final class CallRouter {
       MemberNode caller, long number, @Nullable NodeStream holder, List<Want> needs) {
     if (holder == null || !holder.outbox.hasRoom()) {
       // No node has seen it, so this needs no record.
-      answered(caller.incarnation, number, DECLINED);
+      answered(caller.incarnation, number, 0, DECLINED);
       return false;
     }
     open(caller, number, new Forward(holder, nowNanos, needs));
@@ -188,12 +199,12 @@ public final class CallRouter {
   }
 
   /** Passes on an answer that needs no record, unless the call has been declined meanwhile. */
-  public void reply(NodeStream holder, long caller, long number, Input parcel) {
+  public void reply(NodeStream holder, long caller, long number, long stamp, Input parcel) {
     Answers.checkParcel(parcel, keep);
     Forward forward = find(caller, number);
     if (forward != null && forward.to == holder) {
       slowHolders.answered(holder, forward.atNanos, nowNanos);
-      answered(caller, number, parcel);
+      answered(caller, number, stamp, parcel);
     }
   }
 
@@ -230,8 +241,31 @@ public final class CallRouter {
         });
   }
 
+  /**
+   * Hears a part's outcome from its writer. A run that is prepared everywhere is saved, and has
+   * claimed its calls, so their callers need not wait for this stripe to save that news.
+   */
+  public void outcomeHeard(PartId id, long stamp) {
+    PreparedPart part = stamp == Part.ABORTED ? null : saved.parts().undecided(id);
+    if (part == null || !Answers.isRun(part.batch.changes())) {
+      return;
+    }
+    Answers.read(
+        part.batch.changes(),
+        (caller, number, parcel) -> {
+          Forward forward = find(caller, number);
+          NodeStream stream = forward == null ? null : members.get(caller).stream();
+          if (forward != null && !forward.isTold && stream != null) {
+            forwards
+                .get(caller)
+                .put(number, new Forward(forward.to, nowNanos, forward.needs, true));
+            stream.afterThrough().answered(number, stamp, parcel);
+          }
+        });
+  }
+
   /** Tells a caller of its answer, behind the new versions of what the call has changed. */
-  public void answered(long caller, long number, Input parcel) {
+  public void answered(long caller, long number, long stamp, Input parcel) {
     Forward forward = close(caller, number);
     Answers.checkParcel(parcel, keep);
     NodeStream stream = members.get(caller).stream();
@@ -241,7 +275,9 @@ public final class CallRouter {
           copies.sendAhead(stream, need);
         }
       }
-      stream.afterThrough().answered(number, parcel);
+      if (forward == null || !forward.isTold) {
+        stream.afterThrough().answered(number, stamp, parcel);
+      }
     }
   }
 
@@ -261,7 +297,8 @@ public final class CallRouter {
 
   /** Tells an expired caller what became of its calls. */
   public void tellAnswers(ToNode node, long caller) {
-    answers.forEachOf(caller, (same, number, parcel) -> node.answered(number, parcel));
+    answers.forEachOf(
+        caller, (same, number, parcel) -> node.answered(number, saved.lastStamp(), parcel));
     if (answers.hasForgotten(caller)) {
       node.answersForgotten();
     }

@@ -257,7 +257,7 @@ public final class ActiveView implements SavedState.Observer {
 
   @Override
   public void answered(long caller, long number, Input parcel) {
-    calls.answered(caller, number, parcel);
+    calls.answered(caller, number, saved.lastStamp(), parcel);
   }
 
   @Override

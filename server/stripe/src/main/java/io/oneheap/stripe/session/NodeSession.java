@@ -5,6 +5,7 @@ import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Shipment;
@@ -231,7 +232,9 @@ public final class NodeSession implements ToStripe {
   public void outcome(long number, long stamp) {
     AdmittedNode writer = checkedInNode();
     expect(stamp >= 0, "an outcome");
-    active().batches.outcome(new PartId(writer.member.incarnation, number), stamp, writer.batches);
+    PartId id = new PartId(writer.member.incarnation, number);
+    active().batches.outcome(id, stamp, writer.batches);
+    active().calls.outcomeHeard(id, stamp);
     if (phase == Phase.WELCOMED && stamp != Part.ABORTED) {
       stream().reach(stamp); // Its writer's next read needs this stamp.
     }
@@ -279,9 +282,9 @@ public final class NodeSession implements ToStripe {
   }
 
   @Override
-  public void call(long lock, long number, Input parcel) {
+  public void call(long lock, long number, Origin origin, Input parcel) {
     MemberNode caller = welcomedNode().member;
-    active().calls.call(caller, lock, number, parcel);
+    active().calls.call(caller, lock, number, origin, parcel);
   }
 
   @Override
@@ -300,9 +303,9 @@ public final class NodeSession implements ToStripe {
   }
 
   @Override
-  public void reply(long caller, long number, Input parcel) {
+  public void reply(long caller, long number, long stamp, Input parcel) {
     NodeStream holder = stream();
-    active().calls.reply(holder, caller, number, parcel);
+    active().calls.reply(holder, caller, number, stamp, parcel);
   }
 
   @Override

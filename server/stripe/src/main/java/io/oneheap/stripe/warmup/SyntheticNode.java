@@ -8,6 +8,7 @@ import static io.oneheap.stripe.warmup.SampleData.head;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
@@ -142,7 +143,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
     Output drafts = data.change(home);
     Shipment shipment =
         new Shipment(
-            through,
+            new Origin(through, List.of()),
             0,
             List.of(new Shipment.HeldLock(head(home), Mode.WRITE, 1)),
             List.of(new Want(head(home), stamps.get(head(home)))),
@@ -368,11 +369,11 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
 
   @Override
   public void serveShipped(long lock, long caller, long number, Shipment shipment, Input parcel) {
-    serve(lock, caller, number, parcel);
+    serve(lock, caller, number, shipment.origin(), parcel);
   }
 
   @Override
-  public void serve(long lock, long caller, long number, Input parcel) {
+  public void serve(long lock, long caller, long number, Origin origin, Input parcel) {
     if (tokens.containsKey(lock)) {
       Output answers = new Output();
       Answers.add(answers, caller, number, parcel);
@@ -384,7 +385,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   }
 
   @Override
-  public void answered(long number, Input parcel) {}
+  public void answered(long number, long stamp, Input parcel) {}
 
   @Override
   public void report(long cycle, int pieceIds, long gainBytes) {

@@ -10,6 +10,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Values;
@@ -47,7 +48,7 @@ class CallsTest {
   }
 
   private void call(long number) {
-    caller.say(s -> s.call(id(LOCK), number, parcel("argument")));
+    caller.say(s -> s.call(id(LOCK), number, Origin.NONE, parcel("argument")));
     holder.hears("serve #1 " + CALLER + "/" + number);
   }
 
@@ -91,7 +92,7 @@ class CallsTest {
 
   @Test
   void aCallIsDeclinedIfNoNodeHasTheLockOrItsHolderGoesOrTakesALease() {
-    caller.say(s -> s.call(id(2), 1, parcel(0)));
+    caller.say(s -> s.call(id(2), 1, Origin.NONE, parcel(0)));
     caller.hears("declined 1");
     call(2);
     stripe.pass(2500);
@@ -105,7 +106,8 @@ class CallsTest {
 
   private void offer(long number, long afterBatch, Want... needs) {
     Shipment shipment =
-        new Shipment(0, afterBatch, List.of(), List.of(needs), List.of(), new Input(new byte[0]));
+        new Shipment(
+            Origin.NONE, afterBatch, List.of(), List.of(needs), List.of(), new Input(new byte[0]));
     caller.say(s -> s.offer(id(LOCK), number, List.of(), shipment, parcel("input")));
   }
 
@@ -124,7 +126,7 @@ class CallsTest {
     warmTheLock();
     offer(2, 0);
     holder.hears("ship #1 " + CALLER + "/2");
-    holder.say(s -> s.reply(CALLER, 2, parcel("read")));
+    holder.say(s -> s.reply(CALLER, 2, 0, parcel("read")));
     caller.hears("answered 2 read");
 
     stripe.pass(2200);
@@ -135,7 +137,8 @@ class CallsTest {
   @Test
   void takingAFreeLockDoesNotWarmIt() {
     holder.giveBack(LOCK, NONE);
-    Shipment nothing = new Shipment(0, 0, List.of(), List.of(), List.of(), new Input(new byte[0]));
+    Shipment nothing =
+        new Shipment(Origin.NONE, 0, List.of(), List.of(), List.of(), new Input(new byte[0]));
     holder.say(s -> s.offer(id(LOCK), 1, List.of(), nothing, parcel("input")));
     holder.hears("queued 1", "grant #1 WRITE");
 
@@ -148,7 +151,7 @@ class CallsTest {
     warmTheLock();
     offer(2, 0);
     caller.say(s -> s.decline(CALLER, 2));
-    holder.say(s -> s.reply(CALLER, 2, parcel("read")));
+    holder.say(s -> s.reply(CALLER, 2, 0, parcel("read")));
     caller.hears("declined 2");
   }
 

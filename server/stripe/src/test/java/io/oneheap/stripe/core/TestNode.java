@@ -8,6 +8,7 @@ import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Patches;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Refusal;
@@ -351,7 +352,7 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
-  public void serve(long lock, long caller, long number, Input parcel) {
+  public void serve(long lock, long caller, long number, Origin origin, Input parcel) {
     heard.add("serve " + name(lock) + " " + caller + "/" + number);
   }
 
@@ -366,7 +367,7 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
-  public void answered(long number, Input parcel) {
+  public void answered(long number, long stamp, Input parcel) {
     heard.add(
         parcel.hasRemaining()
             ? "answered " + number + " " + Values.read(parcel)
