@@ -341,10 +341,15 @@ public final class Moments {
     Membership owner = memberships.of(handle.id());
     long through = owner.timeline.through();
     long since = handle.shape() == Slots.COLLECTED ? 0 : handle.since;
-    return view.admits(owner.stripe, since, through)
-        || (view.isInMoment()
-            && (view.admits(owner.stripe, strand.inherited.since(handle), through)
-                || (moveOn(strand) && view.admits(owner.stripe, since, through))));
+    if (view.admits(owner.stripe, since, through)) {
+      return true;
+    } else if (!view.isInMoment()) {
+      return false;
+    } else if (view.admits(owner.stripe, strand.inherited.since(handle), through)) {
+      return true;
+    }
+    moveOn(strand); // Even if that pins the moment, it may be at a later stamp.
+    return view.admits(owner.stripe, since, through);
   }
 
   private static @Nullable Slots past(Strand strand, Handle handle) {

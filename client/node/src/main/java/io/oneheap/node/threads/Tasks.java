@@ -77,6 +77,7 @@ public final class Tasks {
 
   /** Makes the current thread a task of the sections that have handed an item over. */
   public void receive(Object item) {
+    inheritFloor();
     List<Link> links = linksOf(item);
     if (links.isEmpty()) {
       return;

@@ -124,6 +124,14 @@ public final class CallMoments {
     }
   }
 
+  /** Follows a wait, after which the thread must see what the one it waited for has seen. */
+  public static void waited() {
+    Node joined = node;
+    if (joined != null) {
+      joined.strand().viewpoint().afterWait();
+    }
+  }
+
   /** Has the thread's next read start a new moment. */
   public static void renew() {
     Node joined = node;
