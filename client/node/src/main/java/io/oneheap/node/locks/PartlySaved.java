@@ -2,6 +2,7 @@ package io.oneheap.node.locks;
 
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.CallSite;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Limits;
@@ -28,11 +29,31 @@ public final class PartlySaved {
    * under an outer lock. It walks the stack, so call it on the strand's thread and with no mutex.
    */
   public static void locate(Strand strand, Handle inner) {
+    CallSite known = null;
+    if (strand.section.inPlaceLock == inner.id()) {
+      known = strand.section.inPlaceSite;
+      strand.section.inPlaceSite = null;
+    }
     Hold outer = outerHold(strand, inner);
     if (outer != null && outer.splitAt == null && strand.wouldPublish(inner)) {
-      String site = STACK.walk(PartlySaved::firstOfProgram);
-      outer.splitAt = site.substring(Math.max(0, site.length() - Limits.CALL_SITE_CHARS));
+      outer.splitAt = textOf(known != null ? known : new CallSite());
     }
+  }
+
+  /** Says which section is about to take a lock, so that only its first release walks the stack. */
+  public static void entering(Strand strand, Handle lock, CallSite site) {
+    strand.section.inPlaceLock = lock.id();
+    strand.section.inPlaceSite = site;
+  }
+
+  private static String textOf(CallSite site) {
+    String text = site.text;
+    if (text == null) {
+      String whole = STACK.walk(PartlySaved::firstOfProgram);
+      text = whole.substring(Math.max(0, whole.length() - Limits.CALL_SITE_CHARS));
+      site.text = text;
+    }
+    return text;
   }
 
   /** Goes ahead of the batch that leaving {@code inner} publishes. */

@@ -24,4 +24,8 @@ public final class Section {
 
   /** Whether the strand's last offer was declined, and this is its second try. */
   public boolean isOfferingAgain;
+
+  // The last section that the strand offered and then ran in place, until it leaves that lock.
+  public long inPlaceLock;
+  public @Nullable CallSite inPlaceSite;
 }

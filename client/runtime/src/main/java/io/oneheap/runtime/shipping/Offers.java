@@ -3,6 +3,7 @@ package io.oneheap.runtime.shipping;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.delegation.Outcome;
+import io.oneheap.node.locks.PartlySaved;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
@@ -80,9 +81,14 @@ public final class Offers {
   public static @Nullable Locals offer(Handle lock, Class<?> owner, String twin, Locals inputs)
       throws Throwable {
     Site site = Site.of(owner, twin);
-    return site.form == Site.Form.DELEGATED
-        ? Delegation.call(lock, site, inputs)
-        : offer(lock, site, inputs);
+    if (site.form == Site.Form.DELEGATED) {
+      return Delegation.call(lock, site, inputs);
+    }
+    Locals outputs = offer(lock, site, inputs);
+    if (outputs == null) {
+      PartlySaved.entering(Shared.node().strand(), lock, site.callSite);
+    }
+    return outputs;
   }
 
   static @Nullable Locals offer(Handle lock, Site site, Locals inputs) throws Throwable {

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.shipping;
 
+import io.oneheap.node.strand.CallSite;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.monitors.HotLockAdvice;
 import java.lang.invoke.MethodHandle;
@@ -75,6 +76,8 @@ public final class Site {
 
   /** The names of the classes whose unshared instances it has been given, and has stored. */
   final Set<String> storedClasses = ConcurrentHashMap.newKeySet();
+
+  final CallSite callSite = new CallSite();
 
   private final String description;
   private final MethodHandle twin;
