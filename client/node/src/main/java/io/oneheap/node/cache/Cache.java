@@ -103,6 +103,7 @@ public final class Cache {
       probationTarget += handle.uses > 0 ? 1 : 0;
       handle.watched = true;
       handle.isSpared = false;
+      handle.isBrought = false;
       handle.isInMain = false;
       arrivals++;
       reweigh(handle);
@@ -114,9 +115,10 @@ public final class Cache {
     admit(handle);
     if (handle.watched) {
       handle.watched = false;
-      handle.uses = (byte) Math.min(AdmissionBudget.MANY_USES, handle.uses + 1);
+      int counted = handle.isBrought ? 0 : 1;
+      handle.uses = (byte) Math.min(AdmissionBudget.MANY_USES, handle.uses + counted);
       int before = ticks - handle.usedAtTick <= CLOSE_TICKS ? handle.closeUses : 0;
-      handle.closeUses = (byte) Math.min(DECODING_USES, before + 1);
+      handle.closeUses = (byte) Math.min(DECODING_USES, before + counted);
       handle.usedAtTick = ticks;
       if (handle.pins == 0) { // A waiter would take a new version for a change.
         decodeIfBusy(handle);
@@ -134,7 +136,11 @@ public final class Cache {
         || !handle.isLasting
         || handle.isReadWhole
         || !handle.copyInPlace(copy, versions)) {
+      boolean isFirst = !handle.hasCopy();
       handle.copy(copy);
+      if (isFirst && handle.isInMain) {
+        expectReferencesToLast(handle);
+      }
       decodeIfBusy(handle);
       if (isEncoded(handle) && !isShortOfUses(handle)) {
         watch(handle); // Its uses count again.
@@ -252,9 +258,20 @@ public final class Cache {
   }
 
   private void addToMain(Handle handle) {
+    if (!handle.isInMain) {
+      expectReferencesToLast(handle);
+    }
     handle.isLasting = true;
     handle.isInMain = true;
     main.add(handle);
+  }
+
+  /** What a lasting copy refers to stays alive, and would keep a whole group alive with it. */
+  private void expectReferencesToLast(Handle handle) {
+    Slots copy = handle.shape();
+    if (copy != null) {
+      copy.references().forEach(handles::expectToLast);
+    }
   }
 
   private boolean evictIfIdle(Handle handle, Predicate<Handle> letGo) {

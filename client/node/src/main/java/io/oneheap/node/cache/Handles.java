@@ -83,6 +83,14 @@ public final class Handles {
     return handle;
   }
 
+  /** Keeps a handle out of groups from now on. */
+  void expectToLast(Handle handle) {
+    if (handle.group != null && hasPlace(handle)) {
+      holdAlone(handle);
+    }
+    handle.isLasting = true;
+  }
+
   private @Nullable Handle lookUp(long id) {
     int place = places.get(id);
     if (place < 0) {
@@ -192,7 +200,15 @@ public final class Handles {
   }
 
   private void holdAlone(Handle handle) {
-    WeakHandle weak = collector.watch(handle, collected);
+    WeakHandle weak =
+        handle.weak instanceof WeakHandle last
+                && last.refersTo(handle)
+                && last.place == handle.place
+            ? last
+            : collector.watch(handle, collected);
+    if (handle.weak != weak) {
+      handle.weak = weak;
+    }
     leaveGroup(handle);
     handle.isLasting = true;
     entries[handle.place] = weak;

@@ -41,6 +41,7 @@ public final class BroughtCopies {
       Handle handle = cache.peek(need.id());
       if (handle == null || !handle.hasCopy() || brought.containsKey(need.id())) {
         brought.putAndMoveToLast(need.id(), ticks);
+        cache.handle(need.id()).isBrought = true;
       }
     }
   }
@@ -50,8 +51,11 @@ public final class BroughtCopies {
     while (!brought.isEmpty() && ticks - brought.get(brought.firstLongKey()) > KEPT_TICKS) {
       Handle handle = cache.peek(brought.firstLongKey());
       brought.removeFirstLong();
-      if (handle != null && handle.lock == null && handle.pins == 0 && letGo.test(handle)) {
-        copies.refresh(handle);
+      if (handle != null) {
+        handle.isBrought = false;
+        if (handle.lock == null && handle.pins == 0 && letGo.test(handle)) {
+          copies.refresh(handle);
+        }
       }
     }
   }

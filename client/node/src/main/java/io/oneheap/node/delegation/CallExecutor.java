@@ -218,6 +218,7 @@ final class CallExecutor {
 
   private void stopWaiting(Handle target) {
     sections.stopWaiting(strand, target);
+    strand.restartMoment(); // Its last run's edits would keep their objects from being collected.
     target.isServed = false;
     lock = null;
   }

@@ -22,7 +22,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.message.ToStripe;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
-import java.util.LinkedHashSet;
+import it.unimi.dsi.fastutil.objects.ObjectLinkedOpenHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongPredicate;
@@ -36,7 +36,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Locks {
   /** A lock stays until its handle is evicted, since a grant that was lent soon comes back. */
-  private final Set<Lock> all = new LinkedHashSet<>();
+  private final Set<Lock> all = new ObjectLinkedOpenHashSet<>();
 
   private final Long2ObjectMap<Dependencies> unsettled = new Long2ObjectOpenHashMap<>();
   private final Guesses guesses;

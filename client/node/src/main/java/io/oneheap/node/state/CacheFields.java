@@ -1,5 +1,6 @@
 package io.oneheap.node.state;
 
+import java.lang.ref.WeakReference;
 import org.jspecify.annotations.Nullable;
 
 /** The part of a {@link Handle} that decides how long it stays in the node's cache. */
@@ -30,11 +31,17 @@ public abstract class CacheFields extends CopyFields {
   /** Whether it has been spared at the end of this probation. */
   public boolean isSpared;
 
+  /** Whether it came only for another node's section, whose uses earn it no place here. */
+  public boolean isBrought;
+
   /** Whether it has been kept for so long that old objects may refer to it. */
   public boolean isLasting;
 
   /** While it is evicted, the handles that the JVM must collect together with it. */
   public @Nullable Handle @Nullable [] group;
+
+  /** Held it after an eviction, and serves for the next. A new one would have to grow old too. */
+  public @Nullable WeakReference<Handle> weak;
 
   /** The last of this node's reports in answer to which the stripe called it unreachable. */
   public int unreachableIn;

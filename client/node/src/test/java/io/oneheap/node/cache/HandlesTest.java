@@ -49,6 +49,31 @@ class HandlesTest {
   }
 
   @Test
+  void aHandleThatIsExpectedToLastKeepsNoOthers() {
+    Handle kept = evict(1, null);
+    evictMany();
+
+    handles.expectToLast(kept);
+    collect();
+
+    assertThat(heldIds()).containsExactly(1L);
+    assertThat(handles.find(1)).isSameAs(kept);
+  }
+
+  @Test
+  void aLastingHandleKeepsOneWeakReferenceThroughItsEvictionsAndIsStillCollected() {
+    Handle lasting = evict(1, null);
+    handles.expectToLast(lasting);
+    Object first = lasting.weak;
+
+    assertThat((Object) evict(1, null).weak).isNotNull().isSameAs(first);
+    lasting = null;
+    collect();
+
+    assertThat(heldIds()).isEmpty();
+  }
+
+  @Test
   void aHandleThatIsFoundToBeGarbageGoesInTheNextCollection() {
     Handle kept = evict(1, null);
     evict(2, null);
