@@ -72,15 +72,15 @@ final class Meter {
   synchronized Second collect(int second, long unserved) {
     Slot slot = ring[second % RING_SECONDS];
     Map<RequestClass, Histogram> served = new EnumMap<>(RequestClass.class);
-    slot.served.forEach((kind, recorder) -> served.put(kind, recorder.getIntervalHistogram()));
+    slot.served.forEach((kind, recorder) -> served.put(kind, take(recorder)));
     served.values().removeIf(micros -> micros.getTotalCount() == 0);
     Usage now = usage.get();
     Second collected =
         new Second(
             second,
             served,
-            slot.failed.getIntervalHistogram(),
-            stale.getIntervalHistogram(),
+            take(slot.failed),
+            take(stale),
             exceptions,
             unserved,
             now.minus(before),
@@ -88,6 +88,13 @@ final class Meter {
     before = now;
     exceptions = new TreeMap<>();
     return collected;
+  }
+
+  /** The recorder keeps its own histograms. New ones would survive into the node's next pause. */
+  private static Histogram take(Recorder recorder) {
+    Histogram taken = new Histogram(LONGEST_MICROS, SIGNIFICANT_DIGITS);
+    recorder.getIntervalHistogramInto(taken);
+    return taken;
   }
 
   private static Recorder recorder() {

@@ -32,6 +32,8 @@ public final class NodeOptions {
     if (nodes <= MOST_OPTIMISING_NODES) {
       options.addAll(
           List.of("-XX:+UseG1GC", "-XX:+UseTransparentHugePages", "-XX:+AlwaysPreTouch"));
+      // By default G1 would move whatever a node has cached in each of its next 15 pauses.
+      options.add("-XX:MaxTenuringThreshold=1");
     } else {
       // Each of so many nodes gets few requests, and would go on interpreting them for minutes.
       options.addAll(
