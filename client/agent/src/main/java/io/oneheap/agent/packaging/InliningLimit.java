@@ -11,6 +11,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Collections;
+import java.util.List;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipFile;
@@ -24,7 +26,8 @@ import org.objectweb.asm.tree.MethodNode;
 /**
  * Keeps the JVM's optimising compiler from copying the node's larger methods into their callers.
  * All of a request's path is hot, so it would compile each of them dozens of times, and a node
- * would run slowly for its first minute.
+ * would run slowly for its first minute. A copy for each read of a field also crowds the
+ * processor's caches.
  *
  * <p>An agent cannot set the compiler's options. But the compiler inlines no method above a certain
  * length, so each of these gets code at its end that is never reached.
@@ -36,15 +39,25 @@ public final class InliningLimit {
   /** Just above HotSpot's {@code FreqInlineSize}. */
   private static final int PADDED_BYTES = 326;
 
-  /** It leaves out what woven code calls to read a field, or to use an unshared object. */
-  private static final Pattern LIMITED =
-      Pattern.compile(
-          "io/oneheap/(protocol/|transport/|shaded/dsi/"
-              + "|node/(?!state/|strand/|link/(Lease|Timeline)|threads/StackRoom)"
-              + "|node/state/(Batch|Dependencies|Edit|Lock\\.|Overlays|WireLeaf)"
-              + "|runtime/collections/buckets/"
-              + "|runtime/shipping/(Answer|Body|Parcel|Serving|Site|Surroundings)"
-              + ").*class");
+  /**
+   * The start of a method's full name, after {@code io/oneheap/}. Nothing is here that woven code
+   * calls for an unshared object, nor what {@code FieldAccess.box} itself should inline.
+   */
+  private static final List<String> LIMITED =
+      List.of(
+          "protocol/",
+          "transport/",
+          "shaded/dsi/",
+          "node/(?!state/|strand/|link/(Lease|Timeline)|threads/StackRoom)",
+          "node/state/(Batch|Dependencies|Edit|Lock[.]|Overlays|WireLeaf)",
+          "node/state/Slots[.](build|values|with)",
+          "runtime/collections/buckets/",
+          "runtime/fields/FieldAccess[.](box|set)$",
+          "runtime/sharing/Shared[.]newShell",
+          "runtime/shipping/(Answer|Body|Parcel|Serving|Site|Surroundings)");
+
+  private static final Predicate<String> IS_LIMITED =
+      Pattern.compile("^io/oneheap/(" + String.join("|", LIMITED) + ")").asPredicate();
 
   private InliningLimit() {}
 
@@ -58,16 +71,22 @@ public final class InliningLimit {
       for (ZipEntry entry : Collections.list(in.entries())) {
         byte[] bytes = in.getInputStream(entry).readAllBytes();
         out.putNextEntry(new ZipEntry(entry));
-        out.write(LIMITED.matcher(entry.getName()).matches() ? pad(bytes) : bytes);
+        out.write(mayHaveLimited(entry.getName()) ? pad(bytes, IS_LIMITED) : bytes);
       }
     }
     Files.move(next, jar, StandardCopyOption.REPLACE_EXISTING);
   }
 
-  static byte[] pad(byte[] classFile) {
+  private static boolean mayHaveLimited(String file) {
+    return file.endsWith(".class") && (!file.contains("/shaded/") || IS_LIMITED.test(file));
+  }
+
+  static byte[] pad(byte[] classFile, Predicate<String> isLimited) {
     ClassNode node = new ClassNode();
     new ClassReader(classFile).accept(node, 0);
-    node.methods.forEach(InliningLimit::pad);
+    node.methods.stream()
+        .filter(method -> isLimited.test(node.name + "." + method.name))
+        .forEach(InliningLimit::pad);
     ClassWriter writer = new ClassWriter(0);
     node.accept(writer);
     return writer.toByteArray();

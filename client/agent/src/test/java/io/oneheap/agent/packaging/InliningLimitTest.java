@@ -41,7 +41,7 @@ class InliningLimitTest {
       plain = in.readAllBytes();
     }
 
-    byte[] padded = InliningLimit.pad(plain);
+    byte[] padded = InliningLimit.pad(plain, method -> true);
 
     assertThat(sizes(padded).get("applyAsInt")).isGreaterThan(325);
     assertThat(sizes(padded).get("small")).isEqualTo(sizes(plain).get("small"));

@@ -106,8 +106,8 @@ public final class FieldAccess {
   }
 
   /**
-   * Returns a slot's value or, for a number that changes in place, its {@link MutableCopy}. The
-   * compiler copies this into every read of a field, so each instruction counts many times.
+   * Returns a slot's value or, for a number that changes in place, its {@link MutableCopy}. Every
+   * read of a field calls this: the build keeps the compiler from inlining it.
    */
   private static @Nullable Object box(Handle handle, int number) {
     NotedReads noted = ThreadReads.current();
