@@ -65,7 +65,8 @@ public final class CallRouter {
   private final LockTable locks;
   private final CopyTracker copies;
   private final LockHeat heat = new LockHeat();
-  private final SlowHolders slowHolders = new SlowHolders();
+  private final HolderLoads loads = new HolderLoads();
+  private final SlowHolders slowHolders;
   private final Long2ObjectMap<MemberNode> members;
   private final LongConsumer keep;
   private final long keptNanos;
@@ -99,6 +100,7 @@ public final class CallRouter {
     this.locks = locks;
     this.copies = copies;
     this.members = members;
+    this.slowHolders = new SlowHolders(members::size);
     this.keep = saved.store().marking()::keep;
     this.keptNanos = keptNanos;
     for (long caller : answers.expiredCallers()) {
@@ -122,9 +124,13 @@ public final class CallRouter {
     if (holder != null && holder != own) {
       heat.offered(lock, nowNanos);
     }
-    return holder != null
-        && heat.isHot(lock)
-        && (!slowHolders.isSlow(holder, nowNanos) || slowHolders.isSlow(own, nowNanos));
+    if (holder == null || !heat.isHot(lock)) {
+      return false;
+    }
+    return holder == own
+        || slowHolders.isSlow(own, nowNanos)
+        || (!slowHolders.isSlow(holder, nowNanos)
+            && loads.staysWith(holder.number, own.number, heat.offersPerSecond(lock)));
   }
 
   /** Passes on an offer, at once or, if it {@code waits}, when its creations are saved. */
@@ -310,6 +316,7 @@ public final class CallRouter {
       sweptAtNanos = nowNanos;
       fetchers.clear();
       heat.tick(nowNanos);
+      loads.tick(nowNanos);
       declineAll(forward -> nowNanos - forward.atNanos() >= ServerSettings.LEASE_NANOS);
     }
     while (!departures.isEmpty() && nowNanos - departures.getFirst().atNanos() >= keptNanos) {

@@ -36,11 +36,15 @@ final class LockHeat {
     return hot.containsKey(lock);
   }
 
+  int offersPerSecond(long lock) {
+    return Math.max(offers.get(lock), lastOffers.get(lock));
+  }
+
   /** Notes an offer that has found the lock on another node. */
   void offered(long lock, long nowNanos) {
     boolean again = hot.containsKey(lock) || warm.containsKey(lock);
-    boolean isBusy = Math.max(offers.addTo(lock, 1) + 1, lastOffers.get(lock)) >= offersNeeded;
-    (again && isBusy ? hot : warm).putAndMoveToLast(lock, nowNanos);
+    offers.addTo(lock, 1);
+    (again && offersPerSecond(lock) >= offersNeeded ? hot : warm).putAndMoveToLast(lock, nowNanos);
   }
 
   void tick(long nowNanos) {

@@ -2,6 +2,7 @@ package io.oneheap.stripe.delegation;
 
 import io.oneheap.stripe.member.NodeStream;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.function.IntSupplier;
 
 /**
  * Finds the nodes that keep pausing while calls wait for them. Their hot locks then go to other
@@ -34,7 +35,12 @@ final class SlowHolders {
   /** By connection. */
   private final Int2ObjectOpenHashMap<Stalls> nodes = new Int2ObjectOpenHashMap<>();
 
+  private final IntSupplier nodeCount;
   private long nextMoveNanos;
+
+  SlowHolders(IntSupplier nodeCount) {
+    this.nodeCount = nodeCount;
+  }
 
   boolean isSlow(NodeStream node, long nowNanos) {
     Stalls stalls = nodes.isEmpty() ? null : nodes.get(node.number);
@@ -56,11 +62,19 @@ final class SlowHolders {
       return false;
     }
     stalls.count += ++stalls.callsInLast == STALL_CALLS ? 1 : 0;
-    if (stalls.count >= STALLS && nowNanos >= Math.max(nextMoveNanos, stalls.slowUntilNanos)) {
+    if (stalls.count >= STALLS
+        && nowNanos >= Math.max(nextMoveNanos, stalls.slowUntilNanos)
+        && areFewSlow(nowNanos)) {
       stalls.slowUntilNanos = nowNanos + SLOW_NANOS;
       nextMoveNanos = nowNanos + BETWEEN_MOVES_NANOS;
     }
     return true;
+  }
+
+  /** If all nodes pause, calling each slow in turn would leave every hot lock to the last. */
+  private boolean areFewSlow(long nowNanos) {
+    long slow = nodes.values().stream().filter(each -> nowNanos < each.slowUntilNanos).count();
+    return slow < Math.max(1, nodeCount.getAsInt() / 4);
   }
 
   void lost(NodeStream node) {
