@@ -29,6 +29,7 @@ public final class Census {
           "EvictionHistory.older",
           "Handles.places",
           "HandleGroups.groups",
+          "HandleGroups.references",
           "Slots.references",
           "Guesses.scores",
           "Locks.all",
