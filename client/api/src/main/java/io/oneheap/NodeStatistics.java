@@ -9,6 +9,8 @@ import java.util.Map;
  * @param grants write locks that a stripe lent to this node, each a hand-off
  * @param batches batches published
  * @param faults reads that had to ask a stripe
+ * @param catchUps reads that had to wait for one stripe to catch up with what their thread had seen
+ *     of another. It stays 0 in a heap of one stripe
  * @param evictions copies dropped to stay within the cache size
  * @param cachedBytes the estimated size of the cache now
  * @param bytesSent bytes of all frames sent, their headers included, apart from upkeep
@@ -25,6 +27,7 @@ public record NodeStatistics(
     long grants,
     long batches,
     long faults,
+    long catchUps,
     long evictions,
     long cachedBytes,
     long bytesSent,

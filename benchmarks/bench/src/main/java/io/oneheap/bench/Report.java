@@ -46,6 +46,9 @@ public final class Report {
         phase.bytesPerRequest(),
         phase.serverCpuMicrosPerRequest(),
         phase.nodeCpuMicrosPerRequest());
+    if (phase.catchUpsPerRequest() > 0) {
+      print("             %.3f waits for a stripe to catch up", phase.catchUpsPerRequest());
+    }
     print(
         "Nodes:       each served %.2f to %.2f of an equal share, and compiled %.0f%% of the time",
         phase.smallestNodeShare(),

@@ -22,6 +22,10 @@ public final class OneHeapMetrics implements MeterBinder {
           new Count("lock.grants", "Write locks that came from a server", NodeStatistics::grants),
           new Count("batches", "Batches published", NodeStatistics::batches),
           new Count("cache.faults", "Reads that had to ask a server", NodeStatistics::faults),
+          new Count(
+              "cache.catchups",
+              "Reads that waited for a stripe to catch up",
+              NodeStatistics::catchUps),
           new Count("cache.evictions", "Copies dropped for room", NodeStatistics::evictions),
           new Count("calls.sent", "Delegated calls and offers sent", NodeStatistics::callsSent),
           new Count("calls.served", "Calls and sections run here", NodeStatistics::callsServed),

@@ -10,9 +10,10 @@ public record Usage(
     long compilerMillis,
     long handOffs,
     long fetches,
+    long catchUps,
     long evictions,
     long bytesSent) {
-  public static final Usage NONE = new Usage(0, 0, 0, 0, 0, 0);
+  public static final Usage NONE = new Usage(0, 0, 0, 0, 0, 0, 0);
 
   static Usage ofProcess() {
     return new Usage(
@@ -21,12 +22,14 @@ public record Usage(
         0,
         0,
         0,
+        0,
         0);
   }
 
   static Usage ofHeap(NodeStatistics heap) {
     long bytesSent = heap.bytesSent() + heap.upkeepBytesSent();
-    return new Usage(0, 0, heap.grants(), heap.faults(), heap.evictions(), bytesSent);
+    return new Usage(
+        0, 0, heap.grants(), heap.faults(), heap.catchUps(), heap.evictions(), bytesSent);
   }
 
   public Usage plus(Usage other) {
@@ -43,6 +46,7 @@ public record Usage(
         compilerMillis + times * other.compilerMillis,
         handOffs + times * other.handOffs,
         fetches + times * other.fetches,
+        catchUps + times * other.catchUps,
         evictions + times * other.evictions,
         bytesSent + times * other.bytesSent);
   }

@@ -436,6 +436,7 @@ public final class NodeCore {
         node.locks.writeGrants(),
         node.batches.published(),
         node.copies.faults(),
+        memberships.all().stream().mapToLong(each -> each.stampWaits.count()).sum(),
         node.cache.evictions(),
         node.cache.bytes(),
         memberships.sum(link -> link.bytesSent),

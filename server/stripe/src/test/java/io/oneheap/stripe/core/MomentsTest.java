@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.protocol.Want;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.moments.OpenSnapshots;
+import io.oneheap.stripe.settings.GarbageSettings;
 import org.junit.jupiter.api.Test;
 
 class MomentsTest {
@@ -77,6 +78,30 @@ class MomentsTest {
     reader.hears("lost 1");
     fetchAt(second);
     reader.hears("at 1:", "copy #1 [c]");
+  }
+
+  @Test
+  void aSnapshotOfSeveralStripesKeepsTheVersionOfTheStampThatItIsGivenLater() {
+    TestStripe first =
+        new TestHeap(2, 1, 4L * PAST_BYTES, ReplicaSettings.DEFAULTS, GarbageSettings.DEFAULTS)
+            .stripe(0);
+    TestNode node = first.node();
+    node.save(edits().create(1, "at the opening"));
+    node.say(s -> s.openMoment(1));
+    node.hears("opened 1");
+    node.save(edits().set(id(1), "at the stamp"));
+    long stamp = node.through;
+    node.save(edits().set(id(1), "before it is told"));
+    node.say(s -> s.fixMoment(1, stamp));
+    for (int i = 0; i < 10; i++) {
+      node.save(edits().set(id(1), String.valueOf(i).repeat(PAST_BYTES / 8)));
+    }
+
+    node.say(s -> s.fetchAt(1, stamp, new long[] {id(1)}));
+    node.hears("at 1:", "copy #1 [at the stamp]");
+    node.say(s -> s.closeMoment(1));
+    node.say(s -> s.fetchAt(1, stamp, new long[] {id(1)}));
+    node.hears("lost 1");
   }
 
   @Test
