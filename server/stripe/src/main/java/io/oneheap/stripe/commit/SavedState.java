@@ -55,6 +55,9 @@ public final class SavedState implements Records.Visitor {
 
     void decided(PreparedPart part, long stamp, ObjectStore.Outcome outcome);
 
+    /** Follows {@link #decided}, and the answers to any calls that the part had claimed. */
+    void afterOutcome();
+
     void expired(Incarnation incarnation);
 
     void tokenEra(long era);
@@ -232,6 +235,9 @@ public final class SavedState implements Records.Visitor {
     }
     if (Answers.isRun(part.batch.changes())) {
       answers.decide(part.batch, stamp != Part.ABORTED, this::answered);
+    }
+    if (observer != null) {
+      observer.afterOutcome();
     }
   }
 

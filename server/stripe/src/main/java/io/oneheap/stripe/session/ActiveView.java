@@ -246,6 +246,10 @@ public final class ActiveView implements SavedState.Observer {
     locks.partDecided(part.part.locks(), stamp);
     meters.partsAborted += stamp == Part.ABORTED ? 1 : 0;
     resolver.decided(part);
+  }
+
+  @Override
+  public void afterOutcome() {
     admissions.partDecided();
   }
 
