@@ -44,7 +44,7 @@ final class Cut implements AutoCloseable {
   }
 
   /** Begins the snapshots, and returns each one's first piece. It may throw {@link Missed}. */
-  List<Piece> make() {
+  List<Piece> make() throws IOException {
     for (Server active : heap.survey().actives()) {
       actives.add(open(active));
       sources.add(open(sourceFor(active)));
@@ -52,17 +52,19 @@ final class Cut implements AutoCloseable {
     List<Long> marks = askAll(actives, stripe -> Request.mark());
     refusalsMayPass = true;
     List<Long> held = askAll(sources, stripe -> Request.hold(marks.get(stripe)));
-    if (actives.size() == 1) {
-      positions = held;
-    } else {
+    List<Pending<Long>> releases = List.of();
+    positions = held;
+    if (actives.size() > 1) {
+      Request<Long> release = Request.release(); // Callers would wait while its code is loaded.
+      IntFunction<Request<Long>> releasing = stripe -> release;
       positions = askAll(actives, stripe -> Request.hold(held.get(stripe)));
+      releases = sendAll(actives, releasing);
     }
     // An active that is its own source stays stopped until it has been asked for its snapshot.
-    List<Pending<Long>> releases =
-        actives.size() == 1 ? List.of() : sendAll(actives, stripe -> Request.release());
     List<Piece> pieces = askAll(sources, this::export);
     awaitAll(actives, releases);
     refusalsMayPass = false;
+    closeAll(actives);
     return pieces;
   }
 
@@ -133,10 +135,13 @@ final class Cut implements AutoCloseable {
   /** Closing a link ends whatever its server does for this backup. */
   @Override
   public void close() throws IOException {
-    for (List<Line> lines : List.of(actives, sources)) {
-      for (Line line : lines) {
-        line.link().close();
-      }
+    closeAll(actives);
+    closeAll(sources);
+  }
+
+  private static void closeAll(List<Line> lines) throws IOException {
+    for (Line line : lines) {
+      line.link().close();
     }
   }
 }

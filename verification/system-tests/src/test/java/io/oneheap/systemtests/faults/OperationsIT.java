@@ -39,7 +39,9 @@ import org.junit.jupiter.api.io.TempDir;
 class OperationsIT {
   private static final int BALLAST_BYTES = 6 << 20;
 
-  @RegisterExtension final TestCluster cluster = new TestCluster(spec -> spec.withTls(true));
+  @RegisterExtension
+  final TestCluster cluster = new TestCluster(spec -> spec.withStripes(1).withTls(true));
+
   @TempDir Path folder;
 
   /** Enough for a backup of many blocks and pieces. */

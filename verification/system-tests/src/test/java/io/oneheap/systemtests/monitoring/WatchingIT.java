@@ -35,8 +35,9 @@ class WatchingIT {
       new TestCluster(
           spec -> {
             firstPort = Ports.free(3);
-            return spec.withArguments(
-                index -> List.of("--http=" + Ports.HOST + ":" + (firstPort + index)));
+            return spec.withStripes(1)
+                .withArguments(
+                    index -> List.of("--http=" + Ports.HOST + ":" + (firstPort + index)));
           });
 
   private final HttpClient http = HttpClient.newHttpClient();
