@@ -158,7 +158,7 @@
   <!-- settings, metrics, log < member, commit < copies < locks
        < delegation, moments, garbage < session < core < memory < warmup -->
   <subpackage name="stripe">
-    <disallow regex="true" pkg=".*\.stripe\.(memory|warmup)"/>
+    <disallow regex="true" pkg=".*\.stripe\.(backup|memory|warmup)"/>
     <subpackage name="warmup">
       <allow regex="true" pkg=".*\.stripe\.(memory|warmup)"/>
     </subpackage>
