@@ -3,6 +3,7 @@ package io.oneheap.chaos;
 import io.oneheap.chaos.check.Verdicts;
 import io.oneheap.chaos.faults.Nemesis;
 import io.oneheap.chaos.faults.Scenario;
+import io.oneheap.chaos.load.Placement;
 import io.oneheap.cluster.NodeSpec;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -10,6 +11,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -27,6 +29,9 @@ public final class ChaosCommand implements Callable<Integer> {
   /** A longer run starts afresh this often, which bounds the record and the checker's memory. */
   private static final int ROUND_SECONDS = 60;
 
+  /** Each takes three server processes, on one machine. */
+  private static final int MOST_STRIPES = 8;
+
   @SuppressWarnings("NullAway.Init") // Set by picocli.
   @Spec
   CommandSpec spec;
@@ -39,7 +44,7 @@ public final class ChaosCommand implements Callable<Integer> {
   @Option(names = "--seed", description = "Chooses the faults and the calls. Default: random.")
   long seed = ThreadLocalRandom.current().nextInt(1_000_000);
 
-  @Option(names = "--stripes", description = "Must be 1.")
+  @Option(names = "--stripes", description = "How many stripes share the heap. Default: 1.")
   int stripes = 1;
 
   @Option(
@@ -54,24 +59,29 @@ public final class ChaosCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException {
-    if (stripes != 1) {
+    if (stripes < 1 || stripes > MOST_STRIPES) {
       throw new ParameterException(
-          spec.commandLine(), "--stripes must be 1: this version of OneHeap runs one stripe.");
+          spec.commandLine(), "--stripes must be from 1 to " + MOST_STRIPES + ".");
+    }
+    for (Scenario scenario : scenarios) {
+      if (!scenario.suits(stripes)) {
+        throw new ParameterException(spec.commandLine(), scenario + " needs --stripes 2 or more.");
+      }
     }
     if (seconds < 1) {
       throw new ParameterException(spec.commandLine(), "--seconds must be at least 1.");
     }
     NodeSpec.agentJar(); // A missing agent is the user's to fix, and no broken promise.
     PrintWriter out = spec.commandLine().getOut();
-    Nemesis nemesis =
-        new Nemesis(scenarios.isEmpty() ? List.of(Scenario.values()) : scenarios, seed);
+    List<Scenario> all = Stream.of(Scenario.values()).filter(one -> one.suits(stripes)).toList();
+    Nemesis nemesis = new Nemesis(scenarios.isEmpty() ? all : scenarios, seed);
     Verdicts verdicts = new Verdicts();
     out.println("Seed " + seed);
     for (int left = seconds; left > 0 && verdicts.broken().isEmpty(); left -= ROUND_SECONDS) {
       int length = Math.min(left, ROUND_SECONDS);
       // The killed nodes hold up collection for half a minute, so that is awaited once at most.
       boolean awaitsFreeing = left == length && seconds >= ROUND_SECONDS;
-      new Round(seed + left, tls, verdicts, out)
+      new Round(seed + left, new Placement(stripes), tls, verdicts, out)
           .run(nemesis, Duration.ofSeconds(length), awaitsFreeing);
     }
     verdicts.lines().forEach(out::println);

@@ -10,6 +10,9 @@ import io.oneheap.chaos.history.CallFile;
 import io.oneheap.chaos.history.Fault;
 import io.oneheap.chaos.history.FinalHeap;
 import io.oneheap.chaos.history.History;
+import io.oneheap.chaos.history.Kind;
+import io.oneheap.chaos.history.Layout;
+import io.oneheap.chaos.load.Placement;
 import io.oneheap.chaos.load.ShippedCounts;
 import io.oneheap.cluster.ClusterException;
 import io.oneheap.cluster.Directories;
@@ -28,13 +31,16 @@ import java.util.stream.Collectors;
 final class Round {
   private final Path directory;
   private final Stage stage;
+  private final Placement placement;
   private final Verdicts verdicts;
   private final PrintWriter out;
   private final List<Fault> faults = new ArrayList<>();
 
-  Round(long seed, boolean tls, Verdicts verdicts, PrintWriter out) throws IOException {
+  Round(long seed, Placement placement, boolean tls, Verdicts verdicts, PrintWriter out)
+      throws IOException {
     this.directory = Files.createTempDirectory("oneheap-chaos-");
-    this.stage = new Stage(directory, seed, Jvm.current(), tls);
+    this.stage = new Stage(directory, seed, placement, Jvm.current(), tls);
+    this.placement = placement;
     this.verdicts = verdicts;
     this.out = out;
   }
@@ -106,7 +112,24 @@ final class Round {
             .collect(Collectors.groupingBy(Call::outcome, TreeMap::new, Collectors.counting())));
     out.printf(
         "%,d sections were shipped to their lock's holder%n", ShippedCounts.total(directory));
-    Checker.check(new History(calls, faults, FinalHeap.read(directory), Stage.TIMEOUT), verdicts);
+    Layout layout = placement.layout();
+    if (placement.stripes() > 1) {
+      reportSpanning(calls, layout);
+    }
+    FinalHeap heap = FinalHeap.read(directory);
+    Checker.check(new History(calls, faults, heap, layout, Stage.TIMEOUT), verdicts);
+  }
+
+  private void reportSpanning(List<Call> calls, Layout layout) {
+    out.printf(
+        "%,d saved transfers and %,d unlocked readers spanned stripes%n%s%n",
+        calls.stream()
+            .filter(call -> call.isAcknowledged() && layout.stripesWrittenBy(call).count() > 1)
+            .count(),
+        calls.stream()
+            .filter(call -> call.kind() != Kind.WRITE && layout.stripesReadBy(call).count() > 1)
+            .count(),
+        stage.describeParts());
   }
 
   /** After Ctrl-C this thread must not blame OneHeap for the killed processes, so it waits. */

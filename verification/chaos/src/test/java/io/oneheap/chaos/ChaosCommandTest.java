@@ -11,8 +11,9 @@ import picocli.CommandLine;
 class ChaosCommandTest {
   @ParameterizedTest
   @CsvSource({
-    "--stripes=2, --stripes must be 1",
-    "--stripes=0, --stripes must be 1",
+    "--stripes=9, --stripes must be from 1 to 8",
+    "--stripes=0, --stripes must be from 1 to 8",
+    "--faults=STRIPE_DOWN, STRIPE_DOWN needs --stripes 2 or more",
     "--seconds=0, --seconds must be at least 1",
     "--faults=METEOR, ACTIVE_KILLED"
   })

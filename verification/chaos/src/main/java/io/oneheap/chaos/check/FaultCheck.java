@@ -7,6 +7,7 @@ import io.oneheap.chaos.history.Kind;
 import io.oneheap.chaos.history.Outcome;
 import io.oneheap.chaos.history.Span;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 
 /** Checks that calls fail only when a fault gives them cause, and stop when it must stop them. */
 record FaultCheck(History history, Verdicts verdicts) {
@@ -61,14 +62,22 @@ record FaultCheck(History history, Verdicts verdicts) {
       return;
     }
     boolean saved =
-        beganMicros >= blackout.fromMicros() && call.acknowledgedMicros() < blackout.untilMicros();
+        meets(fault, history.layout().stripesWrittenBy(call))
+            && beganMicros >= blackout.fromMicros()
+            && call.acknowledgedMicros() < blackout.untilMicros();
     boolean servedPastLease =
-        beganMicros >= blackout.fromMicros() + Checker.LEASE_MICROS
+        meets(fault, history.layout().stripesReadBy(call))
+            && beganMicros >= blackout.fromMicros() + Checker.LEASE_MICROS
             && call.returned()
             && call.span().untilMicros() < blackout.untilMicros();
     verdicts.expect(
         Promise.REFUSING,
         !saved && !servedPastLease,
         () -> call + " was served during " + blackout + " us: " + fault.description());
+  }
+
+  /** Returns whether a call that used these stripes certainly needed one that was blacked out. */
+  private static boolean meets(Fault fault, Stream<Integer> stripes) {
+    return fault.spared().isEmpty() || stripes.anyMatch(stripe -> !fault.spared().contains(stripe));
   }
 }

@@ -19,8 +19,9 @@ public enum Promise {
   INTACT("an object that only a node holds stays whole"),
   FREED("what nothing reaches or holds is freed"),
   TRUTHFUL("a call that is said to have failed has no effect"),
-  QUIET("only a fault that keeps a node from the stripe causes exceptions"),
+  QUIET("only a fault that keeps a node from a stripe causes exceptions"),
   REFUSING("with no working stripe, nothing is acknowledged and reads stop"),
+  SPARED("a stripe that is away stalls only the callers that need it"),
   RECOVERING("service returns unaided after each fault, and nothing crashes");
 
   private final String statement;

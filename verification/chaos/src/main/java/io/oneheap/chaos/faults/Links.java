@@ -1,6 +1,5 @@
 package io.oneheap.chaos.faults;
 
-import io.oneheap.cluster.Ports;
 import io.oneheap.protocol.net.Address;
 import java.io.Closeable;
 import java.io.IOException;
@@ -10,8 +9,10 @@ import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -21,6 +22,7 @@ import java.util.Set;
 public final class Links implements AutoCloseable {
   private static final int BUFFER_BYTES = 64 << 10;
 
+  private final Map<String, String> hosts = new HashMap<>();
   private final Set<Way> cuts = new HashSet<>();
   private final Set<Connection> connections = new HashSet<>();
   private final List<ServerSocket> listeners = new ArrayList<>();
@@ -33,13 +35,18 @@ public final class Links implements AutoCloseable {
 
   private record Connection(Way way, Socket caller, Socket callee) {}
 
+  /** Returns the loopback address at which an end's proxies listen. Each end has its own. */
+  public synchronized String hostOf(String end) {
+    return hosts.computeIfAbsent(end, unused -> "127.0.0." + (2 + hosts.size()));
+  }
+
   /** Returns the address that {@code from} must dial to reach {@code to} at its local port. */
   public synchronized Address open(String from, String to, int port) {
     try {
-      ServerSocket listener = new ServerSocket(0, 0, InetAddress.getLoopbackAddress());
+      ServerSocket listener = new ServerSocket(port, 0, InetAddress.getByName(hostOf(from)));
       listeners.add(listener);
       spawn(() -> accept(listener, new Way(from, to), port));
-      return new Address(Ports.HOST, listener.getLocalPort());
+      return new Address(hostOf(from), port);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

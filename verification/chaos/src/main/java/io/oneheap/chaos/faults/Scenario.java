@@ -6,8 +6,8 @@ import java.time.Duration;
 import java.util.List;
 
 /**
- * The faults. Each begins on a healthy cluster and harms one disk at most. One that endangers no
- * node must cause no exception.
+ * The faults. Each begins on a healthy cluster and harms at most one disk of a stripe. One that
+ * endangers no node must cause no exception.
  */
 public enum Scenario {
   ACTIVE_KILLED,
@@ -33,10 +33,22 @@ public enum Scenario {
   NODES_CUT_FROM_ACTIVE,
   NODE_DIES_WITH_ACTIVE,
   NODE_CUT_OFF_AS_ACTIVE_DIES,
-  STORM;
+  STORM,
+  // The rest need several stripes.
+  TWO_ACTIVES_LOST,
+  MACHINE_LOST,
+  STRIPE_DOWN,
+  NODE_CUT_FROM_STRIPE,
+  PARTS_LOST,
+  STRIPES_CUT_APART;
 
   private static final int PAST_LEASE_MILLIS = 4500;
   private static final Duration PAST_HAND_OVER = Duration.ofSeconds(6);
+
+  /** Returns whether it can be played on a heap of so many stripes. */
+  public boolean suits(int stripes) {
+    return stripes > 1 || compareTo(STORM) <= 0;
+  }
 
   void play(Strike strike) {
     switch (this) {
@@ -61,19 +73,15 @@ public enum Scenario {
       case TWO_FAILOVERS -> failOverTwice(strike);
       case DISK_WIPED -> strike.wipe(strike.anyOf(strike.servers()));
       case DISK_ROLLED_BACK -> strike.rollBack(strike.anyOf(strike.servers()));
-      case DISK_DAMAGED -> {
-        LocalServer server = strike.anyOf(strike.servers());
-        strike.kill(server);
-        strike.damage(server);
-      }
+      case DISK_DAMAGED -> damageDisk(strike);
       case ALL_SERVERS_KILLED -> {
-        strike.servers().forEach(strike::kill);
+        strike.everyServer().forEach(strike::kill);
         strike.blackOut(strike.seats(), 0, PAST_LEASE_MILLIS);
       }
       case TWO_SERVERS_GONE -> {
         killOrFreeze(strike, strike.mirror);
         strike.kill(strike.anyOf(List.of(strike.active, strike.otherMirror)));
-        blackOutPastLeaseOrTimeout(strike, strike.seats());
+        blackOutStripe(strike, strike.seats());
       }
       case ACKNOWLEDGEMENTS_LOST -> loseAcknowledgements(strike);
       case RESETS -> resetOften(strike);
@@ -82,10 +90,7 @@ public enum Scenario {
         strike.freeze(strike.victim);
         strike.pause(2000, 2 * PAST_LEASE_MILLIS);
       }
-      case NODE_CUT_OFF -> {
-        cutOff(strike, anyDirection(strike));
-        blackOutPastLeaseOrTimeout(strike, List.of(strike.victim));
-      }
+      case NODE_CUT_OFF -> blackOutNode(strike);
       case NODES_CUT_FROM_ACTIVE -> {
         strike.endanger(strike.seats());
         strike.cut(strike.seats(), List.of(strike.active), anyDirection(strike));
@@ -102,6 +107,12 @@ public enum Scenario {
         strike.blackOut(List.of(strike.victim), 2000, 5000);
       }
       case STORM -> storm(strike);
+      case TWO_ACTIVES_LOST -> loseTwoActives(strike);
+      case MACHINE_LOST -> loseServerOfEachStripe(strike);
+      case STRIPE_DOWN -> takeStripeDown(strike);
+      case NODE_CUT_FROM_STRIPE -> cutNodeFromStripe(strike);
+      case PARTS_LOST -> loseParts(strike);
+      case STRIPES_CUT_APART -> cutStripesApart(strike);
     }
   }
 
@@ -145,7 +156,7 @@ public enum Scenario {
     strike.endanger(strike.seats());
     strike.kill(strike.active);
     strike.restart(strike.active);
-    LocalServer successor = strike.currentActive();
+    LocalServer successor = strike.currentActive(strike.active.stripe());
     strike.pause(0, 200);
     strike.kill(successor);
     strike.pause(0, 1500);
@@ -161,11 +172,84 @@ public enum Scenario {
     strike.seats().forEach(strike::reset);
   }
 
+  private static void damageDisk(Strike strike) {
+    LocalServer server = strike.anyOf(strike.servers());
+    strike.kill(server);
+    strike.damage(server);
+  }
+
+  private static void blackOutNode(Strike strike) {
+    cutOff(strike, anyDirection(strike));
+    int millis = pastLeaseOrTimeoutMillis(strike);
+    strike.blackOut(List.of(strike.victim), millis - 500, millis);
+  }
+
+  private static void loseTwoActives(Strike strike) {
+    LocalServer second = strike.currentActive(strike.anotherStripe());
+    killOrFreeze(strike, strike.active);
+    killOrFreeze(strike, second);
+    strike.pause(300, PAST_LEASE_MILLIS);
+  }
+
+  private static void takeStripeDown(Strike strike) {
+    strike.servers().forEach(server -> killOrFreeze(strike, server));
+    blackOutStripe(strike, strike.seats());
+  }
+
+  private static void cutNodeFromStripe(Strike strike) {
+    strike.cut(List.of(strike.victim), strike.servers(), anyDirection(strike));
+    blackOutStripe(strike, List.of(strike.victim));
+  }
+
+  private static void loseServerOfEachStripe(Strike strike) {
+    boolean withDisks = strike.random.nextBoolean();
+    for (int stripe = 0; stripe < strike.stripes(); stripe++) {
+      LocalServer server = strike.anyOf(strike.servers(stripe));
+      if (withDisks) {
+        strike.wipe(server);
+      } else {
+        killOrFreeze(strike, server);
+      }
+    }
+    strike.pause(300, 2000);
+  }
+
+  /** A node dies when some stripes have its parts or outcomes, and one never will. */
+  private static void loseParts(Strike strike) {
+    strike.cut(List.of(strike.victim), strike.servers(), anyDirection(strike));
+    strike.pause(0, 150);
+    strike.kill(strike.victim);
+    strike.reset(strike.victim);
+    if (strike.random.nextBoolean()) {
+      strike.kill(strike.currentActive(strike.anotherStripe()));
+    }
+    strike.pause(0, 1500);
+  }
+
+  /** Nodes still reach every stripe. If one dies, its parts stay undecided until the cut heals. */
+  private static void cutStripesApart(Strike strike) {
+    int ways = strike.random.nextInt(3);
+    int chosen = strike.active.stripe();
+    for (int other = 0; other < strike.stripes(); other++) {
+      if (other != chosen && ways != 0) {
+        strike.cutStripes(chosen, other);
+      }
+      if (other != chosen && ways != 1) {
+        strike.cutStripes(other, chosen);
+      }
+    }
+    strike.pause(200, 1000);
+    if (strike.random.nextBoolean()) {
+      loseParts(strike);
+    }
+    strike.pause(1500, PAST_LEASE_MILLIS);
+  }
+
   private static void resetOften(Strike strike) {
     for (int i = 0; i < 3; i++) {
       strike.reset(strike.anyOf(strike.seats()));
       strike.pause(0, 200);
-      strike.reset(strike.anyOf(strike.servers()));
+      strike.reset(strike.anyOf(strike.everyServer()));
       strike.pause(0, 200);
     }
   }
@@ -174,10 +258,11 @@ public enum Scenario {
   private static void storm(Strike strike) {
     strike.endanger(strike.seats());
     LocalServer badDisk = strike.anyOf(strike.servers());
+    List<LocalServer> servers = strike.everyServer();
     for (int i = 0; i < 12; i++) {
-      int first = strike.random.nextInt(Stage.SERVERS);
-      LocalServer server = strike.servers().get(first);
-      LocalServer next = strike.servers().get((first + 1) % Stage.SERVERS);
+      int first = strike.random.nextInt(servers.size());
+      LocalServer server = servers.get(first);
+      LocalServer next = servers.get((first + 1) % servers.size());
       Stage.Seat seat = strike.anyOf(strike.seats());
       switch (strike.random.nextInt(10)) {
         case 0 -> {
@@ -192,7 +277,7 @@ public enum Scenario {
         case 3 -> strike.freeze(seat);
         case 4 -> strike.cut(server, next);
         case 5 -> strike.cut(next, server);
-        case 6 -> strike.cut(List.of(seat), strike.servers(), anyDirection(strike));
+        case 6 -> strike.cut(List.of(seat), strike.servers(server.stripe()), anyDirection(strike));
         case 7 -> strike.reset(server);
         default -> strike.healAndThaw();
       }
@@ -205,7 +290,7 @@ public enum Scenario {
   }
 
   private static void cutOff(Strike strike, Direction direction) {
-    strike.cut(List.of(strike.victim), strike.servers(), direction);
+    strike.cut(List.of(strike.victim), strike.everyServer(), direction);
   }
 
   private static void killOrFreeze(Strike strike, LocalServer server) {
@@ -216,9 +301,13 @@ public enum Scenario {
     }
   }
 
-  private static void blackOutPastLeaseOrTimeout(Strike strike, List<Stage.Seat> seats) {
+  private static void blackOutStripe(Strike strike, List<Stage.Seat> seats) {
+    int millis = pastLeaseOrTimeoutMillis(strike);
+    strike.blackOutStripe(seats, millis - 500, millis);
+  }
+
+  private static int pastLeaseOrTimeoutMillis(Strike strike) {
     int pastTimeoutMillis = (int) Stage.TIMEOUT.toMillis() + PAST_LEASE_MILLIS;
-    int millis = strike.random.nextInt(3) == 0 ? pastTimeoutMillis : PAST_LEASE_MILLIS;
-    strike.blackOut(seats, millis - 500, millis);
+    return strike.random.nextInt(3) == 0 ? pastTimeoutMillis : PAST_LEASE_MILLIS;
   }
 }

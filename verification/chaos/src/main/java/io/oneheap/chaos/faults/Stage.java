@@ -3,6 +3,7 @@ package io.oneheap.chaos.faults;
 import io.oneheap.chaos.history.Clock;
 import io.oneheap.chaos.load.AuditMain;
 import io.oneheap.chaos.load.LoadMain;
+import io.oneheap.chaos.load.Placement;
 import io.oneheap.chaos.load.RemovalMain;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.ClusterException;
@@ -13,24 +14,39 @@ import io.oneheap.cluster.LocalServer;
 import io.oneheap.cluster.NodeProcess;
 import io.oneheap.cluster.NodeSpec;
 import io.oneheap.cluster.Ports;
+import io.oneheap.protocol.net.Address;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Three servers and the nodes that load them, with a proxy on every link. One thread uses it. Any
- * may close it, after which it starts nothing.
+ * The servers and the nodes that load them, with a proxy on every link. One thread uses it. Any may
+ * close it, after which it starts nothing.
  */
 public final class Stage implements AutoCloseable {
   /** The nodes' time limit: short, so that a run can afford outages that outlast it. */
   public static final Duration TIMEOUT = Duration.ofSeconds(10);
 
+  /** In each stripe. */
   static final int SERVERS = 3;
+
+  /**
+   * The host that servers advertise. A node dials what they advertise, so each seat has a hosts
+   * file that leads this name to its own proxies.
+   */
+  private static final String ADVERTISED_HOST = "localhost";
+
+  /** Longer than the timeout, yet too short for a node's objects to be collected meanwhile. */
+  private static final Duration PATIENCE_IN_BLACKOUT = Duration.ofSeconds(12);
 
   /** More than a heap keeps for itself, which is mostly the table of types. */
   private static final int OWN_OBJECTS = 64;
@@ -44,21 +60,25 @@ public final class Stage implements AutoCloseable {
   private final long seed;
   private final Jvm jvm;
   private final boolean tls;
-  private final int firstPort = Ports.free(SERVERS);
+  private final Placement placement;
+  private final int firstPort;
+  private final PartCounts partCounts = new PartCounts();
   private final List<Seat> seats = new ArrayList<>();
   private final List<NodeProcess> everyNode = new ArrayList<>();
   private @Nullable LocalCluster cluster;
   private boolean closed;
 
   /** One node's place: its links, and the process that sits there now. */
-  record Seat(int index, String servers, int node, NodeProcess process) {
+  record Seat(int index, int node, NodeProcess process) {
     /** Its end of the links. */
     String end() {
       return seatEnd(index);
     }
   }
 
-  public Stage(Path directory, long seed, Jvm jvm, boolean tls) {
+  public Stage(Path directory, long seed, Placement placement, Jvm jvm, boolean tls) {
+    this.placement = placement;
+    this.firstPort = Ports.free(SERVERS * placement.stripes());
     this.tls = tls;
     this.directory = directory;
     this.seed = seed;
@@ -70,7 +90,8 @@ public final class Stage implements AutoCloseable {
     launchServers();
     cluster().awaitServing();
     for (int index = 0; index < LoadMain.SEATS; index++) {
-      seats.add(seat(index, linksFrom(seatEnd(index))));
+      linksFrom(seatEnd(index));
+      seats.add(seat(index));
     }
     awaitService();
   }
@@ -81,12 +102,18 @@ public final class Stage implements AutoCloseable {
     links.heal(); // A fault may have been left unmended.
     cluster().servers().forEach(LocalServer::thaw);
     whileOpen(cluster()::startAll);
-    startNode(jvm, cluster().addresses(), AuditMain.class, directory.toString()).receive(PATIENCE);
+    startNode(jvm, AuditMain.class, directory.toString()).receive(PATIENCE);
+  }
+
+  /** Says what the servers did with batches over several stripes. */
+  public String describeParts() {
+    partCounts.ask(cluster());
+    return partCounts.toString();
   }
 
   /** Removes the bank after the audit. Returns whether every server then frees its objects. */
   public boolean freesTheBank() {
-    startNode(jvm, cluster().addresses(), RemovalMain.class).receive(PATIENCE);
+    startNode(jvm, RemovalMain.class).receive(PATIENCE);
     everyNode.forEach(NodeProcess::stop);
     return Await.within(PATIENCE, () -> cluster().servers().stream().allMatch(Stage::isEmptied));
   }
@@ -125,7 +152,7 @@ public final class Stage implements AutoCloseable {
 
   /** Gives the seat of a node that has ended to a new one. */
   void refill(Seat seat) {
-    seats.set(seat.index, seat(seat.index, seat.servers));
+    seats.set(seat.index, seat(seat.index));
   }
 
   /**
@@ -134,43 +161,86 @@ public final class Stage implements AutoCloseable {
    */
   void awaitService() {
     for (int round = 0; round < 2; round++) {
-      seats.forEach(seat -> seat.process.send("served?"));
-      seats.forEach(seat -> seat.process.receive(PATIENCE));
+      seats.forEach(seat -> seat.process.send(LoadMain.EVERY_THREAD));
+      for (Seat seat : seats) {
+        while (!seat.process.receive(PATIENCE).equals(LoadMain.EVERY_THREAD)) {
+          // It is a late answer to awaitCashiers.
+        }
+      }
     }
+    partCounts.ask(cluster());
+  }
+
+  /** Gives the cashiers of these stripes time to be served. The checker says whether they were. */
+  void awaitCashiers(List<Seat> asked, Set<Integer> stripes) {
+    String question = stripes.stream().map(Object::toString).collect(Collectors.joining(","));
+    asked.forEach(seat -> seat.process.send(question));
+    List<Seat> silent = new ArrayList<>(asked);
+    Await.within(
+        PATIENCE_IN_BLACKOUT,
+        () -> {
+          silent.removeIf(seat -> seat.process.poll(Duration.ZERO).isPresent());
+          return silent.isEmpty();
+        });
   }
 
   private synchronized void launchServers() {
     requireOpen();
-    List<String> dials =
-        IntStream.range(0, SERVERS).mapToObj(i -> "--dial=" + linksFrom(serverEnd(i))).toList();
-    ClusterSpec spec = ClusterSpec.defaults().withJvm(jvm).withPort(firstPort).withTls(tls);
-    cluster = LocalCluster.launch(directory, spec.withArguments(i -> List.of(dials.get(i))));
+    List<String> dials = everyServer().mapToObj(i -> "--dial=" + linksFrom(serverEnd(i))).toList();
+    ClusterSpec spec =
+        ClusterSpec.defaults()
+            .withJvm(jvm)
+            .withStripes(placement.stripes())
+            .withPort(firstPort)
+            .withTls(tls)
+            .withAdvertised(
+                everyServer().mapToObj(i -> new Address(ADVERTISED_HOST, firstPort + i)).toList())
+            .withArguments(i -> List.of(dials.get(i)));
+    cluster = LocalCluster.launch(directory, spec);
   }
 
-  private synchronized Seat seat(int index, String servers) {
+  private synchronized Seat seat(int index) {
     int node = everyNode.size();
-    Jvm nodeJvm = jvm.plusOptions("-Doneheap.timeout=" + TIMEOUT.toSeconds() + "s");
+    Jvm nodeJvm =
+        jvm.plusOptions(
+            "-Doneheap.timeout=" + TIMEOUT.toSeconds() + "s",
+            "-Djdk.net.hosts.file=" + writeHosts(index));
     if (index % 2 == 1) {
       nodeJvm = nodeJvm.plusOptions("-Doneheap.cache.size=1m"); // Less than the bank.
     }
     String[] arguments = LoadMain.arguments(directory, clock, node, index, seed * 1000 + node);
-    return new Seat(index, servers, node, startNode(nodeJvm, servers, LoadMain.class, arguments));
+    return new Seat(index, node, startNode(nodeJvm, LoadMain.class, arguments));
   }
 
-  private synchronized NodeProcess startNode(
-      Jvm nodeJvm, String servers, Class<?> main, String... arguments) {
+  private Path writeHosts(int seat) {
+    requireOpen();
+    try {
+      String line = links.hostOf(seatEnd(seat)) + " " + ADVERTISED_HOST + "\n";
+      return Files.writeString(directory.resolve("seat-" + seat + ".hosts"), line);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private synchronized NodeProcess startNode(Jvm nodeJvm, Class<?> main, String... arguments) {
     requireOpen();
     Path log = directory.resolve("node-" + everyNode.size() + ".log");
-    NodeSpec spec = new NodeSpec(nodeJvm.plusOptions(cluster().nodeOption()), WOVEN, servers);
+    Jvm withOptions = nodeJvm.plusOptions(cluster().nodeOption(), placement.nodeOption());
+    NodeSpec spec = new NodeSpec(withOptions, WOVEN, cluster().addresses());
     NodeProcess node = NodeProcess.start(spec, log, main, arguments);
     everyNode.add(node);
     return node;
   }
 
+  /** Opens a proxy from one end to each server, and returns their addresses. */
   private String linksFrom(String end) {
-    return IntStream.range(0, SERVERS)
+    return everyServer()
         .mapToObj(server -> links.open(end, serverEnd(server), firstPort + server).toString())
         .collect(Collectors.joining(","));
+  }
+
+  private IntStream everyServer() {
+    return IntStream.range(0, SERVERS * placement.stripes());
   }
 
   private void requireOpen() {

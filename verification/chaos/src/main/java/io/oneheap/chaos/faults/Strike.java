@@ -17,13 +17,14 @@ import java.util.Locale;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeSet;
+import java.util.stream.IntStream;
 
 /**
  * One fault under way: the steps from which a {@link Scenario} is made. It remembers what it broke,
  * and mends only that, so a process that crashes by itself is noticed.
  */
 final class Strike {
-  /** The roles when the fault began. */
+  /** The roles when the fault began, in a stripe that the seed chose. */
   final LocalServer active;
 
   final LocalServer mirror;
@@ -40,21 +41,42 @@ final class Strike {
   private final List<Seat> emptySeats = new ArrayList<>();
   private final List<Runnable> thaws = new ArrayList<>();
   private final Set<Integer> endangered = new TreeSet<>();
+  private final Set<Integer> spared = new TreeSet<>();
   private Span blackout = Span.NONE;
 
   Strike(Stage stage, Random random) {
     this.stage = stage;
     this.random = random;
-    active = stage.cluster().active();
+    int stripe = stripes() == 1 ? 0 : random.nextInt(stripes());
+    List<LocalServer> servers = stage.cluster().servers(stripe);
+    active = stage.cluster().active(stripe);
     int step = random.nextInt(1, Stage.SERVERS);
-    mirror = stage.cluster().server((active.index() + step) % Stage.SERVERS);
-    otherMirror = stage.cluster().server((active.index() + 2 * step) % Stage.SERVERS);
+    mirror = servers.get((active.index() + step) % Stage.SERVERS);
+    otherMirror = servers.get((active.index() + 2 * step) % Stage.SERVERS);
     victim = anyOf(stage.seats());
     beganMicros = stage.clock.micros();
   }
 
+  int stripes() {
+    return stage.cluster().stripes();
+  }
+
+  /** Those of the chosen stripe. */
   List<LocalServer> servers() {
     return List.of(active, mirror, otherMirror);
+  }
+
+  List<LocalServer> servers(int stripe) {
+    return stripe == active.stripe() ? servers() : stage.cluster().servers(stripe);
+  }
+
+  List<LocalServer> everyServer() {
+    return IntStream.range(0, stripes()).boxed().flatMap(one -> servers(one).stream()).toList();
+  }
+
+  /** Returns any stripe but the chosen one. */
+  int anotherStripe() {
+    return (active.stripe() + random.nextInt(1, stripes())) % stripes();
   }
 
   List<Seat> seats() {
@@ -65,9 +87,9 @@ final class Strike {
     return choices.get((int) (random.nextDouble() * choices.size())); // One draw, for any size.
   }
 
-  /** Waits until some server is active. */
-  LocalServer currentActive() {
-    return stage.cluster().active();
+  /** Waits until some server of a stripe is active. */
+  LocalServer currentActive(int stripe) {
+    return stage.cluster().active(stripe);
   }
 
   void pause(int leastMillis, int mostMillis) {
@@ -109,7 +131,7 @@ final class Strike {
   void stallLinks(LocalServer server, Duration length) {
     steps.add("stall the links of " + name(server));
     List<String> others = new ArrayList<>();
-    servers().forEach(other -> others.add(Stage.end(other)));
+    everyServer().forEach(other -> others.add(Stage.end(other)));
     seats().forEach(seat -> others.add(seat.end()));
     Runnable hold = () -> others.forEach(other -> stage.links.cut(Stage.end(server), other));
     interrupt(length, hold, stage.links::heal);
@@ -180,6 +202,14 @@ final class Strike {
     cut(other, one);
   }
 
+  /** Cuts every link from the servers of one stripe to those of another. */
+  void cutStripes(int from, int to) {
+    steps.add("cut stripe " + from + ">" + to);
+    for (LocalServer sender : servers(from)) {
+      servers(to).forEach(receiver -> stage.links.cut(Stage.end(sender), Stage.end(receiver)));
+    }
+  }
+
   /** Which way a cut between nodes and servers goes. */
   enum Direction {
     REQUESTS,
@@ -227,7 +257,7 @@ final class Strike {
     thaws.clear();
   }
 
-  /** Declares that these nodes are kept from the stripe, so that their calls may fail. */
+  /** Declares that these nodes are kept from a stripe, so that their calls may fail. */
   void endanger(List<Seat> seats) {
     seats.forEach(seat -> endangered.add(seat.node()));
   }
@@ -238,6 +268,19 @@ final class Strike {
     long fromMicros = stage.clock.micros();
     pause(leastMillis, mostMillis);
     blackout = new Span(fromMicros, stage.clock.micros());
+  }
+
+  /**
+   * Like {@link #blackOut}, but only for the chosen stripe. It lasts until those nodes have been
+   * served by the others, past the lease.
+   */
+  void blackOutStripe(List<Seat> seats, int leastMillis, int mostMillis) {
+    blackOut(seats, leastMillis, mostMillis);
+    IntStream.range(0, stripes()).filter(one -> one != active.stripe()).forEach(spared::add);
+    if (!spared.isEmpty()) {
+      stage.awaitCashiers(seats, spared);
+      blackout = new Span(blackout.fromMicros(), stage.clock.micros());
+    }
   }
 
   /** Undoes every step, and waits until all servers are in step and every thread is served. */
@@ -255,7 +298,8 @@ final class Strike {
   /** The fault so far. */
   Fault toFault() {
     Span span = new Span(beganMicros, stage.clock.micros());
-    return new Fault(String.join(", ", steps), span, Set.copyOf(endangered), blackout);
+    return new Fault(
+        String.join(", ", steps), span, Set.copyOf(endangered), blackout, Set.copyOf(spared));
   }
 
   /** Killing a process that has already crashed would hide the crash. */
@@ -266,6 +310,7 @@ final class Strike {
   }
 
   private String name(LocalServer server) {
-    return (server.equals(active) ? "active " : "mirror ") + server.index();
+    String role = server.equals(active) ? "active " : "mirror ";
+    return (server.stripe() == active.stripe() ? role : "server ") + server.index();
   }
 }

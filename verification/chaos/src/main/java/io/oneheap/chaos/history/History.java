@@ -9,4 +9,5 @@ import java.util.List;
  * @param calls each thread's in order
  * @param timeout the nodes' {@code oneheap.timeout}
  */
-public record History(List<Call> calls, List<Fault> faults, FinalHeap heap, Duration timeout) {}
+public record History(
+    List<Call> calls, List<Fault> faults, FinalHeap heap, Layout layout, Duration timeout) {}

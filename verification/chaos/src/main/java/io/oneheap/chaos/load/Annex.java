@@ -12,6 +12,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReadWriteLock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 
 /** The part of the bank that is kept in order by anything but plain monitors and maps. */
@@ -61,9 +62,10 @@ final class Annex {
     boolean requested;
   }
 
-  Annex() {
+  /** Its accounts may lie on other stripes than the locks that guard them. */
+  Annex(IntFunction<Account> byLedger) {
     for (int i = 0; i < accounts.length; i++) {
-      accounts[i] = new Account();
+      accounts[i] = byLedger.apply(EXPLICIT + i);
     }
     for (int i = 0; i < bells.length; i++) {
       bells[i] = new Bell();

@@ -11,7 +11,8 @@ public final class AuditMain {
 
   public static void main(String[] args) throws IOException {
     CommandChannel parent = CommandChannel.open();
-    Bank.of(Heap.connect()).audit().write(Path.of(args[0]));
+    Heap heap = Heap.connect();
+    Bank.of(heap).audit(heap).write(Path.of(args[0]));
     parent.send("written");
   }
 }

@@ -4,16 +4,19 @@ import io.oneheap.Heap;
 import io.oneheap.chaos.history.Call;
 import io.oneheap.chaos.history.FinalHeap;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import java.util.function.IntFunction;
 
 /**
  * All that the load shares. Accounts are the first ledgers, in groups within which money moves: one
  * hot group, a home group for each seat, a quiet group with an account for each seat, and the cold
- * rest. The other ledgers are values of a concurrent map.
+ * rest. The next ledgers are values of a concurrent map. The accounts lie in the {@link Branch}es.
  */
 final class Bank {
   static final String ROOT = "bank";
@@ -37,16 +40,22 @@ final class Bank {
   /** By key, the id of the call that put it. */
   final Map<Integer, Long> entries = new ConcurrentHashMap<>();
 
-  final Annex annex = new Annex();
+  final Annex annex;
 
-  private Bank() {
-    for (int i = 0; i < ACCOUNTS; i++) {
-      accounts[i] = new Account();
-    }
+  private Bank(IntFunction<Account> byLedger) {
+    Arrays.setAll(accounts, byLedger);
+    annex = new Annex(byLedger);
   }
 
   static Bank of(Heap heap) {
-    return heap.root(ROOT, Bank::new);
+    IntFunction<Account> byLedger = accountsIn(heap);
+    return heap.root(ROOT, () -> new Bank(byLedger));
+  }
+
+  private static IntFunction<Account> accountsIn(Heap heap) {
+    Placement placement = Placement.given();
+    List<Branch> branches = Branch.all(heap, placement);
+    return ledger -> branches.get(placement.stripeOf(ledger)).accounts[ledger];
   }
 
   /** Goes twice round a group's accounts, in a different view each time, and takes no lock. */
@@ -60,15 +69,17 @@ final class Bank {
   }
 
   /** Reads everything, under the locks. */
-  FinalHeap audit() {
+  FinalHeap audit(Heap heap) {
     List<List<Long>> ledgers = new ArrayList<>();
     Map<Integer, Long> balances = new TreeMap<>();
-    for (Account account : accounts) {
-      synchronized (account) {
-        balances.put(ledgers.size(), account.balance);
-        ledgers.add(account.page.ledger());
-      }
-    }
+    Consumer<Account> add =
+        account -> {
+          synchronized (account) {
+            balances.put(ledgers.size(), account.balance);
+            ledgers.add(account.page.ledger());
+          }
+        };
+    Arrays.stream(accounts).forEach(add);
     Map<Integer, Long> remaining = new TreeMap<>();
     for (int key = 0; key < MAP_KEYS; key++) {
       Page page = pages.get(ACCOUNTS + key);
@@ -77,6 +88,7 @@ final class Bank {
     }
     remaining.put(Annex.SWAP_KEY, annex.lastSwapper.get());
     annex.audit(ledgers);
+    Placement.given().tills().mapToObj(accountsIn(heap)).forEach(add);
     List<Long> queue = annex.queue.stream().map(parcel -> parcel.id).toList();
     return new FinalHeap(ledgers, balances, remaining, queue, annex.counter.count);
   }

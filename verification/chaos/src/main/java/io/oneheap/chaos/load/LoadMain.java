@@ -12,19 +12,27 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * A node that works on the bank until it is killed. It answers each line from its parent once every
- * thread has been served since.
+ * thread has been served since, or only the cashiers of the stripes that the line lists.
  */
 public final class LoadMain {
   /** How many nodes work at once. A killed node's replacement takes its seat. */
   public static final int SEATS = 4;
 
+  /** The question that concerns every thread. */
+  public static final String EVERY_THREAD = "served?";
+
   private static final Duration READER_PAUSE = Duration.ofMillis(4);
+  private static final Duration CASHIER_PAUSE = Duration.ofMillis(20);
   private static final Duration SLOW_PAUSE = Duration.ofMillis(50);
-  private static final Duration POLL = Duration.ofMillis(10);
+  private static final Duration SUSPECT_WAIT = Duration.ofSeconds(11);
+  private static final int LOGGED_FRAMES = 24;
   private static final List<Job<?>> JOBS =
       List.of(
           new Job<>("mixer", 10, Duration.ZERO, Teller::new, Teller::mix),
@@ -80,6 +88,24 @@ public final class LoadMain {
     return new String[] {"" + directory, "" + clock.originNanos(), "" + node, "" + seat, "" + seed};
   }
 
+  private static Job<Cashier> cashier(int stripe) {
+    return new Job<>(
+        "cashier",
+        1,
+        CASHIER_PAUSE,
+        (heap, recorder, random, seat) -> new Cashier(heap, recorder, random, seat, stripe),
+        Cashier::work);
+  }
+
+  /** Shows in the log where threads are stuck. */
+  private static void logStacks() {
+    Thread.getAllStackTraces()
+        .forEach(
+            (thread, stack) ->
+                System.err.println(
+                    thread.getName() + " is at " + Stream.of(stack).limit(LOGGED_FRAMES).toList()));
+  }
+
   public static void main(String[] args) throws IOException, InterruptedException {
     CommandChannel parent = CommandChannel.open();
     Thread.setDefaultUncaughtExceptionHandler(
@@ -95,7 +121,10 @@ public final class LoadMain {
 
     Heap heap = Heap.connect();
     List<Recorder> recorders = new ArrayList<>();
-    for (Job<?> job : JOBS) {
+    int stripes = Placement.given().stripes();
+    List<Job<?>> jobs = new ArrayList<>(JOBS);
+    IntStream.range(0, stripes).mapToObj(LoadMain::cashier).forEach(jobs::add);
+    for (Job<?> job : jobs) {
       for (int i = 0; i < job.threads; i++) {
         int thread = recorders.size();
         String name = "node-" + node + "-" + thread + "-" + job.name;
@@ -105,12 +134,19 @@ public final class LoadMain {
         new Thread(job.forThread(heap, recorder, new Random(seeds.nextLong()), seat), name).start();
       }
     }
+    List<Recorder> cashiers = recorders.subList(recorders.size() - stripes, recorders.size());
     new Thread(() -> ShippedCounts.keep(directory, node, heap), "shipped-count").start();
     while (true) {
       String question = parent.receive();
       long askedMicros = clock.micros();
-      while (recorders.stream().anyMatch(each -> each.servedSinceMicros() < askedMicros)) {
-        Await.sleep(POLL);
+      List<Recorder> asked =
+          question.equals(EVERY_THREAD)
+              ? recorders
+              : Stream.of(question.split(",")).map(Integer::valueOf).map(cashiers::get).toList();
+      BooleanSupplier served =
+          () -> asked.stream().allMatch(each -> each.servedSinceMicros() >= askedMicros);
+      while (!Await.within(SUSPECT_WAIT, served)) {
+        logStacks();
       }
       parent.send(question);
     }

@@ -1,5 +1,7 @@
 package io.oneheap.chaos.load;
 
+import static java.util.stream.Collectors.toMap;
+
 import io.oneheap.Heap;
 import io.oneheap.chaos.history.Call;
 import io.oneheap.chaos.history.Kind;
@@ -7,6 +9,7 @@ import io.oneheap.chaos.load.Recorder.Attempt;
 import io.oneheap.cluster.Await;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Random;
 import java.util.concurrent.CancellationException;
@@ -39,7 +42,7 @@ final class Teller {
   /** Any call, on hot, home or cold accounts. */
   void mix() {
     int key = random.nextInt(Bank.MAP_KEYS);
-    switch (random.nextInt(14)) {
+    switch (random.nextInt(15)) {
       case 0, 1 -> deposit(accountIn(anyGroup()), unused -> {});
       case 2 ->
           deposit(accountIn(anyGroup()), paid -> Tasks.requireDraftSeen(paid, paid.lastWriter(0)));
@@ -51,6 +54,7 @@ final class Teller {
       case 10 -> swap(Kind.PUT, key);
       case 11 -> transferAtomically(anyGroup());
       case 12 -> snapshot(anyGroup());
+      case 13 -> scan();
       default -> swap(random.nextBoolean() ? Kind.PUT : Kind.REMOVE, key);
     }
   }
@@ -85,16 +89,18 @@ final class Teller {
     recorder.call(
         Kind.WRITE,
         List.of(number),
-        call -> {
-          call.delegating();
-          try {
-            call.saw(number, bank.accounts[number].deposit(call.id, complain));
-          } catch (Account.Complaint e) {
-            call.saw(number, e.previousWriter);
-          }
-          call.acknowledged();
-        });
+        call -> delegateDeposit(call, number, bank.accounts[number], complain));
     recorder.call(Kind.WATCH, List.of(), call -> glance(call, number));
+  }
+
+  static void delegateDeposit(Attempt call, int ledger, Account account, boolean complain) {
+    call.delegating();
+    try {
+      call.saw(ledger, account.deposit(call.id, complain));
+    } catch (Account.Complaint e) {
+      call.saw(ledger, e.previousWriter);
+    }
+    call.acknowledged();
   }
 
   /**
@@ -293,6 +299,21 @@ final class Teller {
         call -> {
           Page page = bank.pages.get(ledger);
           call.saw(ledger, page == null ? Call.NOBODY : page.last());
+        });
+  }
+
+  /** Streams the whole map, which is one call. A key that it misses counts as seen empty. */
+  private void scan() {
+    recorder.call(
+        Kind.MOMENT,
+        List.of(),
+        call -> {
+          Map<Integer, Page> found =
+              bank.pages.entrySet().stream().collect(toMap(Map.Entry::getKey, Map.Entry::getValue));
+          for (int ledger = Bank.ACCOUNTS; ledger < Bank.ACCOUNTS + Bank.MAP_KEYS; ledger++) {
+            Page page = found.get(ledger);
+            call.saw(ledger, page == null ? Call.NOBODY : page.last());
+          }
         });
   }
 

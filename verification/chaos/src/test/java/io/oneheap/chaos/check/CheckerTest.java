@@ -22,7 +22,6 @@ class CheckerTest {
   void aFaithfulHistoryTriesEveryCheckAndBreaksNothing() {
     Step transfer = story.write(1, A, B);
     transfer.token = 5;
-    story.balances.put(B, Call.payment(transfer.id, false));
     story.read(2, transfer.in(A));
     story.watch(3, empty(A), transfer.in(B), transfer.in(A));
     story.moment(3, transfer.in(A), transfer.in(B));
@@ -36,6 +35,11 @@ class CheckerTest {
     story.await(3, Duration.ofSeconds(1));
     story.blackOut(1);
     story.write(1, A).ending(Outcome.LEASE_EXPIRED).undone();
+    story.pass(Duration.ofMinutes(2));
+    story.blackOutStripeOfA(4);
+    story.pass(Duration.ofSeconds(3));
+    Step spared = story.write(4, B);
+    story.balances.put(B, Call.payment(transfer.id, false) + Call.payment(spared.id, true));
     Verdicts verdicts = story.verdicts();
     assertThat(EnumSet.complementOf(EnumSet.of(Promise.RECOVERING, Promise.FREED)))
         .allMatch(promise -> verdicts.cases(promise) > 0);
@@ -454,6 +458,42 @@ class CheckerTest {
     story.pass(Duration.ofSeconds(3));
     story.watch(1, empty(A));
     assertBroken(Promise.REFUSING);
+  }
+
+  @Test
+  void aTransferIsAcknowledgedWithOneOfItsStripesDown() {
+    story.blackOutStripeOfA(1);
+    story.write(1, A, B);
+    assertBroken(Promise.REFUSING);
+  }
+
+  @Test
+  void onlyReadsOfTheStripeThatIsDownMustStop() {
+    story.blackOutStripeOfA(1);
+    story.pass(Duration.ofSeconds(3));
+    story.watch(1, empty(B));
+    assertBroken();
+    story.watch(1, empty(B), empty(A));
+    assertBroken(Promise.REFUSING);
+  }
+
+  @Test
+  void aCallerOfAnotherStripeStallsOnceTheLeaseHasLapsed() {
+    story.blackOutStripeOfA(1);
+    story.write(1, B);
+    assertBroken(Promise.SPARED);
+    story.pass(Duration.ofSeconds(3));
+    story.write(1, B);
+    assertBroken();
+  }
+
+  @Test
+  void aCallerOfAnotherStripeFails() {
+    story.blackOutStripeOfA(1);
+    story.pass(Duration.ofSeconds(3));
+    story.write(1, B);
+    story.write(1, B).ending(Outcome.LEASE_EXPIRED).undone();
+    assertBroken(Promise.SPARED);
   }
 
   @Test

@@ -6,6 +6,7 @@ import io.oneheap.chaos.history.Fault;
 import io.oneheap.chaos.history.FinalHeap;
 import io.oneheap.chaos.history.History;
 import io.oneheap.chaos.history.Kind;
+import io.oneheap.chaos.history.Layout;
 import io.oneheap.chaos.history.Outcome;
 import io.oneheap.chaos.history.Sighting;
 import io.oneheap.chaos.history.Span;
@@ -152,19 +153,25 @@ final class Story {
 
   /** Starts a fault that lasts a minute. */
   void endanger(Integer... nodes) {
-    faults.add(new Fault("a fault", nextMinute(), Set.of(nodes), Span.NONE));
+    faults.add(new Fault("a fault", nextMinute(), Set.of(nodes), Span.NONE, Set.of()));
   }
 
   /** Starts a blackout that lasts a minute. */
   void blackOut(Integer... nodes) {
-    faults.add(new Fault("a blackout", nextMinute(), Set.of(nodes), nextMinute()));
+    faults.add(new Fault("a blackout", nextMinute(), Set.of(nodes), nextMinute(), Set.of()));
+  }
+
+  /** Starts a minute's blackout of the stripe of ledger A. Ledger B is a till on another. */
+  void blackOutStripeOfA(Integer... nodes) {
+    faults.add(new Fault("a stripe down", nextMinute(), Set.of(nodes), nextMinute(), Set.of(1)));
   }
 
   Verdicts verdicts() {
     Verdicts verdicts = new Verdicts();
     List<Call> calls = steps.stream().map(Step::toCall).toList();
     FinalHeap heap = new FinalHeap(ledgers, balances, Map.of(KEY, entry), queue, count);
-    Checker.check(new History(calls, faults, heap, TIMEOUT), verdicts);
+    Layout layout = new Layout(Map.of(A, 0, B, 1), Set.of(B));
+    Checker.check(new History(calls, faults, heap, layout, TIMEOUT), verdicts);
     return verdicts;
   }
 

@@ -43,6 +43,28 @@ class ChaosIT {
   }
 
   @Test
+  void aStripeThatIsDownBreaksNoPromiseAndSparesTheOther() {
+    String out =
+        Program.oneheap(
+                Program.ROOT,
+                "chaos",
+                "--stripes=2",
+                "--faults=STRIPE_DOWN",
+                "--seconds=1",
+                "--seed=1")
+            .finish()
+            .succeeded()
+            .out();
+
+    for (String promise : List.of("saved", "whole", "moment", "fresh", "refusing", "spared")) {
+      assertThat(out).containsPattern("kept +[\\d,]+ cases +" + promise);
+    }
+    assertThat(out)
+        .containsPattern("(?m)^[1-9][\\d,]* saved transfers and [1-9][\\d,]* unlocked readers")
+        .containsPattern("(?m)^[1-9][\\d,]* parts were prepared");
+  }
+
+  @Test
   void anInterruptedRunLeavesNothing() {
     try (Program chaos = Program.oneheap(Program.ROOT, "chaos")) {
       chaos.awaitOutput("a new heap in");
