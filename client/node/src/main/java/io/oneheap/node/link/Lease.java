@@ -1,5 +1,6 @@
 package io.oneheap.node.link;
 
+import io.oneheap.node.state.Ticks;
 import java.util.function.LongSupplier;
 
 /**
@@ -10,6 +11,9 @@ import java.util.function.LongSupplier;
  * gains on it counts as time that has passed. The wall clock can only shorten a lease.
  */
 public final class Lease {
+  /** A stripe that renews nothing for this long is in an outage. A failover is shorter. */
+  public static final long AWAY_NANOS = 3_000_000_000L;
+
   /** The node's clock may run this much slower than a server's: one part in ten. */
   private static final int DRIFT_SHARE = 10;
 
@@ -33,6 +37,9 @@ public final class Lease {
   private volatile boolean isAwaited;
 
   private boolean suspended = true;
+
+  /** Counted in ticks, which leaves out the node's own pauses. */
+  private long unrenewedNanos;
 
   public Lease(LongSupplier clock, LongSupplier wallMillis) {
     this.clock = clock;
@@ -81,6 +88,14 @@ public final class Lease {
     return lapsed;
   }
 
+  public boolean isAway() {
+    return unrenewedNanos >= AWAY_NANOS;
+  }
+
+  void tick() {
+    unrenewedNanos += Ticks.NANOS;
+  }
+
   void length(long nanos) {
     lengthNanos = nanos - nanos / DRIFT_SHARE;
   }
@@ -93,6 +108,7 @@ public final class Lease {
   /** Extends the lease, and returns whether that ended a lapse. */
   public boolean renewed(long sentAt) {
     compareClocks();
+    unrenewedNanos = 0;
     long newEndNanos = sentAt - missedNanos + lengthNanos;
     if (newEndNanos - endNanos > 0) {
       endNanos = newEndNanos;

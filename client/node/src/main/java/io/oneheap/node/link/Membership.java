@@ -75,6 +75,7 @@ public final class Membership {
       return;
     }
     link.tick();
+    lease.tick();
     if (lease.nowNanos() - renewAtNanos >= 0) {
       renew();
     }

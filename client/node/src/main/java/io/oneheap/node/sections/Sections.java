@@ -181,7 +181,11 @@ public final class Sections {
 
   private boolean awaitResult(Strand strand) {
     Batch newest = strand.dependencies.newestUnsettled();
-    if (newest != null && !memberships.isStopped() && stalls.mayWait(strand)) {
+    if (newest != null && !strand.section.published && stalls.givesUp(strand)) {
+      strand.section.awaitingResult = false;
+      endIfLast(strand);
+      throw stalls.giveUp(strand);
+    } else if (newest != null && !memberships.isStopped() && stalls.mayWait(strand)) {
       newest.wakeWhenSettled(strand.waiter);
       strand.section.awaitingResult = true;
       return false;

@@ -76,6 +76,8 @@ public final class SectionChecks {
   public boolean finish(Strand strand, boolean done) {
     if (done) {
       stalls.done(strand);
+    } else if (stalls.givesUp(strand)) {
+      throw stalls.giveUp(strand);
     } else if (!stalls.mayWait(strand)) {
       throw fail(strand, Failures.unavailable(why()));
     }

@@ -1,7 +1,12 @@
 package io.oneheap.node.strand;
 
-/** Whether one strand's call is waiting, and since when. Only {@link Stalls} changes it. */
+import org.jspecify.annotations.Nullable;
+
+/** Whether one strand's call is waiting, and since when. */
 public final class Stall {
+  /** Set during a timed or interruptible call. */
+  public @Nullable Patience patience;
+
   boolean waiting;
   long sinceNanos;
 

@@ -1,5 +1,7 @@
 package io.oneheap.node.strand;
 
+import io.oneheap.HeapException;
+import io.oneheap.node.link.Lease;
 import io.oneheap.node.link.Memberships;
 import java.util.LinkedHashSet;
 import java.util.Set;
@@ -45,9 +47,39 @@ public final class Stalls {
   }
 
   public void wakeOverdue() {
-    if (!memberships.hasLeases(memberships.everyStripe())) {
-      stalled.stream().filter(this::isOverdue).forEach(Strand::wake);
+    if (!memberships.hasLeases(memberships.everyStripe()) || isAnyAway()) {
+      stalled.stream().filter(each -> isOverdue(each) || givesUp(each)).forEach(Strand::wake);
     }
+  }
+
+  /**
+   * Returns whether a call's {@link Patience} has ended. Its limit counts only in an outage, so
+   * that what is free is taken however short the limit is.
+   */
+  public boolean givesUp(Strand strand) {
+    Patience patience = strand.stall.patience;
+    if (patience == null || patience.hasWritten()) {
+      return false;
+    }
+    long now = clock.getAsLong();
+    boolean isStuck = strand.stall.waiting && now - strand.stall.sinceNanos >= Lease.AWAY_NANOS;
+    boolean inOutage = isStuck ? isAnyAway() : memberships.get(patience.stripe).lease.isAway();
+    return patience.isInterrupted() || (inOutage && patience.isPastLimit(now));
+  }
+
+  /** Ends a call that {@link #givesUp}. Returns what to throw. */
+  public HeapException giveUp(Strand strand) {
+    done(strand);
+    return new Patience.Ended();
+  }
+
+  private boolean isAnyAway() {
+    for (int stripe = 0; stripe < memberships.count(); stripe++) {
+      if (memberships.get(stripe).lease.isAway()) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isOverdue(Strand strand) {

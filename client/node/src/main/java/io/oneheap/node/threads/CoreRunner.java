@@ -217,7 +217,7 @@ final class CoreRunner {
         }
         breakdown.sleep(() -> Carriers.park(this));
         wake();
-        interrupted |= Thread.interrupted();
+        interrupted |= TimedCalls.takeInterrupt();
       }
       return result;
     } catch (Throwable e) {
@@ -244,7 +244,7 @@ final class CoreRunner {
           return false;
         }
         breakdown.sleep(() -> Carriers.parkNanos(this, leftNanos));
-        if (Thread.interrupted()) {
+        if (TimedCalls.takeInterrupt()) {
           run(cancel);
           throw new InterruptedException();
         }

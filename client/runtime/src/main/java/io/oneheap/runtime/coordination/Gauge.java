@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.monitors.Waiters;
@@ -113,10 +114,20 @@ final class Gauge implements Assembly {
     }
   }
 
-  /** Returns what {@link #awaitChange} compares with. */
-  Object version() {
+  /** Makes an attempt, and returns null if an interrupt or an outage cuts it short. */
+  <T> @Nullable T attempt(Supplier<@Nullable T> attempt, TimeLimit limit) {
+    Handle shared = attached;
+    return shared == null
+        ? attempt.get()
+        : limit.<T, RuntimeException>run(Shared.node().strand(), shared, attempt::get);
+  }
+
+  /** Returns what {@link #awaitChange} compares with, or null as {@link #attempt} does. */
+  @Nullable Object version(TimeLimit limit) {
     if (attached != null) {
-      return Shared.node().read(Shared.node().newStrand(), settle());
+      Handle shared = settle();
+      Strand watcher = Shared.node().newStrand();
+      return limit.run(watcher, shared, () -> Shared.node().read(watcher, shared));
     }
     local.lock();
     try {

@@ -126,46 +126,48 @@ final class LockCore implements Assembly {
           plain.lock();
           return true;
         };
-    acquire(mode, patiently, HeapLock.PATIENTLY);
+    acquire(mode, patiently, null, HeapLock.PATIENTLY);
   }
 
   @SuppressWarnings("LockNotBeforeTry") // The caller unlocks.
   void lockInterruptibly(Mode mode) throws InterruptedException {
-    if (Thread.interrupted()) {
-      throw new InterruptedException();
-    }
+    WaitingLine.throwIfInterrupted();
     PlainAttempt<InterruptedException> interruptibly =
         plain -> {
           plain.lockInterruptibly();
           return true;
         };
-    acquire(
+    if (!acquire(
         mode,
         interruptibly,
-        (node, strand, handle, wanted) -> node.acquire(strand, handle, wanted, Waiters.FOREVER));
+        TimeLimit.of(Waiters.FOREVER),
+        (node, strand, handle, wanted) -> node.acquire(strand, handle, wanted, Waiters.FOREVER))) {
+      WaitingLine.throwIfInterrupted();
+    }
   }
 
   boolean tryLock(Mode mode) {
-    return !isUpgrade(mode) && acquire(mode, Lock::tryLock, Node::acquireUnlessUsed);
+    TimeLimit limit = shared == null ? null : TimeLimit.immediate();
+    return !isUpgrade(mode) && acquire(mode, Lock::tryLock, limit, Node::acquireUnlessUsed);
   }
 
   boolean tryLock(Mode mode, long limitNanos) throws InterruptedException {
-    if (Thread.interrupted()) {
-      throw new InterruptedException();
+    WaitingLine.throwIfInterrupted();
+    TimeLimit limit = TimeLimit.of(limitNanos);
+    boolean taken =
+        !isUpgrade(mode)
+            && acquire(
+                mode,
+                plain -> plain.tryLock(limitNanos, TimeUnit.NANOSECONDS),
+                limit,
+                // A free lock is taken even if the limit is too short for its grant to arrive.
+                (node, strand, handle, wanted) ->
+                    node.acquire(strand, handle, wanted, limit.leftNanos())
+                        || node.acquireUnlessUsed(strand, handle, wanted));
+    if (!taken) {
+      WaitingLine.throwIfInterrupted();
     }
-    long start = System.nanoTime();
-    return !isUpgrade(mode)
-        && acquire(
-            mode,
-            plain -> plain.tryLock(limitNanos, TimeUnit.NANOSECONDS),
-            // A free lock is taken even if the limit is too short for its grant to arrive.
-            (node, strand, handle, wanted) ->
-                node.acquire(
-                        strand,
-                        handle,
-                        wanted,
-                        Math.max(0, limitNanos) - (System.nanoTime() - start))
-                    || node.acquireUnlessUsed(strand, handle, wanted));
+    return taken;
   }
 
   private boolean isUpgrade(Mode mode) {
@@ -174,7 +176,8 @@ final class LockCore implements Assembly {
   }
 
   private <E extends Exception> boolean acquire(
-      Mode mode, PlainAttempt<E> plainly, HeapLock.Attempt<E> attempt) throws E {
+      Mode mode, PlainAttempt<E> plainly, @Nullable TimeLimit limit, HeapLock.Attempt<E> attempt)
+      throws E {
     if (inUse() == null) {
       Traps.trap("takes an unshared lock"); // It might store the lock, and leave it held.
       Lock plain = plain(mode);
@@ -188,7 +191,12 @@ final class LockCore implements Assembly {
       plain.unlock();
     }
     HeapLock lock = requireNonNull(shared);
-    boolean taken = lock.acquire(mode, attempt);
+    boolean taken =
+        limit == null
+            ? lock.acquire(mode, attempt)
+            : Boolean.TRUE.equals(
+                limit.<Boolean, E>run(
+                    Shared.node().strand(), lock.handle(), () -> lock.acquire(mode, attempt)));
     try {
       if (taken) {
         ExplicitHolds.add(lock, mode);

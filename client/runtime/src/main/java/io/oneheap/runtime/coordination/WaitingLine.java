@@ -26,36 +26,45 @@ final class WaitingLine {
   /** Repeats an attempt until it gives a result. Returns null if the time passes first. */
   <T> @Nullable T await(Supplier<@Nullable T> attempt, long limitNanos)
       throws InterruptedException {
-    if (Thread.interrupted()) {
-      throw new InterruptedException();
-    }
-    T result = front.isFair() && length() > 0 ? null : attempt.get();
-    if (result != null || limitNanos <= 0) {
+    throwIfInterrupted();
+    TimeLimit limit = TimeLimit.of(limitNanos);
+    T result = front.isFair() && length() > 0 ? null : gauge.attempt(attempt, limit);
+    if (result != null) {
       return result;
+    }
+    throwIfInterrupted();
+    if (limitNanos <= 0) {
+      return null;
     } else if (gauge.oneheapHandle() != null) {
       Waiters.requireAbleToWait();
     }
-    long start = System.nanoTime();
     if (limitNanos == Waiters.FOREVER) {
       front.lockInterruptibly();
-    } else if (!front.tryLock(limitNanos, TimeUnit.NANOSECONDS)) {
+    } else if (!front.tryLock(limit.leftNanos(), TimeUnit.NANOSECONDS)) {
       return null;
     }
     try {
       while (true) {
-        Object version = gauge.version();
-        result = attempt.get();
-        long leftNanos =
-            limitNanos == Waiters.FOREVER ? limitNanos : limitNanos - (System.nanoTime() - start);
-        if (result != null || leftNanos <= 0) {
+        Object version = gauge.version(limit);
+        result = version == null ? null : gauge.attempt(attempt, limit);
+        if (result != null) {
           return result;
-        } else if (Thread.interrupted()) {
-          throw new InterruptedException();
+        }
+        throwIfInterrupted();
+        long leftNanos = limit.leftNanos();
+        if (version == null || leftNanos <= 0) {
+          return null;
         }
         gauge.awaitChange(version, leftNanos);
       }
     } finally {
       front.unlock();
+    }
+  }
+
+  static void throwIfInterrupted() throws InterruptedException {
+    if (Thread.interrupted()) {
+      throw new InterruptedException();
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.systemtests.faults;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,16 @@ import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -48,6 +59,59 @@ class OutageIT {
     assertThat(decided).isIn(0L, 100L);
     assertThat(cluster.node().<Long>call(heap -> Tally.of(heap, "in flight").read()))
         .isEqualTo(decided);
+  }
+
+  // Not fields of a shared object, which could not be read in an outage.
+  private static ReentrantLock lock;
+  private static ReentrantReadWriteLock readWrite;
+  private static BlockingQueue<String> jobs;
+  private static Semaphore permits;
+  private static CountDownLatch done;
+
+  @Test
+  void timedAndInterruptedCallsEndInAnOutageAndTakeNothing() {
+    TestNode node = cluster.node("-Doneheap.timeout=60s");
+    node.run(
+        heap -> {
+          lock = heap.root("lock", () -> new ReentrantLock());
+          readWrite = heap.root("readWrite", () -> new ReentrantReadWriteLock());
+          jobs = heap.root("jobs", () -> new LinkedBlockingQueue<>(List.of("job")));
+          permits = heap.root("permits", () -> new Semaphore(1));
+          done = heap.root("done", () -> new CountDownLatch(1));
+        });
+    cluster.servers().servers().forEach(LocalServer::freeze);
+    node.run(
+        heap -> {
+          Lock named = heap.lock("never granted");
+          assertThat(named.tryLock()).isFalse();
+          assertThat(named.tryLock(50, MILLISECONDS)).isFalse();
+          assertThat(lock.tryLock(50, MILLISECONDS)).isFalse();
+          assertThat(readWrite.writeLock().tryLock()).isFalse();
+          assertThat(readWrite.readLock().tryLock(50, MILLISECONDS)).isFalse();
+          assertThat(jobs.poll(50, MILLISECONDS)).isNull();
+          assertThat(jobs.offer("late", 50, MILLISECONDS)).isFalse();
+          assertThat(permits.tryAcquire(50, MILLISECONDS)).isFalse();
+          assertThat(done.await(50, MILLISECONDS)).isFalse();
+          assertEndsOnInterrupt(jobs::take);
+          assertEndsOnInterrupt(() -> jobs.put("late"));
+          assertEndsOnInterrupt(permits::acquire);
+          assertEndsOnInterrupt(done::await);
+          assertEndsOnInterrupt(lock::lockInterruptibly);
+        });
+
+    cluster.servers().servers().forEach(LocalServer::thaw);
+    node.run(
+        heap -> {
+          assertThat(jobs.toArray()).containsExactly("job");
+          assertThat(permits.availablePermits()).isOne();
+          assertThat(lock.isLocked()).isFalse();
+        });
+  }
+
+  private static void assertEndsOnInterrupt(ThrowingCallable call) {
+    CompletableFuture.delayedExecutor(50, MILLISECONDS).execute(Thread.currentThread()::interrupt);
+    assertThatThrownBy(call).isInstanceOf(InterruptedException.class);
+    assertThat(Thread.interrupted()).isFalse();
   }
 
   @Test

@@ -1,0 +1,54 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.HeapException;
+
+/**
+ * When a timed or interruptible call stops waiting for the heap. One that has written something
+ * goes on, since only the stripe can say whether that took effect.
+ */
+public final class Patience {
+  /** Unwinds the call, and leaves its thread's section as it was. It never reaches a program. */
+  public static final class Ended extends HeapException {
+    private static final long serialVersionUID = 1;
+
+    Ended() {
+      super("A timed or interrupted call stopped waiting.");
+    }
+  }
+
+  /** The stripe of the object that the call is on. */
+  final int stripe;
+
+  private final long startNanos;
+  private final long limitNanos;
+  private final boolean interruptible;
+  private final Writes writes;
+  private final long writesBefore;
+  private volatile boolean interrupted;
+
+  public Patience(
+      Strand strand, int stripe, long startNanos, long limitNanos, boolean interruptible) {
+    this.stripe = stripe;
+    this.startNanos = startNanos;
+    this.limitNanos = limitNanos;
+    this.interruptible = interruptible;
+    this.writes = strand.writes();
+    this.writesBefore = writes.count();
+  }
+
+  public void interrupt() {
+    interrupted = interruptible;
+  }
+
+  public boolean isInterrupted() {
+    return interrupted;
+  }
+
+  boolean hasWritten() {
+    return writes.count() != writesBefore;
+  }
+
+  boolean isPastLimit(long nowNanos) {
+    return nowNanos - startNanos >= limitNanos;
+  }
+}

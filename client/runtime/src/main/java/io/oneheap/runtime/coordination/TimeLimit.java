@@ -1,0 +1,40 @@
+package io.oneheap.runtime.coordination;
+
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Patience;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.TimedCalls;
+import io.oneheap.runtime.monitors.Waiters;
+import io.oneheap.runtime.sharing.Shared;
+import org.jspecify.annotations.Nullable;
+
+/** How long one call of the program's may wait, and whether an interrupt ends it. */
+record TimeLimit(long startNanos, long limitNanos, boolean interruptible) {
+  private static final TimeLimit UNTIL_INTERRUPTED = new TimeLimit(0, Waiters.FOREVER, true);
+
+  /** Starts an interruptible wait, which may be {@link Waiters#FOREVER}. */
+  static TimeLimit of(long limitNanos) {
+    return limitNanos == Waiters.FOREVER
+        ? UNTIL_INTERRUPTED
+        : new TimeLimit(System.nanoTime(), Math.max(0, limitNanos), true);
+  }
+
+  /** For a call that waits only for messages. */
+  static TimeLimit immediate() {
+    return new TimeLimit(System.nanoTime(), 0, false);
+  }
+
+  long leftNanos() {
+    return limitNanos == Waiters.FOREVER
+        ? limitNanos
+        : limitNanos - (System.nanoTime() - startNanos);
+  }
+
+  /** Does {@link TimedCalls#run} for work on a shared object. */
+  <T, E extends Exception> @Nullable T run(Strand strand, Handle object, TimedCalls.Work<T, E> work)
+      throws E {
+    int stripe = Shared.node().stripeOf(object.id());
+    Patience patience = new Patience(strand, stripe, startNanos, limitNanos, interruptible);
+    return TimedCalls.run(strand, patience, work);
+  }
+}
