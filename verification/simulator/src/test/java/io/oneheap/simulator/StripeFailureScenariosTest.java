@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.stripe.settings.GarbageSettings;
 import org.junit.jupiter.api.Test;
 
@@ -22,6 +23,22 @@ class StripeFailureScenariosTest extends StripesStory {
     sees(b.thread().readLocked(one.field()), one.field(), 1);
     down.heal();
     succeeds(stalled);
+  }
+
+  @Test
+  void aWriteToAnObjectUnderAStrandedPartHoldsUpNoOtherThreadOfItsNode() {
+    begin(TWO_STRIPES.withGroups(4));
+    HeapLayout.Group three = sim.layout.groups.get(2); // Its lock has the neighbour of two.
+    var blocked = ran(a.thread().lock(three.lock()).write(three.field()));
+    var stranded = ran(b.thread().lock(two.lock()).write(two.neighbour()));
+    Faults.Fault down = sim.faults.killStripe(1);
+    waits(stranded.unlock(two.lock()));
+    aWhile();
+    waits(blocked.unlock(three.lock()));
+
+    succeeds(a.thread().increment(one.field()));
+    down.heal();
+    succeeds(blocked, stranded);
   }
 
   @Test

@@ -15,6 +15,7 @@ import io.oneheap.node.state.Lock;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
@@ -76,13 +77,35 @@ public final class Batches {
 
   /** Returns whether each draft's base is known; if not, the strand is woken when it may be. */
   public boolean hasBases(Strand strand) {
-    List<Handle> lacking = Conflicts.lackingStamps(strand);
+    List<Handle> lacking = lackingCopies(strand);
     boolean waits = !lacking.isEmpty() && conflicts.check(strand, new ArrayList<>()) == null;
     if (waits) {
       copies.fetch(lacking);
       waitingForCopies.add(strand);
     }
     return !waits;
+  }
+
+  /**
+   * Returns the drafted objects that need a good copy first. Only a stamp can vouch for an object
+   * that is resized. And while a stripe is away, any outdated object may be under a part that waits
+   * for it. A batch on that object would be held back, with all of this node's later ones.
+   */
+  private List<Handle> lackingCopies(Strand strand) {
+    List<Handle> lacking = new ArrayList<>(0);
+    strand.drafts.forEach(
+        (handle, draft) -> {
+          if (!handle.hasGoodCopy()
+              && !Ids.isBucket(handle.id())
+              && (draft.isResizing() || isAnotherStripeAway(handle))) {
+            lacking.add(handle);
+          }
+        });
+    return lacking;
+  }
+
+  private boolean isAnotherStripeAway(Handle handle) {
+    return !memberships.areServing(memberships.everyStripe() & ~memberships.of(handle.id()).bit());
   }
 
   /** Hears that a stripe has answered a request for a copy. */

@@ -115,21 +115,6 @@ public final class Conflicts {
     return all;
   }
 
-  /**
-   * Returns the objects that the strand resizes and has no good copy of. Only a stamp can vouch for
-   * a whole object, so its batch must wait for them.
-   */
-  public static List<Handle> lackingStamps(Strand strand) {
-    List<Handle> lacking = new ArrayList<>(0);
-    strand.drafts.forEach(
-        (handle, draft) -> {
-          if (draft.isResizing() && !handle.hasGoodCopy() && !Ids.isBucket(handle.id())) {
-            lacking.add(handle);
-          }
-        });
-    return lacking;
-  }
-
   public static List<Base> basesOf(Strand strand) {
     List<Base> bases = new ArrayList<>(strand.drafts.handles().size());
     strand.drafts.forEach(
