@@ -41,18 +41,20 @@ class PartScenariosTest extends StripesStory {
   @Test // L-push
   void aSteadyReaderIsPushedNothingBeforeTheOutcome() {
     var reader = b.thread();
-    for (int i = 0; i < 10; i++) {
+    int writes = 0;
+    while (sim.trace.count("subscribe") == 0) {
+      assertThat(writes++).isLessThan(100);
       succeeds(a.thread().increment(one.field(), one.neighbour()));
-      aWhile();
-      succeeds(reader.read(one.neighbour()));
+      sim.world.runFor(5 * MILLISECOND);
+      succeeds(reader.read(one.field()).read(one.neighbour()));
     }
-    assertThat(sim.trace.count("subscribe")).isPositive();
+    aWhile();
     Runnable decide = commitUndecidedOn(1, writerOfBoth(a));
 
     waits(reader.read(one.field()).read(one.neighbour()));
     decide.run();
 
-    sees(reader, one.neighbour(), 11);
+    sees(reader, one.neighbour(), writes + 1);
   }
 
   @Test // L-ownvote

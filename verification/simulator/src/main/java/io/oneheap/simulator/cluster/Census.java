@@ -41,6 +41,7 @@ public final class Census {
           "AcceptedLinks.callers",
           "AcceptedLinks.newestById",
           "Reports.byStripe",
+          "ForeignMarks.liveMaps",
           "SavedParts.commits",
           "OtherStripes.listeners",
           "OtherStripes.servers",

@@ -51,10 +51,12 @@ public final class Excuses {
   private final SimulatedCluster cluster;
   private final Map<Route, Trouble> routes = new LinkedHashMap<>();
   private final List<Trouble> stripes;
+  private final long[] views;
 
   Excuses(SimulatedCluster cluster) {
     this.cluster = cluster;
     this.stripes = cluster.stripes.stream().map(stripe -> new Trouble()).toList();
+    this.views = new long[stripes.size()];
     sample();
   }
 
@@ -73,6 +75,15 @@ public final class Excuses {
     Trouble trouble = troubleOf(node.host(), stripe.index);
     trouble.nanos += ServerSettings.LEASE_NANOS + RECOVERY_NANOS;
     trouble.untilNanos = cluster.world.nowNanos() + ServerSettings.LEASE_NANOS;
+  }
+
+  /** A new view troubles a stripe even if no fault led to it. */
+  void sawView(int stripe, long view) {
+    Trouble trouble = stripes.get(stripe);
+    if (view > views[stripe] && views[stripe] > 0) {
+      trouble.untilNanos = Math.max(trouble.untilNanos, cluster.world.nowNanos());
+    }
+    views[stripe] = Math.max(views[stripe], view);
   }
 
   /** Returns whether any fault has been on a stripe, or between it and a node, since a time. */

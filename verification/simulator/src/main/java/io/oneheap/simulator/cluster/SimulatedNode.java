@@ -1,5 +1,6 @@
 package io.oneheap.simulator.cluster;
 
+import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.node.core.Environment;
 import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.core.NodeSettings;
@@ -248,6 +249,7 @@ public final class SimulatedNode {
     switch (message.kind()) {
       case "checkIn" -> {
         checkedInOn[wire.stripe] = wire;
+        cluster.excuses.sawView(wire.stripe, ((CheckIn) message.arguments().get(0)).view());
         forgetGrants(wire.stripe);
       }
       case "claim" -> grants.put(message.id(), (Mode) message.arguments().get(1));

@@ -207,7 +207,7 @@ public final class Garden {
                 to == MAP
                     || (cluster.stripeOf(to) == server.stripe
                         ? store.stamp(to) > 0
-                        : open || storeOf(to).stamp(to) > 0),
+                        : open || storeOf(to).stamp(to) > 0 || storeOf(to).isElsewhere(to)),
                 "on %s, #%d refers to #%d, which is gone",
                 server,
                 from,
