@@ -18,7 +18,7 @@ final class RandomRun {
   /** Returns the counts of what the run did, or throws if a promise or a core broke. */
   static SortedMap<String, Long> run(long seed, int stripes, @Nullable Consumer<String> lines) {
     World world = new World(seed);
-    boolean hasGarden = world.oneIn(2);
+    boolean hasGarden = world.oneIn(stripes == 1 ? 2 : 3);
     Simulation simulation = new Simulation(world, drawSetup(world, stripes, hasGarden), lines);
     simulation.trace.note("", "seeds", seed, simulation.setup);
     long delayNanos = world.pick(List.of(100, 500, 2000)) * World.MICROSECOND;
@@ -64,19 +64,26 @@ final class RandomRun {
   }
 
   private static Setup drawSetup(World world, int stripes, boolean hasGarden) {
-    // Idle servers' timers would be most of a run's cost, so they often run late, as under load.
-    boolean lateTicks = !hasGarden && !world.oneIn(4);
+    long tickNanos = drawTick(world, stripes, hasGarden);
     return new Setup(
         Placement.scattered(stripes, world.oneIn(2) ? 0 : world.random().nextLong()),
         (int) world.between(1, 4),
         (int) world.between(1, 3),
         world.oneIn(2) ? Setup.MAX_DRIFT : 0,
-        lateTicks ? world.pick(List.of(20, 50, 50)) * World.MILLISECOND : ServerSettings.TICK_NANOS,
+        tickNanos,
         world.pick(List.of(200, 1500, 30_000, 30_000)) * World.MILLISECOND,
         world.oneIn(4) ? world.between(0, 1500) : Setup.ROOMY,
         Setup.replica(
             world.pick(List.of(2 << 10, 16 << 10)), world.pick(List.of(1 << 10, 8 << 10, 1 << 20))),
-        hasGarden ? drawBriskCollection(world) : drawGrace(world));
+        hasGarden ? drawBriskCollection(world, tickNanos) : drawGrace(world));
+  }
+
+  /** Idle servers' timers would be most of a run's cost, so they often run late, as under load. */
+  private static long drawTick(World world, int stripes, boolean hasGarden) {
+    if (world.oneIn(4 * stripes) || (hasGarden && stripes == 1)) {
+      return ServerSettings.TICK_NANOS;
+    }
+    return (hasGarden || world.oneIn(4) ? 20 : 50) * World.MILLISECOND;
   }
 
   /** A stripe forgets an expired node after the grace, and the audit has to wait for that. */
@@ -92,11 +99,12 @@ final class RandomRun {
   }
 
   /** Many cycles fit in a run with these. */
-  private static GarbageSettings drawBriskCollection(World world) {
+  private static GarbageSettings drawBriskCollection(World world, long tickNanos) {
     long restNanos = world.pick(List.of(5, 30, 100)) * World.MILLISECOND;
     long graceNanos = world.pick(List.of(0, 0, 1, 4)) * World.SECOND;
     long momentNanos = world.pick(List.of(0, 100, 500)) * World.MILLISECOND;
+    int fewestSteps = (int) (4 * tickNanos / ServerSettings.TICK_NANOS);
     return new GarbageSettings(
-        world.pick(List.of(4, 32, 4096)), restNanos, 0, graceNanos, momentNanos);
+        world.pick(List.of(fewestSteps, 32, 4096)), restNanos, 0, graceNanos, momentNanos);
   }
 }

@@ -140,7 +140,11 @@ public final class Excuses {
     }
     for (SimulatedStripe stripe : cluster.stripes) {
       Trouble trouble = stripes.get(stripe.index);
-      if (trouble.faults > 1
+      // What is held back waits for another stripe, and so does all that its node sends next.
+      if (stripes.size() > 1 && stripe.servers.stream().anyMatch(SimulatedServer::holdsBack)) {
+        trouble.untilNanos = Math.max(trouble.untilNanos, cluster.world.nowNanos());
+        trouble.nanos += SAMPLE_NANOS;
+      } else if (trouble.faults > 1
           || (trouble.faults == 1
               && stripe.servers.stream().anyMatch(SimulatedServer::isOutOfStep))) {
         trouble.nanos += SAMPLE_NANOS;

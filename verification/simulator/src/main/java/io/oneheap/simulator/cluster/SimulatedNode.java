@@ -1,6 +1,5 @@
 package io.oneheap.simulator.cluster;
 
-import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.node.core.Environment;
 import io.oneheap.node.core.NodeCore;
 import io.oneheap.node.core.NodeSettings;
@@ -8,6 +7,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Network;
 import io.oneheap.simulator.model.KnownBatch;

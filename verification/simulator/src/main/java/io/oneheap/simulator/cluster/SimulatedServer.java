@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -135,6 +136,16 @@ public final class SimulatedServer {
 
   public boolean isInStep() {
     return isRunning() && status().isInStep();
+  }
+
+  /** Returns whether it is an active that keeps a node's batch waiting for an undecided part. */
+  boolean holdsBack() {
+    Object view = isAlive() ? Census.peek("active", core()) : null;
+    return view != null
+        && !((Map<?, ?>)
+                Census.valueOf(
+                    "held", Census.valueOf("openParts", Census.valueOf("batches", view))))
+            .isEmpty();
   }
 
   /** Returns whether the server runs, and yet does not count as a copy. */

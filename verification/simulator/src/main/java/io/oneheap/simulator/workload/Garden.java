@@ -69,8 +69,13 @@ public final class Garden {
 
   public void open() {
     open = true;
-    cluster.world.afterEachEvent(() -> gardeners.forEach(each -> each.tenure.number()));
+    watchLeases();
     cluster.world.afterEachEvent(() -> cluster.servers.forEach(this::checkNewVerdict));
+  }
+
+  private void watchLeases() {
+    gardeners.forEach(each -> each.tenure.number());
+    cluster.world.after(Tenure.WATCH_NANOS, this::watchLeases);
   }
 
   boolean isOpen() {

@@ -2,12 +2,15 @@ package io.oneheap.simulator.workload;
 
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.world.World;
 
 /**
  * Numbers the stretches throughout which the stripe must keep what a node holds. One ends only if
  * the node expires, and has no lease again within the grace.
  */
 final class Tenure {
+  static final long WATCH_NANOS = 10 * World.MILLISECOND;
+
   private final SimulatedCluster cluster;
   private final SimulatedNode node;
   private final long safeNanos;
@@ -22,7 +25,7 @@ final class Tenure {
     this.safeNanos = cluster.setup.garbage().graceNanos() * 9 / 10; // Clocks drift.
   }
 
-  /** Must be asked after every event, since it watches the lease. */
+  /** Must be asked every {@link #WATCH_NANOS}, since it watches the lease. */
   int number() {
     long nowNanos = cluster.world.nowNanos();
     if (incarnation != node.incarnation() && nowNanos - leasedAtNanos >= safeNanos) {

@@ -1,0 +1,235 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.world.World.MILLISECOND;
+import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.LeaseExpiredException;
+import io.oneheap.OutcomeUnknownException;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.workload.Cashier;
+import io.oneheap.simulator.workload.Payer;
+import io.oneheap.simulator.workload.Transfers;
+import io.oneheap.simulator.workload.Transfers.Transfer;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Node {@code a} holds a wallet on stripe 1, and ships to {@code b}, which has a lock on 0. */
+class StripeCallScenariosTest extends StripesStory {
+  private static final long WALLET = Transfers.WALLETS.get(1);
+  private static final long HOT = Transfers.ACCOUNTS.get(0);
+
+  /** On the wallet's stripe. */
+  private static final long OTHER_ACCOUNT = Transfers.ACCOUNTS.get(1);
+
+  private Payer payer;
+  private Transfer transfer;
+
+  @Test // S-vote, S-stripes
+  void theAnswerWaitsForEveryStripesVote() {
+    heatTheLock();
+    Faults.Fault late = runWithOnePartLate();
+
+    assertThat(payer.isIdle()).isFalse();
+    late.heal();
+
+    isShipped();
+  }
+
+  @Test // S-override, S-second
+  void aDeclineDoesNotOverrideARunThatIsPrepared() {
+    heatTheLock();
+    cutStripesApart();
+    Faults.Fault late = runWithOnePartLate();
+
+    reconnect(a, 0); // The caller declines its call on the new connection.
+    aWhile();
+    late.heal();
+
+    isShipped();
+  }
+
+  @Test // S-decline, S-elsewhere, S-forget, L-decline
+  void aRunThatComesAfterItsCallWasDeclinedHasNoEffectOnAnyStripe() {
+    heatTheLock();
+    offerAndHoldUpTheBody();
+    reconnect(a, 0);
+    sim.world.runFor(SECOND);
+
+    transfer.isHeldUp = false;
+
+    takesEffect();
+    pay(sim.transfers.payer(b), WALLET, HOT);
+  }
+
+  @Test // S-expired, M-R17caller
+  void aRunIsRefusedIfItsCallerHasExpiredOnTheWalletsStripe() {
+    heatTheLock();
+    Faults.Fault cut = sim.faults.cutOff(a, 1);
+    sim.world.runFor(SECOND);
+    offerAndHoldUpTheBody();
+    pay(sim.transfers.payer(join("c")), WALLET, OTHER_ACCOUNT);
+
+    transfer.isHeldUp = false;
+    aWhile();
+    cut.heal();
+
+    sim.await("the caller", payer::isIdle);
+    assertThat(payer.failures).singleElement().isInstanceOf(LeaseExpiredException.class);
+    pay(sim.transfers.payer(b), WALLET, HOT);
+  }
+
+  @Test // S-names, S-lockstamp
+  void aDeadCallersLockWaitsForItsRun() {
+    heatTheLock();
+    cutStripesApart();
+    sim.cues.atNext("prepared", b, 1, () -> holdMessagesFrom(b, 1));
+    payer.make(transfer);
+    until("answered", a, 0);
+    a.leave();
+    Payer next = sim.transfers.payer(join("c"));
+
+    next.make(sim.transfers.newTransfer(WALLET, OTHER_ACCOUNT, 0));
+    aWhile();
+    assertThat(next.isIdle()).isFalse();
+    sim.faults.healAll();
+
+    sim.await("the next holder", next::isIdle);
+    assertThat(transfer.tookEffect()).isTrue();
+    sim.dismiss(a);
+  }
+
+  @Test // S-pinthread, S-pinreturn, S-owed, S-declare
+  void aCallerThatGivesUpKeepsItsLockOnAStripeThatStillServesIt() {
+    begin(TWO_STRIPES.withTimeLimit(100 * MILLISECOND));
+    heatTheLock();
+    Payer rival = sim.transfers.payer(join("c"));
+    Runnable save = holdSaves(0);
+    offerAndHoldUpTheBody();
+    sim.await("the caller to give up", payer::isIdle);
+    assertThat(payer.failures).singleElement().isInstanceOf(OutcomeUnknownException.class);
+    reconnect(a, 1);
+
+    long grants = sim.trace.count("grant");
+    rival.make(sim.transfers.newTransfer(WALLET, OTHER_ACCOUNT, 0));
+    aWhile();
+    assertThat(sim.trace.count("grant")).isEqualTo(grants);
+    transfer.isHeldUp = false;
+    save.run();
+
+    sim.await("the leases", () -> a.hasLease() && b.hasLease());
+    pay(sim.transfers.payer(a), WALLET, HOT);
+  }
+
+  @Test // S-floor, L-callreply
+  void anAnswerBringsTheRunsChangesOnEveryStripe() {
+    heatTheLock();
+    Faults.Fault late = holdMessagesTo(a, 1);
+    payer.make(transfer);
+    until("answered", a, 0);
+    aWhile();
+
+    assertThat(payer.isIdle()).isFalse();
+    late.heal();
+
+    isShipped();
+  }
+
+  @Test // S-stamp, S-blind, L-callfloor
+  void aBodySeesWhatItsCallerSavedOnAnotherStripe() {
+    heatTheLock();
+    Faults.Fault late = holdMessagesTo(b, 1);
+    pay(payer, WALLET, OTHER_ACCOUNT);
+
+    payer.make(transfer);
+    aWhile();
+    late.heal();
+
+    takesEffect();
+  }
+
+  @Test // S-stall, L-callstuck
+  void aHolderThatIsCutOffFromOneStripeDoesNotStarveItsCallers() {
+    heatTheLock();
+    sim.faults.cutOff(b, 1);
+    sim.world.runFor(SECOND);
+
+    payer.make(transfer);
+
+    takesEffect();
+  }
+
+  @Test
+  void aRunThatEveryStripeHasPreparedIsAnsweredThoughItsHolderDies() {
+    heatTheLock();
+    sim.cues.atNext("prepared", b, 0, () -> sim.faults.pause(b));
+
+    payer.make(transfer);
+
+    isShipped();
+  }
+
+  @Test // S-patient
+  void aRunThatOneStripeNeverGetsIsDeclined() {
+    heatTheLock();
+    runWithOnePartLate();
+
+    die(b);
+
+    takesEffect();
+  }
+
+  /** Leaves the wallet on {@code a} and the hot lock on {@code b}, which has a copy of both. */
+  private void heatTheLock() {
+    for (SimulatedNode node : List.of(a, b)) {
+      new Cashier(sim, node, sim.tills, sim.transfers, sim.garden).start();
+    }
+    payer = sim.transfers.payer(a);
+    for (int i = 0; i < 2; i++) { // The first write to a bucket leaves only a read grant.
+      pay(payer, WALLET, HOT);
+    }
+    pay(sim.transfers.payer(b), 0, HOT);
+    pay(payer, WALLET, HOT);
+    assertThat(shipped()).isOne();
+    aWhile();
+    transfer = sim.transfers.newTransfer(WALLET, HOT, 0);
+  }
+
+  private void offerAndHoldUpTheBody() {
+    transfer.isHeldUp = true;
+    payer.make(transfer);
+    until("serveShipped", b, 0);
+    aWhile();
+  }
+
+  private Faults.Fault runWithOnePartLate() {
+    offerAndHoldUpTheBody();
+    Faults.Fault late = holdMessagesFrom(b, 1);
+    transfer.isHeldUp = false;
+    until("prepared", b, 0);
+    aWhile();
+    return late;
+  }
+
+  private void pay(Payer who, long wallet, long account) {
+    who.make(sim.transfers.newTransfer(wallet, account, 0));
+    sim.await("a transfer", who::isIdle);
+    assertThat(who.failures).isEmpty();
+  }
+
+  private void takesEffect() {
+    sim.await("the transfer", payer::isIdle);
+    assertThat(payer.failures).isEmpty();
+    assertThat(transfer.tookEffect()).isTrue();
+  }
+
+  private void isShipped() {
+    takesEffect();
+    assertThat(shipped()).isEqualTo(2);
+  }
+
+  private long shipped() {
+    return sim.trace.count("section is shipped with drafts");
+  }
+}
