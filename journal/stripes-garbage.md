@@ -12,7 +12,8 @@ cross stripes, and a map's buckets lie on all of them. [The manual](../docs/garb
 | A node that is cut off from one stripe | It holds the cycle up; it reports everything to every stripe; it reports through the others | Through the others. The first starves collection, and the second multiplies the cost by the count |
 | A stripe cannot check another's id | Make the owner take part in each batch that stores one; check a suspect handle when it is stored; check all after an expiry | After an expiry. Every bucket refers to its map, so the first would make most puts span stripes. The second needs a check on each path that sends a reference |
 
-The last choice has a cost: a node that has expired anywhere does nothing until every stripe has answered.
+At first a node that had expired anywhere did nothing until every stripe had answered. In 0.5% of seeds that
+stalled callers behind a dead stripe that they did not need. Now only a batch that stores such an id waits.
 
 One stripe runs the same steps and polls only itself. It needs no second round and no promise.
 

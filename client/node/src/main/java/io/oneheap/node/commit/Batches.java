@@ -129,6 +129,7 @@ public final class Batches {
     EncodedBatch encoded = new EncodedBatch(strand, callers, lockStripes, memberships);
     boolean ready =
         (encoded.stripes() == lockStripes || mayLeave(strand, encoded.stripes()))
+            && !encoded.storesUnchecked
             && spanning.areClearOf(encoded);
     return ready ? encoded : null;
   }

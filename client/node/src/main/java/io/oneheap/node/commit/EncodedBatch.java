@@ -11,6 +11,7 @@ import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Origin.Holding;
 import io.oneheap.protocol.Output;
@@ -42,6 +43,9 @@ public final class EncodedBatch {
 
   /** Whether it stores an object that is known to be gone. */
   boolean storesCollected;
+
+  /** Whether it stores one whose stripe has yet to say that, after an expiry. */
+  boolean storesUnchecked;
 
   private final Memberships memberships;
   private final List<Handle> creations = new ArrayList<>(0);
@@ -163,7 +167,13 @@ public final class EncodedBatch {
   }
 
   private void discover(@Nullable Object value) {
-    storesCollected |= value instanceof Handle stored && stored.isCollected;
+    if (value instanceof Handle stored && stored.creation == Creation.SAVED) {
+      storesCollected |= stored.isCollected;
+      storesUnchecked |=
+          memberships.unchecked != 0
+              && Ids.isMortal(stored.id())
+              && (memberships.unchecked & memberships.of(stored.id()).bit()) != 0;
+    }
     if (value instanceof Composite composite) {
       composite.parts().forEach(this::discover);
     } else if (value instanceof Handle handle

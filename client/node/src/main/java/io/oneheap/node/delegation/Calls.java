@@ -219,6 +219,7 @@ public final class Calls {
   boolean pack(Handle lock, Origin origin, @Nullable Object[] arguments) {
     scratch.clear();
     return open.size() < Answers.OPEN_CALLS
+        && memberships.unchecked == 0
         && !Parcels.anyCollected(arguments)
         && origin.locks().size() <= Shipment.MAX_IDS
         && lock.creation == Creation.SAVED

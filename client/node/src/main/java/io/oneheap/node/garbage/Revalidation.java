@@ -13,7 +13,7 @@ import java.util.Map;
 /**
  * Finds out, after an expiry, which of the node's objects were collected meanwhile. A stripe
  * refuses a batch that stores a collected object of its own, but cannot check another's. So with
- * several stripes the node's calls wait for this, and the node then refuses such a batch itself.
+ * several stripes a batch that stores an object waits for this, and the node refuses it if need be.
  */
 public final class Revalidation {
   private final Memberships memberships;

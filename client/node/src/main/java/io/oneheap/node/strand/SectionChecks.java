@@ -46,8 +46,7 @@ public final class SectionChecks {
       strand.restartMoment();
     }
     long needed = stripes | strand.holds.stripes();
-    return memberships.unchecked == 0
-        && (needed == 0 ? memberships.hasAnyLease() : memberships.hasLeases(needed));
+    return needed == 0 ? memberships.hasAnyLease() : memberships.hasLeases(needed);
   }
 
   public void throwIfFailed(Strand strand) {
