@@ -87,7 +87,7 @@ final class Attempt {
 
   private void endIfOver() {
     if (isOver()) {
-      parts.forEach(part -> part.window.advanceDone());
+      parts.forEach(part -> part.window.forget(part));
     }
   }
 

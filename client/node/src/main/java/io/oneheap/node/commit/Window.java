@@ -37,7 +37,7 @@ public final class Window {
 
   private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
 
-  /** By number, from the oldest that some stripe may yet be asked about. */
+  /** The parts that some stripe may yet be asked about, by number. */
   private final Long2ObjectLinkedOpenHashMap<SentPart> parts = new Long2ObjectLinkedOpenHashMap<>();
 
   /** What is retold ahead of a welcome or an expiry. It waits until no copy is followed. */
@@ -47,7 +47,6 @@ public final class Window {
   private final Set<Strand> waitingForRoom = new LinkedHashSet<>();
   private long unansweredBytes;
   private long lastNumber;
-  private long done;
 
   Window(Membership membership) {
     this.membership = membership;
@@ -78,16 +77,14 @@ public final class Window {
     heldBack.remove(share);
   }
 
-  /** Returns the number up to which the stripe may forget this node's parts. */
+  /** Returns the number up to which the stripe may forget this node's parts. One must be open. */
   long done() {
-    return done;
+    return parts.firstLongKey() - 1;
   }
 
-  /** Hears that one of the parts' attempts is over. */
-  void advanceDone() {
-    while (!parts.isEmpty() && parts.get(parts.firstLongKey()).attempt.isOver()) {
-      done = parts.removeFirst().number;
-    }
+  /** Hears that a part's attempt is over. After an expiry, its number may be another's. */
+  void forget(SentPart part) {
+    parts.remove(part.number, part);
   }
 
   boolean hasRoom() {
@@ -195,7 +192,6 @@ public final class Window {
     }
     parts.clear();
     lastNumber = 0;
-    done = 0;
   }
 
   /** Returns all that awaits a word from the stripe, in order. */
