@@ -4,6 +4,8 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Caller;
 import io.oneheap.simulator.cluster.Cues;
 import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.cluster.SimulatedStripe;
 import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.model.LockedCell;
@@ -22,6 +24,7 @@ import org.jspecify.annotations.Nullable;
 final class RandomWorkload {
   private static final int MAX_NEW_OBJECTS = 40;
   private static final int MAX_PROGRAMS = 1500;
+  private static final List<Integer> LAGS_MILLIS = List.of(0, 0, 0, 0, 4, 15);
 
   private final Simulation simulation;
   private final World world;
@@ -39,6 +42,7 @@ final class RandomWorkload {
   private final long tinyCachePercent;
   private final long callPercent;
   private final long lookUpPercent;
+  private final boolean lags;
 
   /** Snapshots, atomic stretches, and waits that may give up. */
   private final long extrasPercent;
@@ -62,6 +66,7 @@ final class RandomWorkload {
     extrasPercent = world.pick(List.of(0, 10, 30));
     callPercent = world.pick(List.of(0, 50, 100));
     lookUpPercent = world.pick(List.of(0, 0, 20, 60));
+    lags = simulation.stripes.size() > 1 && !world.oneIn(3);
   }
 
   void startNode(String host) {
@@ -70,7 +75,20 @@ final class RandomWorkload {
             ? world.between(0, world.oneIn(2) ? 1500 : 6000)
             : SimulatedNode.ROOMY_CACHE_BYTES;
     SimulatedNode node = simulation.startNode(host, cacheBytes);
+    if (lags) {
+      simulation.stripes.forEach(stripe -> lag(host, stripe));
+    }
     node.whenUsable(() -> staff(node));
+  }
+
+  /** A node must stay right while it hears from one stripe later than from another. */
+  private void lag(String host, SimulatedStripe stripe) {
+    long toNanos = world.pick(LAGS_MILLIS) * World.MILLISECOND;
+    long fromNanos = world.pick(LAGS_MILLIS) * World.MILLISECOND;
+    for (SimulatedServer server : stripe.servers) {
+      simulation.network.slowRoute(host, server.host(), toNanos);
+      simulation.network.slowRoute(server.host(), host, fromNanos);
+    }
   }
 
   private void staff(SimulatedNode node) {

@@ -21,7 +21,7 @@ class GarbageSabotageTest {
 
   @Test
   void withoutTheCheckOfOldReferencesAMomentReachesCollectedObjects() throws Exception {
-    assertBreaks(Promise.KEEPS_LIVE_OBJECTS, "stripe.moments.PastReader", "at", "isMortal", false);
+    assertBreaks(Promise.KEEPS_LIVE_OBJECTS, "stripe.moments.PastReader", "at", "isGone", false);
   }
 
   @Test

@@ -172,17 +172,16 @@ class PartScenariosTest extends StripesStory {
   @Test // L-cascade, M-R3send
   void aBatchDoesNotLeaveBehindOneThatAnotherStripeMayRefuse() {
     beginWithAFullStripe(0);
-    succeeds(a.thread().increment(two.detail()));
+    var second = ran(a.thread().lock(two.lock()).write(two.detail()).readLocked(one.link()));
     Runnable save = holdSaves(0);
     var first = waits(grow(a.thread().lock(one.lock()), one).unlock(one.lock()));
-    var second = a.thread().lock(two.lock()).readLocked(one.link()).write(two.detail());
-    waits(second.unlock(two.lock()));
+    waits(second.readLocked(one.link()).unlock(two.lock()));
 
     save.run();
 
     fails(first, BatchRefusedException.class);
     fails(second, BatchRefusedException.class);
-    heapHas(two.detail(), 1);
+    heapHas(two.detail(), 0);
   }
 
   @Test // L-abortcascade
@@ -214,6 +213,31 @@ class PartScenariosTest extends StripesStory {
 
     sees(other.read(one.neighbour()), one.neighbour(), 1);
     sees(a.thread().readLocked(two.field()), two.field(), 1);
+  }
+
+  @Test // L-again
+  void aNodePublishesNothingOverItsOwnPartUntilThatIsSettled() {
+    var other = ran(a.thread().lock(two.lock()).write(two.field()));
+    var writer = writerOfBoth(a);
+    Faults.Fault late = holdMessagesFrom(a, 0);
+    waits(writer.unlock(one.lock()));
+    long batches = sim.trace.count("batch");
+
+    waits(other.unlock(two.lock()));
+
+    assertThat(sim.trace.count("batch")).as("batches sent").isEqualTo(batches);
+    late.heal();
+    succeeds(writer, other);
+  }
+
+  @Test
+  void aStripeForgetsACommitOnceTheNodeIsDoneWithIt() {
+    for (int i = 0; i < 20; i++) {
+      succeeds(a.thread().increment(one.field(), one.neighbour()));
+      aWhile();
+    }
+
+    assertThat(sim.stripes).as("stripes").allMatch(stripe -> stripe.active().commitsKept() == 1);
   }
 
   @Test // L-foldstale

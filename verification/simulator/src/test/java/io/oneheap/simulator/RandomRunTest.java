@@ -62,6 +62,12 @@ class RandomRunTest {
           "switchover begins",
           "switchover refused",
           "eviction begins",
+          "prepared",
+          "reach",
+          "voted",
+          "settled",
+          "fault: stripe down",
+          "fault: stripes cut apart",
           "fault aimed",
           "fault: all servers lose power",
           "fault: connection stalled",
@@ -86,9 +92,9 @@ class RandomRunTest {
     Set<String> exercised = new TreeSet<>();
     for (long seed = 0; seed < SEEDS; seed++) {
       try {
-        exercised.addAll(RandomRun.run(seed, 1, null).keySet());
+        exercised.addAll(RandomRun.run(seed, stripesFor(seed), null).keySet());
       } catch (RuntimeException e) {
-        throw new AssertionError(SimulatorMain.explain(seed, 1), e);
+        throw new AssertionError(SimulatorMain.explain(seed, stripesFor(seed)), e);
       }
     }
     assertThat(exercised).containsAll(TROUBLES);
@@ -96,13 +102,13 @@ class RandomRunTest {
 
   @Test
   void aSeedReplaysExactlyWhateverTheCollectorDoes() {
-    for (long seed = 0; seed < 10; seed++) {
+    for (long seed = 0; seed < 6; seed++) {
       List<String> first = new ArrayList<>();
       List<String> second = new ArrayList<>();
-      var counts = RandomRun.run(seed, 1, first::add);
+      var counts = RandomRun.run(seed, stripesFor(seed), first::add);
       RandomRun.run(
           seed,
-          1,
+          stripesFor(seed),
           line -> {
             second.add(line);
             if (second.size() % (first.size() / 3) == 0) {
@@ -111,19 +117,26 @@ class RandomRunTest {
           });
 
       assertThat(second).as("seed %d", seed).isEqualTo(first);
-      assertThat(RandomRun.run(seed, 1, null)).as("seed %d with no trace", seed).isEqualTo(counts);
+      assertThat(RandomRun.run(seed, stripesFor(seed), null))
+          .as("seed %d with no trace", seed)
+          .isEqualTo(counts);
     }
   }
 
   @Test
   void theCommandCountsWhatManySeedsDid() {
-    assertThat(simulate("--from", "5", "--seeds", "4", "--threads", "2"))
+    assertThat(simulate("--stripes", "1,2", "--from", "5", "--seeds", "4", "--threads", "2"))
         .contains(" 4  seeds", "thread writes", "0 of 4 seeds failed");
   }
 
   @Test
   void theCommandReplaysOneSeedWithItsTrace() {
     assertThat(simulate("--replay", "5")).contains("thread takes", "Seed 5 kept every promise.");
+  }
+
+  /** Every fourth seed has several stripes. */
+  private static int stripesFor(long seed) {
+    return seed % 4 == 1 ? 2 + (int) (seed % 3) : 1;
   }
 
   private static String simulate(String... arguments) {

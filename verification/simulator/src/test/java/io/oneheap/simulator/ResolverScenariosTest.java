@@ -40,15 +40,16 @@ class ResolverScenariosTest extends StripesStory {
   void aPartThatArrivesAfterTheQuestionIsRefusedEvenByANewActive() {
     var writer = writerOfBoth(a);
     holdMessagesFrom(a, 1);
-    holdMessagesTo(a, 0);
     waits(writer.unlock(one.lock()));
+    Faults.Fault late = holdMessagesTo(a, 0); // It has the vote, and will not hear of the abort.
     sees(b.thread().read(one.field()), one.field(), 0);
 
     failOver(1);
     aWhile();
-    die(a);
+    late.heal();
 
-    bothHave(0);
+    succeeds(writer);
+    bothHave(1);
   }
 
   @Test // L-forget, L-confirm
@@ -99,6 +100,21 @@ class ResolverScenariosTest extends StripesStory {
     decide.run();
 
     sees(reader, one.neighbour(), 1);
+  }
+
+  @Test // M-R6stamp
+  void eachStripeThatAsksTakesTheHighestVote() {
+    runAhead(one);
+    var writer = writerOfBoth(a);
+    var reader = b.thread();
+    waits(reader.call(() -> reader.read(one.field()).sleep(SECOND).read(one.neighbour())));
+    holdMessagesTo(a, 0);
+    holdMessagesTo(a, 1);
+    waits(writer.unlock(one.lock()));
+
+    die(a);
+
+    sees(reader, one.neighbour(), 0);
   }
 
   @Test // L-atlog

@@ -170,6 +170,24 @@ class StripeCallScenariosTest extends StripesStory {
     isShipped();
   }
 
+  @Test // L-callprepared
+  void aCallerThatLeavesHearsOfTheRunThatWasUndecided() {
+    heatTheLock();
+    cutStripesApart();
+    Faults.Fault late = runWithOnePartLate();
+    holdMessagesFrom(a, 1); // So its expiry there does not refuse the run.
+    a.leave();
+    until("checkedIn", a, 0);
+    aWhile();
+
+    late.heal();
+
+    sim.await("the caller", payer::isIdle);
+    assertThat(transfer.tookEffect()).isTrue();
+    sim.faults.healAll();
+    sim.dismiss(a);
+  }
+
   @Test // S-patient
   void aRunThatOneStripeNeverGetsIsDeclined() {
     heatTheLock();

@@ -8,6 +8,7 @@ import io.oneheap.simulator.world.FakeDisk;
 import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.simulator.world.World;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.core.Host;
 import io.oneheap.stripe.core.ServerCore;
 import io.oneheap.stripe.settings.ServerSettings;
@@ -128,6 +129,10 @@ public final class SimulatedServer {
   /** Returns the core's own store, for checks that only read it. */
   public ObjectStore store() {
     return Objects.requireNonNull(store);
+  }
+
+  public long commitsKept() {
+    return ((SavedState) Census.valueOf("saved", core())).parts().commitsKept();
   }
 
   public ServerStatus status() {

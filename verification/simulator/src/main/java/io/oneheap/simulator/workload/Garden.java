@@ -205,6 +205,8 @@ public final class Garden {
 
   private void checkReferences(SimulatedServer server, long from) {
     ObjectStore store = server.store();
+    // Another stripe's store can be compared only with one that is as far on.
+    boolean isSettled = !open && server == server.stripe.active();
     store.references(
         from,
         to ->
@@ -212,7 +214,7 @@ public final class Garden {
                 to == MAP
                     || (cluster.stripeOf(to) == server.stripe
                         ? store.stamp(to) > 0
-                        : open || storeOf(to).stamp(to) > 0 || storeOf(to).isElsewhere(to)),
+                        : !isSettled || storeOf(to).stamp(to) > 0 || storeOf(to).isElsewhere(to)),
                 "on %s, #%d refers to #%d, which is gone",
                 server,
                 from,

@@ -18,6 +18,7 @@ import io.oneheap.simulator.workload.Transfers.Body;
 import io.oneheap.simulator.workload.Transfers.Transfer;
 import io.oneheap.simulator.world.World;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -168,7 +169,10 @@ public final class Payer extends Worker {
 
   private void readWhole(Body body) {
     transfers.tookEffect(body, node);
-    for (long id : body.replaced.keySet()) {
+    // The account is last, since reading it would bring the rest even if the answer had not.
+    List<Long> changed = new ArrayList<>(body.replaced.keySet());
+    Collections.reverse(changed);
+    for (long id : changed) {
       read(strand, id, version -> transfers.checkNotOlder(id, transfers.lastIn(version), body));
     }
   }
