@@ -64,8 +64,8 @@ the optimizing compiler and 55 s without, so they run without it.
 
 A throw-away model of the design listed plausible misreadings of its rules, each of which broke a
 promise or was suspected to. Those that apply are stories, tagged with these names. With one stripe
-the ordered stream makes the rules on stamps hold by construction, so several stories guard an
-outcome that has no code of its own yet.
+the ordered stream makes the rules on stamps hold by construction, so several stories have a twin on
+several stripes.
 
 | Name | The misreading |
 |---|---|
@@ -97,13 +97,7 @@ outcome that has no code of its own yet.
 | L-taken, L-declared, L-asof | A lock that is taken back, declared or freed misses a batch |
 | L-readpass | A declared read grant passes on before every node has checked in |
 
-These do not apply:
-
-- L-gap, L-skip, L-logparts, L-eager, L-retry, L-tell, L-asker, L-forget, L-refusal, L-deposed and
-  L-ridemulti concern a batch over several stripes: its attempts, its votes, and the questions that
-  stripes ask one another. One stripe decides each batch alone.
-- L-callfloor, L-calldeps, L-callreply, L-callprepared, L-callabort, L-callforget, L-calldepend and
-  L-callstuck concern delegated calls, which do not exist yet.
+Those that concern several stripes or calls are in [stripes-simulator.md](stripes-simulator.md).
 
 ## The long run
 

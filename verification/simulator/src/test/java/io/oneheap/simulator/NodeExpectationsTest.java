@@ -20,6 +20,19 @@ import org.junit.jupiter.api.Test;
 /** What users expect of locks, leases and caches when something fails under load. */
 class NodeExpectationsTest extends Story {
   @Test
+  void aNodeKeepsItsLeaseWhenAPauseEndsASuspensionEarly() {
+    Faults.Fault suspension = sim.faults.suspend(a);
+    sim.faults.pause(a).heal();
+    sim.world.runFor(10 * SECOND);
+
+    suspension.heal();
+    sim.world.runFor(5 * SECOND);
+
+    assertThat(a.hasLease()).isTrue();
+    assertThat(a.incarnation()).isZero();
+  }
+
+  @Test
   void afterAFailoverHoldersKeepTheirLocksAndEveryWaiterIsServed() {
     begin(Setup.PLAIN.withGroups(1000));
     List<HeapLayout.Group> held = sim.layout.groups.subList(0, 500);

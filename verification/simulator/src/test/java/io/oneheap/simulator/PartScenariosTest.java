@@ -38,6 +38,19 @@ class PartScenariosTest extends StripesStory {
     sees(reader, one.neighbour(), 1);
   }
 
+  @Test // L-starve
+  void aReaderIsAnsweredBetweenPartsThatNeverStop() {
+    var writer = a.thread();
+    for (int i = 0; i < 100; i++) {
+      writer.increment(one.field(), one.neighbour());
+    }
+    until("prepared", a, 1);
+
+    succeeds(b.thread().read(one.neighbour()).read(one.field()));
+
+    assertThat(writer.isIdle()).isFalse();
+  }
+
   @Test // L-push
   void aSteadyReaderIsPushedNothingBeforeTheOutcome() {
     var reader = b.thread();

@@ -14,7 +14,7 @@ import org.junit.jupiter.api.Test;
  * Races that the random runs do not reach. {@link SabotageTest} runs each without its safeguard.
  */
 class SafeguardScenariosTest extends Story {
-  @Test
+  @Test // L-patch
   void aPatchSkipsTheSpliceThatItsReceiverMadeSinceItAsked() {
     LockedCell list = two.list();
     succeeds(b.thread().read(list)); // From now the stripe keeps the list's changes.

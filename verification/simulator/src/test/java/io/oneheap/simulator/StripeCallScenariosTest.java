@@ -50,7 +50,7 @@ class StripeCallScenariosTest extends StripesStory {
     isShipped();
   }
 
-  @Test // S-decline, S-elsewhere, S-forget, L-decline
+  @Test // S-decline, S-elsewhere, S-forget, L-decline, L-callforget
   void aRunThatComesAfterItsCallWasDeclinedHasNoEffectOnAnyStripe() {
     heatTheLock();
     offerAndHoldUpTheBody();
@@ -186,6 +186,41 @@ class StripeCallScenariosTest extends StripesStory {
     assertThat(transfer.tookEffect()).isTrue();
     sim.faults.healAll();
     sim.dismiss(a);
+  }
+
+  @Test // S-deps, L-calldeps
+  void aCallerOffersNothingBehindAnUnsavedBatch() {
+    heatTheLock();
+    pay(payer, WALLET, OTHER_ACCOUNT);
+    Runnable save = holdSaves(1);
+    sim.transfers.payer(a).make(sim.transfers.newTransfer(WALLET, OTHER_ACCOUNT, 0));
+    aWhile();
+    long offers = sim.trace.count("offer");
+
+    payer.make(transfer);
+    aWhile();
+
+    assertThat(sim.trace.count("offer")).isEqualTo(offers);
+    save.run();
+    isShipped();
+  }
+
+  @Test // S-pipe, S-first, L-calldepend
+  void theCallsThatComeWhileARunIsUndecidedWaitAndShareTheNext() {
+    heatTheLock();
+    Faults.Fault late = runWithOnePartLate();
+    long parts = sim.trace.count("part");
+    List<Payer> others = List.of(sim.transfers.payer(a), sim.transfers.payer(a));
+
+    others.get(0).make(sim.transfers.newTransfer(Transfers.WALLETS.get(0), HOT, 0));
+    others.get(1).make(sim.transfers.newTransfer(Transfers.WALLETS.get(3), HOT, 0));
+    aWhile();
+
+    assertThat(sim.trace.count("part")).isEqualTo(parts);
+    late.heal();
+    others.forEach(other -> sim.await("a later call", other::isIdle));
+    takesEffect();
+    assertThat(shipped()).isEqualTo(4);
   }
 
   @Test // S-patient

@@ -369,27 +369,11 @@ public final class Caller {
     }
     cluster.trace.note(name, "thread scans", page);
     MomentReads moment = snapshot != null || call == null ? snapshot : call.afterRead();
-    if (moment != null) {
-      if (held.isEmpty()) { // A scan leaves out the unsaved changes that reads under a lock show.
-        moment.scanned(afterBucket, limit, page);
-      }
-      return true;
+    if (moment != null && held.isEmpty()) {
+      // A scan leaves out the unsaved changes that reads under a lock show.
+      moment.scanned(afterBucket, limit, page);
     }
-    int listed = 0;
-    for (LockedCell bucket : cluster.layout.buckets) {
-      if (bucket.object > afterBucket && (listed < page.buckets().size() || !page.more())) {
-        boolean next =
-            listed < page.buckets().size() && page.buckets().get(listed).id() == bucket.object;
-        viewpoint.scanned(bucket, next);
-        listed += next ? 1 : 0;
-      }
-    }
-    boolean whole = afterBucket == 0 && !page.more();
-    Promise.APPLIED_ONCE.check(
-        listed == page.buckets().size() && (!whole || page.entries() == listed),
-        "%s scanned %s",
-        name,
-        page);
+    new PageCheck(cluster.layout, viewpoint, name).check(page, afterBucket, limit, moment != null);
     return true;
   }
 
