@@ -29,12 +29,10 @@ final class HandleGroups {
     final long[] ids = new long[SIZE];
     final int[] places = new int[SIZE];
     int count;
+    WeakReference<@Nullable Handle[]> members = new WeakReference<>(null);
   }
 
   private final List<Group> groups = new ArrayList<>();
-
-  /** By group. Stored side by side, they leave the collector few old objects to scan. */
-  private final List<WeakReference<@Nullable Handle[]>> references = new ArrayList<>();
 
   // Numbers of groups. The last in use takes new members.
   private final IntArrayFIFOQueue inUse = new IntArrayFIFOQueue();
@@ -52,8 +50,7 @@ final class HandleGroups {
   /** Returns the handle's membership, which is never 0. */
   int add(Handle handle) {
     Group last = inUse.size() > tested ? groups.get(inUse.lastInt()) : null;
-    @Nullable Handle[] members =
-        last == null || last.count == SIZE ? null : references.get(inUse.lastInt()).get();
+    @Nullable Handle[] members = last == null || last.count == SIZE ? null : last.members.get();
     if (members == null) {
       members = open();
     }
@@ -67,16 +64,16 @@ final class HandleGroups {
 
   /** Returns a member, or null if its group has been collected. */
   @Nullable Handle get(int membership) {
-    @Nullable Handle[] members = references.get(numberOf(membership)).get();
+    @Nullable Handle[] members = groupOf(membership).members.get();
     return members == null ? null : members[membership % SIZE];
   }
 
   boolean isAlive(int membership) {
-    return !references.get(numberOf(membership)).refersTo(null);
+    return !groupOf(membership).members.refersTo(null);
   }
 
   long idOf(int membership) {
-    return groups.get(numberOf(membership)).ids[membership % SIZE];
+    return groupOf(membership).ids[membership % SIZE];
   }
 
   static void remove(int membership, Handle member) {
@@ -110,12 +107,12 @@ final class HandleGroups {
     noticeCollection();
     if (spare.isEmpty()) {
       groups.add(new Group());
-      references.add(new WeakReference<>(null));
       spare.enqueue(groups.size() - 1);
     }
     @Nullable Handle[] members = new Handle[SIZE];
-    groups.get(spare.firstInt()).count = 0;
-    references.set(spare.firstInt(), collector.watchGroup(members));
+    Group group = groups.get(spare.firstInt());
+    group.count = 0;
+    group.members = collector.watchGroup(members);
     inUse.enqueue(spare.dequeueInt());
     return members;
   }
@@ -124,7 +121,7 @@ final class HandleGroups {
     return (number + 1) * SIZE + index;
   }
 
-  private static int numberOf(int membership) {
-    return membership / SIZE - 1;
+  private Group groupOf(int membership) {
+    return groups.get(membership / SIZE - 1);
   }
 }

@@ -29,7 +29,6 @@ public final class Census {
           "EvictionHistory.older",
           "Handles.places",
           "HandleGroups.groups",
-          "HandleGroups.references",
           "Slots.references",
           "Guesses.scores",
           "Locks.all",
