@@ -48,7 +48,7 @@ The cause is not isolated, but there are three leads, each from one run:
 - With 4 nodes and half the cache, the closed loop served 47,700, or 54,800 with shipping off, where 54028c1 served 71,200. So there
   shipping is under a third of the loss. Fetches for a request were 0.12, 0.18 and 0.09.
 
-The next step is to bisect by node CPU for a request.
+We meant to bisect by node CPU for a request. [compiling-and-survivors.md](compiling-and-survivors.md) has the causes that were found instead.
 
 The processors waited for their host for 23, 1 and 3 s in the runs of 54028c1. They waited 96, 32 and 329 s in those of 35cacc6e,
 which were three times as long and included Hazelcast's. That may explain some of the spread, but the quietest run lost too.
