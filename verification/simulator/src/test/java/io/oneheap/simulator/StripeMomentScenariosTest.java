@@ -186,6 +186,39 @@ class StripeMomentScenariosTest extends StripesStory {
     sees(reader, one.list(), 20);
   }
 
+  @Test
+  void aCopyThatComesAfterItsReadWasServedIsNotTakenForTheNextObject() {
+    var reader = ran(b.thread().read(one.detail()).read(two.detail()));
+    Faults.Fault lateChange = holdMessagesTo(b, 0);
+    reader.call(() -> reader.read(one.detail()).sleep(SECOND).read(two.detail()));
+    succeeds(a.thread().increment(one.detail()));
+    runAhead(two);
+    succeeds(a.thread().increment(two.detail()));
+    aWhile();
+    Faults.Fault lateCopy = holdMessagesTo(b, 1);
+    sim.world.runFor(SECOND);
+    lateChange.heal();
+    reconnect(b, 0); // The reader wakes, and finds that its old copy will do.
+    sees(reader, two.detail(), 0);
+
+    lateCopy.heal();
+    aWhile();
+
+    sees(reader.read(one.list()), one.list(), 0);
+  }
+
+  @Test
+  void aScanInACallIsOfTheLatestStateOfEveryStripe() {
+    var reader = ran(b.thread().read(two.detail()));
+    Faults.Fault late = holdMessagesTo(b, 0);
+    runAhead(one);
+
+    waits(reader.call(() -> reader.read(two.detail()).scan(0, 3).read(one.list())));
+    late.heal();
+
+    sees(reader, one.list(), 20);
+  }
+
   /** Returns a thread in a call, between its two reads. */
   private SimulatedThread beginCall(SimulatedNode node, LockedCell first, LockedCell second) {
     SimulatedThread reader = node.thread();

@@ -87,6 +87,7 @@ public final class Copies {
         subscriptions.fetchedAgain(handle.id());
       }
     }
+    strand.fetchingId = handle.id();
     List<Strand> readers = fetches.get(handle);
     if (readers != null && !readers.contains(strand)) {
       readers.add(strand);
@@ -355,7 +356,10 @@ public final class Copies {
     if (readers != null) {
       handle.pins--;
       for (Strand reader : readers) {
-        reader.fetched = versionFor.apply(reader, handle);
+        // An old version may have served the reader meanwhile, and it has then gone on.
+        if (reader.fetchingId == handle.id()) {
+          reader.fetched = versionFor.apply(reader, handle);
+        }
         reader.wake();
       }
     }

@@ -88,7 +88,8 @@ public final class Moments {
 
   /** Returns the object beneath the strand's draft, or null after asking for it. */
   public @Nullable Slots read(Strand strand, Handle handle) {
-    Slots version = strand.fetched;
+    Slots version = strand.fetchingId == handle.id() ? strand.fetched : null;
+    strand.fetchingId = 0;
     strand.fetched = null;
     cache.use(handle);
     copies.refresh(handle);

@@ -35,6 +35,14 @@ public final class Scans {
 
     private boolean isOld;
 
+    /**
+     * Several stripes answer as of different stamps. So a moment first moves on to the highest of
+     * those, and then asks them all about that one.
+     */
+    private boolean asksOnlyForStamps;
+
+    private long latestStamp;
+
     /** The set of stripes that have yet to answer. */
     private long awaited;
 
@@ -76,24 +84,29 @@ public final class Scans {
     Viewpoint view = strand.viewpoint();
     long all = memberships.everyStripe();
     if (scan == null) {
-      Moment moment = null;
       if (view.isInMoment()) {
         moments.prepare(strand, all);
-        // Several stripes would answer as of different stamps.
-        moment = moments.moveOn(strand) && memberships.count() == 1 ? null : moments.pin(strand);
-        view.leasesChecked(all);
-        if (moment != null && !view.isRecentOn(all)) {
-          moment.lost = true;
-          throw moments.giveUp(moment);
-        }
       } else if (!memberships.haveReached(all, view.floor(), strand.waiter)) {
         return null;
       }
       scan = new Scan(++requests, strand, map.id(), afterBucket, limit);
+      if (view.isInMoment()) {
+        scan.moment = moments.moveOn(strand) ? null : moments.pin(strand);
+        requireRecent(scan);
+        scan.asksOnlyForStamps = scan.moment == null && memberships.count() > 1;
+      }
       byStrand.put(strand, scan);
       unanswered.put(scan.request, scan);
-      scan.moment = moment;
       send(scan);
+    } else if (scan.asksOnlyForStamps) {
+      if (scan.awaited == 0
+          && memberships.haveReached(view.shown.stripes(), scan.latestStamp, strand.waiter)) {
+        scan.asksOnlyForStamps = false;
+        moments.moveOn(strand);
+        scan.moment = moments.pin(strand);
+        requireRecent(scan);
+        send(scan);
+      }
     } else if (scan.page != null) {
       byStrand.remove(strand);
       moments.excuseStall(strand);
@@ -105,6 +118,16 @@ public final class Scans {
       }
     }
     return scan.page;
+  }
+
+  private void requireRecent(Scan scan) {
+    Viewpoint view = scan.strand.viewpoint();
+    view.leasesChecked(memberships.everyStripe());
+    Moment moment = scan.moment;
+    if (moment != null && !view.isRecentOn(memberships.everyStripe())) {
+      moment.lost = true;
+      throw moments.giveUp(moment);
+    }
   }
 
   public void stopWaiting(Strand strand) {
@@ -135,6 +158,11 @@ public final class Scans {
       scan.completeThrough = Math.min(scan.completeThrough, last);
     }
     if (scan.awaited != 0) {
+      return;
+    }
+    if (scan.asksOnlyForStamps) {
+      scan.latestStamp = memberships.stamps.highest();
+      scan.strand.wake();
       return;
     }
     if (scan.moment == null && scan.strand.viewpoint().isInMoment()) {
@@ -184,7 +212,8 @@ public final class Scans {
 
   private void send(Scan scan, Membership owner) {
     Moment moment = scan.moment;
-    int share = (scan.limit + memberships.count() - 1) / memberships.count();
+    int limit = scan.asksOnlyForStamps ? 0 : scan.limit;
+    int share = (limit + memberships.count() - 1) / memberships.count();
     owner.link.send(
         stripe -> {
           if (moment == null) {

@@ -36,7 +36,10 @@ public final class Strand {
   /** Set from when the section first hands over a task. */
   public @Nullable Parent asParent;
 
-  /** The version that has come for a read that is waiting to be repeated. */
+  /** The object that a read is waiting for, until that read is repeated. Otherwise 0. */
+  public long fetchingId;
+
+  /** The version that has come for that read. */
   public @Nullable Slots fetched;
 
   /** The thread that runs the strand now. One that serves delegated calls has none between runs. */
