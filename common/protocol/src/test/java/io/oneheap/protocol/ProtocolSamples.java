@@ -159,6 +159,7 @@ final class ProtocolSamples {
 
   static void messages(ToNode to) {
     to.role(new Role(-1, 2, true, 1, Address.parseAll("a:1,[::1]:2,127.0.0.1:65535")));
+    to.pong();
     to.rejected("no");
     to.welcome(3, 3_000_000_000L, 18);
     to.through(18);

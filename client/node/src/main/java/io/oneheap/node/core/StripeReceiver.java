@@ -52,6 +52,11 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
+  public void pong() {
+    link.roleToReconsider().ifPresent(this::role);
+  }
+
+  @Override
   public void rejected(String reason) {
     link.hangUp("rejects this node: " + reason);
   }

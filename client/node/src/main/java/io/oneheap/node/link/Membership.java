@@ -13,6 +13,9 @@ import java.util.random.RandomGenerator;
 public final class Membership {
   private static final long RENEW_NANOS = 250_000_000;
 
+  /** A renewal leaves up to this much early, if it can share a frame. */
+  private static final long EARLY_NANOS = 50_000_000;
+
   public final int stripe;
   public final StripeLink link;
   public final Lease lease;
@@ -76,8 +79,11 @@ public final class Membership {
     }
     link.tick();
     lease.tick();
-    if (lease.nowNanos() - renewAtNanos >= 0) {
+    long leftNanos = renewAtNanos - lease.nowNanos();
+    if (leftNanos <= 0) {
       renew();
+    } else if (leftNanos <= EARLY_NANOS) {
+      link.offerUpkeep(out -> out.renew(startRenewal()));
     }
   }
 
@@ -131,8 +137,13 @@ public final class Membership {
   }
 
   private void renew() {
+    link.offerUpkeep(null);
+    link.sendUpkeep(out -> out.renew(startRenewal()));
+  }
+
+  /** Returns the time for the renewal to carry. */
+  private long startRenewal() {
     renewAtNanos = lease.nowNanos() + RENEW_NANOS;
-    long sentAt = lease.timeOfSending();
-    link.sendUpkeep(out -> out.renew(sentAt));
+    return lease.timeOfSending();
   }
 }

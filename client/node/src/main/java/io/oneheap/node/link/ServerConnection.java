@@ -1,5 +1,6 @@
 package io.oneheap.node.link;
 
+import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.protocol.message.ToStripeCodec;
@@ -15,8 +16,11 @@ import org.jspecify.annotations.Nullable;
 final class ServerConnection implements Connection.Listener {
   private static final long PING_NANOS = 400_000_000;
 
-  /** Shorter than a lease, so that a node can replace a dead connection and keep its locks. */
-  private static final long SILENCE_NANOS = 2_000_000_000;
+  /** For the others while there is an active. After 1.5 s they report that they have no nodes. */
+  private static final long MIRROR_PING_NANOS = 1_000_000_000;
+
+  /** So short that a node can replace a dead connection within a lease, and keep its locks. */
+  private static final long ANSWER_NANOS = 1_600_000_000;
 
   private static final long FIRST_RETRY_NANOS = 20_000_000;
   private static final long LAST_RETRY_NANOS = 500_000_000;
@@ -31,11 +35,14 @@ final class ServerConnection implements Connection.Listener {
   private long dialAtNanos;
   private long retryNanos = FIRST_RETRY_NANOS;
   private long heardAtNanos;
-  private long pingAtNanos;
+  private long pingedAtNanos;
   private long lastQueuedBytes;
 
   /** What an operator would want to know if this server is not serving the node. */
   String state = "does not answer";
+
+  /** What the server last said of itself on this connection. */
+  @Nullable Role role;
 
   ServerConnection(
       Address address,
@@ -51,7 +58,8 @@ final class ServerConnection implements Connection.Listener {
     this.dialAtNanos = now();
   }
 
-  void tick() {
+  /** {@code active} is the connection on which the node has checked in, if any. */
+  void tick(@Nullable ServerConnection active) {
     long now = now();
     if (connection == null) {
       if (now - dialAtNanos >= 0) {
@@ -65,11 +73,13 @@ final class ServerConnection implements Connection.Listener {
       heardAtNanos = now;
     }
     lastQueuedBytes = queued;
-    if (now - heardAtNanos > SILENCE_NANOS) {
+    long pingNanos = active == null || active == this ? PING_NANOS : MIRROR_PING_NANOS;
+    boolean isAnswering = active == this && now - heardAtNanos < pingNanos;
+    if (now - heardAtNanos > pingNanos + ANSWER_NANOS) {
       state = "does not answer";
       hangUp();
-    } else if (now - pingAtNanos >= 0) {
-      pingAtNanos = now + PING_NANOS;
+    } else if (!isAnswering && now - pingedAtNanos >= pingNanos) {
+      pingedAtNanos = now;
       sendUpkeep(ToStripe::ping);
     }
   }
@@ -93,6 +103,17 @@ final class ServerConnection implements Connection.Listener {
     link.upkeepBytesSent += flushedBytes();
   }
 
+  /** Adds a message to the frame that is being filled, and counts it apart from the node's work. */
+  void addUpkeep(Consumer<ToStripe> message) {
+    if (out != null) {
+      long before = out.bytesSent() + out.bytesUnsent();
+      send(message);
+      long bytes = out.bytesSent() + out.bytesUnsent() - before;
+      link.bytesSent -= bytes;
+      link.upkeepBytesSent += bytes;
+    }
+  }
+
   /** The server has welcomed this node, so the next break deserves a quick retry. */
   void resetBackoff() {
     retryNanos = FIRST_RETRY_NANOS;
@@ -104,6 +125,7 @@ final class ServerConnection implements Connection.Listener {
       connection.close();
       connection = null;
       out = null;
+      role = null;
       lastQueuedBytes = 0;
       dialAtNanos = now() + random.nextLong(retryNanos);
       retryNanos = Math.min(LAST_RETRY_NANOS, retryNanos * 2);
@@ -118,7 +140,7 @@ final class ServerConnection implements Connection.Listener {
       opened.send(greeting);
       link.upkeepBytesSent += Connection.FRAME_HEADER_BYTES + greeting.length;
       out = new ToStripeCodec(opened);
-      pingAtNanos = now() + PING_NANOS;
+      pingedAtNanos = now();
     }
   }
 

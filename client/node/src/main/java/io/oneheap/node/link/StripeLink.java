@@ -1,5 +1,6 @@
 package io.oneheap.node.link;
 
+import java.util.Optional;
 import static java.util.stream.Collectors.joining;
 
 import io.oneheap.protocol.Input;
@@ -41,6 +42,9 @@ public final class StripeLink {
   /** The highest stamp that the active is known to have seen. It is shown any higher one first. */
   private long shown;
 
+  /** Upkeep that goes ahead of the next message, so that it needs no frame of its own. */
+  private @Nullable Consumer<ToStripe> rider;
+
   private boolean unflushed;
   private boolean expectsMore;
 
@@ -71,6 +75,11 @@ public final class StripeLink {
 
   public void send(Consumer<ToStripe> messages) {
     if (active != null) {
+      Consumer<ToStripe> upkeep = rider;
+      if (upkeep != null) {
+        rider = null;
+        active.addUpkeep(afterStamp(upkeep));
+      }
       active.send(afterStamp(messages));
       unflushed = true;
       expectsMore = false;
@@ -106,8 +115,14 @@ public final class StripeLink {
     }
   }
 
+  /** Has some upkeep leave with the next message, if one comes. Null withdraws it. */
+  void offerUpkeep(@Nullable Consumer<ToStripe> message) {
+    rider = message;
+  }
+
   /** Sends the first message of a connection, to a stripe that has given stamps up to this one. */
   void begin(Consumer<ToStripe> checkIn, long highestGiven) {
+    rider = null;
     shown = Long.MAX_VALUE;
     send(checkIn);
     shown = highestGiven;
@@ -153,7 +168,9 @@ public final class StripeLink {
   }
 
   void tick() {
-    servers.forEach(ServerConnection::tick);
+    for (ServerConnection server : servers) {
+      server.tick(active);
+    }
   }
 
   void hangUpAll() {
@@ -196,6 +213,7 @@ public final class StripeLink {
   /** Returns whether the speaker is now the active, with which the node must check in. */
   boolean onRole(Role role) {
     ServerConnection server = Objects.requireNonNull(speaking);
+    server.role = role;
     if (heap != 0 && role.heap() != 0 && role.heap() != heap) {
       server.state = "holds another heap than this node joined, so the node must be restarted";
       return false;
@@ -220,6 +238,11 @@ public final class StripeLink {
     heap = role.heap();
     view = role.view();
     return true;
+  }
+
+  /** Returns the speaker's role if there is no active. It may be a second route to the last one. */
+  public Optional<Role> roleToReconsider() {
+    return Optional.ofNullable(active == null ? Objects.requireNonNull(speaking).role : null);
   }
 
   void onWelcome() {

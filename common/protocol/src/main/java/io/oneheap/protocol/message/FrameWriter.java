@@ -23,6 +23,11 @@ public abstract class FrameWriter implements MessageSink {
     return bytesSent;
   }
 
+  /** Returns the bytes that wait for a flush. */
+  public final int bytesUnsent() {
+    return frame.size();
+  }
+
   public final void flush() {
     if (!isEmpty()) {
       bytesSent += Connection.FRAME_HEADER_BYTES + frame.size();

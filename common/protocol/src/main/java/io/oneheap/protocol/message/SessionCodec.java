@@ -18,6 +18,7 @@ public final class SessionCodec {
   private static final int EXPIRED = Tags.SESSION + 10;
   private static final int RENEWED = Tags.SESSION + 11;
   private static final int INSPECT = Tags.SESSION + 12;
+  private static final int PONG = Tags.SESSION + 13;
 
   private SessionCodec() {}
 
@@ -90,6 +91,11 @@ public final class SessionCodec {
     }
 
     @Override
+    default void pong() {
+      begin(PONG);
+    }
+
+    @Override
     default void rejected(String reason) {
       begin(REJECTED).writeText(reason);
     }
@@ -118,6 +124,7 @@ public final class SessionCodec {
   static void readToNode(int tag, Input in, SessionMessages.ToNode to) {
     switch (tag) {
       case ROLE -> to.role(readRole(in));
+      case PONG -> to.pong();
       case REJECTED -> to.rejected(in.readText());
       case WELCOME -> to.welcome(in.readVar(), in.readVar(), in.readVar());
       case EXPIRED -> to.expired(in.readSigned(), in.readVar());

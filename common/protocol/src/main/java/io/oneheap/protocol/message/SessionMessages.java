@@ -10,7 +10,7 @@ public final class SessionMessages {
 
   /** From a node to a server. */
   public interface ToStripe {
-    /** Asks for the server's {@link Role}, and shows that the node can reach it. */
+    /** Shows that the node can reach the server, and asks for a {@link ToNode#pong}. */
     void ping();
 
     void checkIn(CheckIn checkIn);
@@ -32,8 +32,11 @@ public final class SessionMessages {
 
   /** From a server to a node. */
   public interface ToNode {
-    /** Sent after the greeting, on every change, and in answer to a ping. */
+    /** Sent after the greeting, and on every change. */
     void role(Role role);
+
+    /** Answers a ping. The server's role is as it last said. */
+    void pong();
 
     /** The server will not work with this node, and closes the connection. */
     void rejected(String reason);

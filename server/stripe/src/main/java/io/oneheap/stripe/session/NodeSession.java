@@ -172,7 +172,7 @@ public final class NodeSession implements ToStripe {
   public void ping() {
     // A connection with no room has plenty on its way to show that this server is alive.
     if (phase != Phase.CHECKING_IN && outbox.hasRoom()) {
-      outbox.now().role(role.get());
+      outbox.now().pong();
     }
   }
 

@@ -6,6 +6,9 @@ import io.oneheap.protocol.message.ToNode;
 /** Ignores the messages that a {@link SyntheticNode} has no use for. */
 abstract class QuietNode implements ToNode {
   @Override
+  public void pong() {}
+
+  @Override
   public void renewed(long sentAt) {}
 
   @Override

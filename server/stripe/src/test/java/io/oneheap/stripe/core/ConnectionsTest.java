@@ -66,9 +66,11 @@ class ConnectionsTest {
   @Test
   void aNodeThatHasNotCheckedInMayOnlyPing() {
     node.connect(stripe.active());
+    assertThat(node.roles).last().matches(Role::active);
     node.roles.clear();
     node.say(ToStripe::ping);
-    assertThat(node.roles).singleElement().matches(Role::active);
+    node.hears("pong");
+    assertThat(node.roles).isEmpty();
 
     node.fetch(id(1), NO_COPY);
     assertThat(node.pipe.isClosed()).isTrue();

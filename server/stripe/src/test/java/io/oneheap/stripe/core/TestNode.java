@@ -190,6 +190,11 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
+  public void pong() {
+    heard.add("pong");
+  }
+
+  @Override
   public void rejected(String reason) {
     heard.add("rejected " + reason);
   }

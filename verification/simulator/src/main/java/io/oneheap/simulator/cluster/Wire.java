@@ -99,7 +99,7 @@ public final class Wire implements Connection, Connection.Listener {
   }
 
   /** These would bury the rest of a trace. */
-  private static final Set<String> UPKEEP = Set.of("ping", "role", "renew", "renewed");
+  private static final Set<String> UPKEEP = Set.of("ping", "pong", "role", "renew", "renewed");
 
   final int stripe;
   public final Valve toServer = new Valve();
