@@ -178,6 +178,7 @@ final class NodeAssembly {
         membership.tick();
         hideCopiesIfLapsed(membership);
       }
+      memberships.tick();
       spanning.tick();
       stalls.wakeOverdue();
       moments.tick();

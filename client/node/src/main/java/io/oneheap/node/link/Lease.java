@@ -73,6 +73,10 @@ public final class Lease {
     return endNanos;
   }
 
+  long wallEndNanos() {
+    return endNanos + wallLeadNanos;
+  }
+
   /**
    * Whether a lapse has been noticed. Reads in an open moment consult no clock, and stop on this.
    */

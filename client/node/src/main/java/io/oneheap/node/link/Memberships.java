@@ -48,6 +48,11 @@ public final class Memberships {
 
   private volatile long expiries;
 
+  /** The latest mark that every stripe has reached, and the one that they are to reach next. */
+  private volatile @Nullable RenewalMark reached;
+
+  private @Nullable RenewalMark coming;
+
   public Memberships(List<Address> seeds, Stamps stamps, Factory factory) {
     this.stamps = stamps;
     this.factory = factory;
@@ -164,14 +169,33 @@ public final class Memberships {
   }
 
   /** Returns the set of the stripes whose leases are good at a time. Any thread may ask. */
-  public long leasedAt(long nowNanos) {
-    Membership[] known = members;
-    long wallNanos = known[0].lease.wallNanos();
+  public long leasedAt(long nowNanos, long wallNanos) {
     long leased = 0;
-    for (Membership member : known) {
+    for (Membership member : members) {
       leased |= member.lease.isValidAt(nowNanos, wallNanos) ? member.bit() : 0;
     }
     return leased;
+  }
+
+  /**
+   * Returns the lowest stamp at which a moment may start, so that it shows nothing that is more
+   * than a lease old. If possible it is one that no read need wait for. Any thread may ask.
+   */
+  public long recentStampAt(long nowNanos, long wallNanos) {
+    RenewalMark mark = reached;
+    return mark != null && mark.isValidAt(nowNanos, wallNanos) ? mark.stamp() : stamps.renewed();
+  }
+
+  /** Moves {@link #recentStampAt} on, once the renewals have shown every stripe the next stamp. */
+  public void tick() {
+    if (count() > 1 && (coming == null || coming.stamp() <= lowestThrough())) {
+      reached = coming;
+      coming = RenewalMark.of(stamps.renewed(), members);
+    }
+  }
+
+  public long wallNanos() {
+    return get(0).lease.wallNanos();
   }
 
   /** Reads the clock that all the leases share. Any thread may call this. */

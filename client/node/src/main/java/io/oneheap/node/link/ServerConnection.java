@@ -1,7 +1,7 @@
 package io.oneheap.node.link;
 
-import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToStripe;
 import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Address;

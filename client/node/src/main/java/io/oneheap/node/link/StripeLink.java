@@ -1,6 +1,5 @@
 package io.oneheap.node.link;
 
-import java.util.Optional;
 import static java.util.stream.Collectors.joining;
 
 import io.oneheap.protocol.Input;
@@ -17,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
@@ -78,7 +78,8 @@ public final class StripeLink {
       Consumer<ToStripe> upkeep = rider;
       if (upkeep != null) {
         rider = null;
-        active.addUpkeep(afterStamp(upkeep));
+        active.send(afterStamp(out -> {})); // The stamp is no part of the upkeep.
+        active.addUpkeep(upkeep);
       }
       active.send(afterStamp(messages));
       unflushed = true;

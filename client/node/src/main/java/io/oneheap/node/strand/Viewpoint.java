@@ -262,8 +262,10 @@ public final class Viewpoint {
   /** Opens a moment, or moves on one that has shown nothing. */
   public void open() {
     catchUp();
-    leased = memberships.leasedAt(openedNanos); // Before the stamp, which a renewal raises first.
-    moveTo(Math.max(floor, memberships.stamps.renewed()));
+    long wallNanos = memberships.wallNanos();
+    // The leases come before the stamp, which a renewal raises first.
+    leased = memberships.leasedAt(openedNanos, wallNanos);
+    moveTo(Math.max(floor, memberships.recentStampAt(openedNanos, wallNanos)));
   }
 
   /** Opens a snapshot that every stripe has just answered. */
