@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -48,7 +49,7 @@ public final class Node implements AutoCloseable {
   private final Rewrites rewrites;
 
   @SuppressWarnings("ThreadLocalUsage") // A process has one node, apart from tests.
-  private final Strands strands = new Strands(() -> tasks().forStartedThread(newStrand()));
+  private final Strands strands = new Strands(() -> tasks().forStartedThread(blankStrand()));
 
   private Node(CoreRunner runner) {
     this.runner = runner;
@@ -96,8 +97,27 @@ public final class Node implements AutoCloseable {
     strands.listener = listener;
   }
 
-  /** Returns another strand for the current thread, whose work is apart from the thread's own. */
+  /**
+   * Returns another strand for the current thread. Its work is apart from the thread's own, but it
+   * sees all the saved changes that the thread has.
+   */
   public Strand newStrand() {
+    Strand other = blankStrand();
+    other.viewpoint().raiseFloor(strand().viewpoint().floor());
+    return other;
+  }
+
+  /** Does some work on a {@link #newStrand}. The thread then sees all that the work has. */
+  public <T> T apart(Function<Strand, T> work) {
+    Strand other = newStrand();
+    try {
+      return work.apply(other);
+    } finally {
+      strand().viewpoint().raiseFloor(other.viewpoint().floor());
+    }
+  }
+
+  private Strand blankStrand() {
     Strand strand = runner.newStrand();
     strand.thread = Thread.currentThread();
     return strand;
@@ -516,6 +536,7 @@ public final class Node implements AutoCloseable {
   /** Makes a strand the current thread's, and returns the one that was. */
   public Strand swapStrand(Strand strand) {
     Strand old = strand();
+    strand.viewpoint().raiseFloor(old.viewpoint().floor());
     strands.set(strand);
     return old;
   }

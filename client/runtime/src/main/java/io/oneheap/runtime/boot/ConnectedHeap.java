@@ -15,6 +15,7 @@ import io.oneheap.runtime.types.RegisteredValue;
 import java.util.Collection;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -33,22 +34,19 @@ final class ConnectedHeap implements Heap {
   public <T> T root(String name, Supplier<? extends T> initial) {
     requireNonNull(initial);
     String where = "root \"" + requireNonNull(name) + "\"";
+    IntFunction<Object> make =
+        partition -> {
+          T made = requireNonNull(initial.get(), () -> "The supplier of " + where + " gave null");
+          return requireNonNull(Shared.encode(made, partition, where));
+        };
     // A strand of its own, so that naming a root does not publish what the caller has written.
-    Object value =
-        roots.computeIfAbsent(
-            node.newStrand(),
-            name,
-            partition -> {
-              T made =
-                  requireNonNull(initial.get(), () -> "The supplier of " + where + " gave null");
-              return requireNonNull(Shared.encode(made, partition, where));
-            });
+    Object value = node.apart(strand -> roots.computeIfAbsent(strand, name, make));
     return (T) requireNonNull(Shared.decode(value));
   }
 
   @Override
   public boolean removeRoot(String name) {
-    return roots.remove(node.newStrand(), requireNonNull(name));
+    return node.apart(strand -> roots.remove(strand, requireNonNull(name)));
   }
 
   @Override

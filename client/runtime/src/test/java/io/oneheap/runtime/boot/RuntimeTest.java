@@ -104,6 +104,15 @@ class RuntimeTest {
   }
 
   @Test
+  void aThreadsFloorCoversTheRootThatItHasNamed_andPassesToItsOtherStrands() {
+    long stamp = Shared.handleOf(heap.root("floor", RuntimeTest::newMap)).since;
+
+    assertThat(stamp).isPositive();
+    assertThat(node.strand().viewpoint().floor()).isGreaterThanOrEqualTo(stamp);
+    assertThat(node.newStrand().viewpoint().floor()).isGreaterThanOrEqualTo(stamp);
+  }
+
+  @Test
   void aRefusedGraphSharesNothingAndNamesThePath() {
     Map<String, Object> inner = newMap();
     inner.put("when", new Date(0));

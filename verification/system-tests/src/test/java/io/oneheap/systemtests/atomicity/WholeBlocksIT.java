@@ -329,8 +329,11 @@ class WholeBlocksIT {
         });
     doomed.process().kill();
     assertBalances("torn", "90+0");
-    LocalServer active = cluster.servers().active();
-    assertThat(Files.readAllLines(active.log()))
+    List<String> logged = new ArrayList<>();
+    for (LocalServer active : cluster.actives()) {
+      logged.addAll(Files.readAllLines(active.log()));
+    }
+    assertThat(logged)
         .filteredOn(line -> line.contains("ended inside the lock of"))
         .singleElement()
         .asString()

@@ -94,7 +94,9 @@ class OutlivingIT {
     node.run(Timetable::of);
     cluster.servers().killAll();
     int port = cluster.servers().server(0).address().port();
-    ClusterSpec spec = ClusterSpec.defaults().withJvm(TestCluster.jvm()).withPort(port);
+    int stripes = cluster.servers().stripes();
+    ClusterSpec spec =
+        ClusterSpec.defaults().withJvm(TestCluster.jvm()).withStripes(stripes).withPort(port);
 
     try (LocalCluster other = LocalCluster.start(directory, spec)) {
       assertThatThrownBy(() -> node.run(heap -> heap.root("moved", () -> Timetable.of(heap))))

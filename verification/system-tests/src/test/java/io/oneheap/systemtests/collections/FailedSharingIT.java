@@ -68,13 +68,14 @@ class FailedSharingIT {
   @Test
   void refusedMapIsStoredWholeOrNotAtAll() {
     TestNode sharer = CLUSTER.node();
+    int tooMany = 1_000 * CLUSTER.servers().stripes();
     sharer.run(
         heap -> {
           Shelf shelf = Shelf.of(heap, "refused");
           shelf.share("old");
           Queue<Object> queue = heap.root("queue", LinkedBlockingQueue::new);
           Map<Integer, String> ballast = heap.root("ballast", ConcurrentHashMap::new);
-          assertThatThrownBy(() -> IntStream.range(0, 1_000).forEach(i -> ballast.put(i, TEXT)))
+          assertThatThrownBy(() -> IntStream.range(0, tooMany).forEach(i -> ballast.put(i, TEXT)))
               .isInstanceOf(BatchRefusedException.class);
           IntStream.range(0, ENTRIES / 2).forEach(ballast::remove);
 

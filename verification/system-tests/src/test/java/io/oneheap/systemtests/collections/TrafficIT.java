@@ -139,6 +139,7 @@ class TrafficIT {
           shelf.share("before");
           map.put("here", "value");
           map.get("absent");
+          shelf.item(); // Its stripe may have to catch up with the map's.
           NodeStatistics before = heap.statistics();
           synchronized (shelf) {
             shelf.share("private until the end");

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.Heap;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
-import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.concurrent.locks.Lock;
 import org.junit.jupiter.api.Test;
@@ -35,7 +34,7 @@ class DeadWaitersIT {
               }
             });
     occupied.run(survivor, room -> room.untilArrived(1));
-    long objects = status().contents().objects();
+    long objects = cluster.objects();
 
     abandoned.start(doomed, Room::awaitOpen);
     abandoned.start(doomed, Room::awaitOpened);
@@ -43,10 +42,10 @@ class DeadWaitersIT {
       String name = "order " + i;
       doomed.start(heap -> awaitName(heap, name));
     }
-    until(() -> status().contents().objects() >= objects + NAMES + 2);
+    until(() -> cluster.objects() >= objects + NAMES + 2);
     doomed.process().stop(); // A killed node's objects would be kept 30 s more, in case it rejoins.
 
-    until(() -> status().contents().objects() <= objects);
+    until(() -> cluster.objects() <= objects);
     occupied.run(survivor, Room::open);
     sleeper.get();
   }
@@ -60,9 +59,5 @@ class DeadWaitersIT {
     } finally {
       lock.unlock();
     }
-  }
-
-  private ServerStatus status() {
-    return cluster.servers().active().status().orElseThrow();
   }
 }

@@ -16,9 +16,11 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class LimitsIT {
+  /** One stripe, so that what is full for one shelf is full for all. */
   @RegisterExtension
   static final TestCluster cluster =
-      new TestCluster(spec -> spec.withArguments(server -> List.of("--capacity=48m")));
+      new TestCluster(
+          spec -> spec.withStripes(1).withArguments(server -> List.of("--capacity=48m")));
 
   private static final int MEGABYTE = 1 << 20;
   private static TestNode writer;

@@ -17,7 +17,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
 class SlowNodeIT {
-  @RegisterExtension final TestCluster cluster = new TestCluster();
+  /** With several stripes a node dials the addresses that they give, and passes the slow links. */
+  @RegisterExtension final TestCluster cluster = TestCluster.ofStripes(1);
 
   private static final int WRITES = 1000;
   private static final int TEXT_BYTES = 10_000;

@@ -11,6 +11,7 @@ import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.TestNode;
 import io.oneheap.protocol.operator.ServerStatus;
+import io.oneheap.systemtests.harness.Homes;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
@@ -22,14 +23,24 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.MethodOrderer;
+import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
+@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 class GarbageIT {
   private static final Duration PATIENCE = Duration.ofMinutes(2);
   private static final int ENTRIES = 20_000;
 
   @RegisterExtension final TestCluster cluster = new TestCluster();
+
+  /** Its node is away during the other tests, so that they all wait out one grace. */
+  @RegisterExtension static final TestCluster STRIPED = Homes.cluster();
+
+  private static TestNode absentee;
 
   /** What a node's program keeps between tasks. */
   private static @Nullable Parcel kept;
@@ -40,16 +51,68 @@ class GarbageIT {
 
   static final class Parcel {
     String label;
+    @Nullable Parcel next;
     final long[] weights = {1, 2, 3};
     final Map<String, Parcel> contents = new ConcurrentHashMap<>();
 
     Parcel(String label) {
       this.label = label;
     }
+
+    synchronized void link(Parcel to) {
+      next = to;
+    }
   }
 
   static final class Item {
     final long[] weights = new long[16];
+  }
+
+  @BeforeAll
+  static void leaveARingAcrossStripesToANodeThatIsAway() {
+    Homes.build(STRIPED);
+    TestNode maker = STRIPED.node();
+    absentee = STRIPED.node();
+    maker.run(
+        heap -> {
+          List<Parcel> ring = Homes.onEach(heap, "ring", () -> new Parcel("ring"));
+          for (int i = 0; i < ring.size(); i++) {
+            ring.get(i).link(ring.get((i + 1) % ring.size()));
+          }
+        });
+    absentee.run(heap -> kept = Homes.on(heap, 1, "ring", () -> new Parcel("another")));
+    absentee.process().freeze();
+    maker.run(heap -> Homes.remove(heap, "ring"));
+    maker.process().stop();
+  }
+
+  @Test
+  @Order(Order.DEFAULT + 1)
+  void aRingAcrossStripesIsFreed_andNoStripeStoresItForANodeThatWasAway() {
+    for (LocalServer server : STRIPED.actives()) {
+      assertThat(
+              Await.within(
+                  PATIENCE, () -> server.status().orElseThrow().counters().freedObjects() >= 3))
+          .as("a parcel, its weights and its map: %s", server.status())
+          .isTrue();
+    }
+    absentee.process().thaw();
+    assertThat(
+            Await.within(
+                PATIENCE, () -> STRIPED.sum(status -> status.contents().nodes()) == Homes.STRIPES))
+        .isTrue();
+
+    absentee.run(
+        heap -> {
+          Parcel lost = requireNonNull(kept);
+          for (Parcel holder : Homes.onEach(heap, "holder", () -> new Parcel("holder"))) {
+            assertThatThrownBy(() -> holder.link(lost))
+                .isInstanceOf(BatchRefusedException.class)
+                .hasMessageContaining("collected");
+            assertThat(holder.next).isNull();
+          }
+          assertThatThrownBy(() -> lost.label.length()).isInstanceOf(CollectedException.class);
+        });
   }
 
   @Test
@@ -123,7 +186,7 @@ class GarbageIT {
           items(heap).putAll(items);
         });
     reader.run(heap -> assertThat(items(heap).get(7)).isNotNull());
-    assertThat(activeStatus().contents().objects()).isGreaterThan(3L * ENTRIES);
+    assertThat(cluster.objects()).isGreaterThan(3L * ENTRIES);
 
     writer.run(heap -> heap.removeRoot("items"));
 

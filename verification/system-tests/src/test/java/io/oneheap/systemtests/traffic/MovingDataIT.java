@@ -27,7 +27,9 @@ class MovingDataIT {
   /** Leaves room for the grant, and for pings and renewals that fall in between. */
   private static final int MAX_REFRESH_BYTES = 2_000;
 
-  @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
+  /** With several stripes a node dials the addresses that they give, and passes the tap. */
+  @RegisterExtension static final TestCluster CLUSTER = TestCluster.ofStripes(1);
+
   private static Tap tap;
   private static TestNode home;
   private static TestNode away;
