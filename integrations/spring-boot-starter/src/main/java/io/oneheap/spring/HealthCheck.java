@@ -8,7 +8,7 @@ import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 
-/** Up while the active answers this node. An empty snapshot is one round trip to it. */
+/** Up while each stripe's active answers this node. An empty snapshot asks them all. */
 final class HealthCheck {
   private static final int LIMIT_SECONDS = 2;
 
@@ -29,7 +29,7 @@ final class HealthCheck {
       ask().get(LIMIT_SECONDS, TimeUnit.SECONDS);
       return new Result("UP", Map.of("cachedBytes", heap.statistics().cachedBytes()));
     } catch (TimeoutException e) {
-      return down("No server answered in " + LIMIT_SECONDS + " s.");
+      return down("The heap, or one of its stripes, did not answer in " + LIMIT_SECONDS + " s.");
     } catch (ExecutionException e) {
       return down(String.valueOf(e.getCause()));
     } catch (InterruptedException e) {

@@ -25,7 +25,7 @@ class Boot3IT {
 
   @Test
   void aLoginAndABasketOutliveTheirNode(@TempDir Path directory) throws Exception {
-    ClusterSpec spec = ClusterSpec.defaults().withJvm(SiteNode.JVM).withSize(1);
+    ClusterSpec spec = SiteNode.SERVERS.withSize(1);
     try (LocalCluster servers = LocalCluster.start(directory, spec);
         SiteNode a = launch(servers);
         SiteNode b = launch(servers)) {

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assumptions.assumeThat;
 
 import io.oneheap.cluster.Await;
-import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.Jvm;
 import io.oneheap.cluster.LocalCluster;
 import java.io.IOException;
@@ -40,7 +39,7 @@ class ClocksIT {
   void noWallClockEndsASession_exceptForTheTimeWhenNoNodeRan() throws IOException {
     Path library = libfaketime();
     assumeThat(library).as("libfaketime is installed").isNotNull();
-    servers = LocalCluster.start(directory, ClusterSpec.defaults().withJvm(SiteNode.JVM));
+    servers = LocalCluster.start(directory, SiteNode.SERVERS);
     SiteNode keeper = launch(library, "keeper", 0);
     Client user = new Client();
     String id = user.get(keeper, "/open?lines=0");

@@ -4,7 +4,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.plain.PlainSite;
 import io.oneheap.cluster.Await;
-import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.LocalCluster;
 import java.io.File;
 import java.io.IOException;
@@ -37,8 +36,7 @@ class ContainersIT {
 
   @BeforeAll
   static void start(@TempDir Path directory) throws IOException {
-    servers =
-        LocalCluster.start(directory, ClusterSpec.defaults().withJvm(SiteNode.JVM).withSize(1));
+    servers = LocalCluster.start(directory, SiteNode.SERVERS.withSize(1));
     List<String> jars =
         Stream.of(System.getProperty("java.class.path").split(File.pathSeparator))
             .filter(entry -> entry.matches(JARS))

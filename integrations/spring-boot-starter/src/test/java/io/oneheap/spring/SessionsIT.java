@@ -5,7 +5,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.cluster.Await;
-import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.Directories;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
@@ -51,10 +50,7 @@ class SessionsIT {
   @BeforeAll
   static void start() throws IOException {
     Path parent = Files.createDirectories(Path.of("target", "clusters"));
-    servers =
-        LocalCluster.start(
-            Files.createTempDirectory(parent, "sessions-"),
-            ClusterSpec.defaults().withJvm(SiteNode.JVM));
+    servers = LocalCluster.start(Files.createTempDirectory(parent, "sessions-"), SiteNode.SERVERS);
     a = SiteNode.launch(servers, SiteNode.JVM, "--spring.session.timeout=1h");
     b = SiteNode.launch(servers, SiteNode.JVM, "--oneheap.session.lock-timeout=3s");
     a.awaitServing();
@@ -283,10 +279,12 @@ class SessionsIT {
   }
 
   private static boolean isOnDisk(String text) throws IOException {
-    try (Stream<Path> files = Files.walk(servers.active().directory())) {
-      for (Path file : files.filter(Files::isRegularFile).toList()) {
-        if (Files.readString(file, ISO_8859_1).contains(text)) {
-          return true;
+    for (LocalServer active : actives()) {
+      try (Stream<Path> files = Files.walk(active.directory())) {
+        for (Path file : files.filter(Files::isRegularFile).toList()) {
+          if (Files.readString(file, ISO_8859_1).contains(text)) {
+            return true;
+          }
         }
       }
     }
@@ -476,7 +474,7 @@ class SessionsIT {
     await(() -> survivor.events("destroyed " + id) == 1);
 
     assertThat(survivor.get("/health")).isEqualTo("UP");
-    List<LocalServer> mirrors = servers.mirrors();
+    List<LocalServer> mirrors = servers.mirrors(servers.stripes() - 1);
     mirrors.forEach(LocalServer::freeze);
     await(() -> survivor.get("/health").equals("DOWN"));
     mirrors.forEach(LocalServer::thaw);
@@ -511,7 +509,13 @@ class SessionsIT {
   }
 
   private static long objects() {
-    return servers.active().status().orElseThrow().contents().objects();
+    return actives().stream()
+        .mapToLong(each -> each.status().orElseThrow().contents().objects())
+        .sum();
+  }
+
+  private static List<LocalServer> actives() {
+    return IntStream.range(0, servers.stripes()).mapToObj(servers::active).toList();
   }
 
   private static long onBoth(String event) {

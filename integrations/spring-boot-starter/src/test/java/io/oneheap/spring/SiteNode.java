@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.example.site.Site;
 import io.oneheap.cluster.Await;
+import io.oneheap.cluster.ClusterSpec;
 import io.oneheap.cluster.Jvm;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.NodeProcess;
@@ -29,6 +30,10 @@ record SiteNode(NodeProcess process, int port) implements AutoCloseable {
       Jvm.current()
           .withJavaHome(Path.of(System.getProperty("child.java.home", "")))
           .plusOptions("-Xmx512m", "-XX:+UseSerialGC", "-XX:TieredStopAtLevel=1");
+
+  /** As many stripes as {@code -Dstripes} says. */
+  static final ClusterSpec SERVERS =
+      ClusterSpec.defaults().withJvm(JVM).withStripes(Integer.getInteger("stripes", 1));
 
   static SiteNode launch(LocalCluster servers, Jvm jvm, String... settings) {
     return launch(servers, jvm, Site.class, settings);

@@ -26,7 +26,7 @@ class UpgradeIT {
 
   @Test
   void storedSessionsOpenWhole_andExpire(@TempDir Path directory) throws IOException {
-    ClusterSpec spec = ClusterSpec.defaults().withJvm(SiteNode.JVM).withSize(1);
+    ClusterSpec spec = SiteNode.SERVERS.withSize(1);
     LocalCluster.restore(directory, spec, BACKUP, (done, total) -> {});
     try (LocalCluster servers = LocalCluster.start(directory, spec);
         SiteNode node = SiteNode.launch(servers, SiteNode.JVM)) {
