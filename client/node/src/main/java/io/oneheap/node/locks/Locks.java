@@ -189,7 +189,7 @@ public final class Locks {
 
   /** Frees the locks that a batch or a call has pinned, now that it is settled. */
   public void unpin(Batch batch) {
-    for (Lock lock : batch.pinned()) {
+    for (Lock lock : batch.takePinned()) {
       lock.pins--;
       lock.raiseStamp(Mode.WRITE, batch.stamp);
       lock.handedOnAt = changes.now();

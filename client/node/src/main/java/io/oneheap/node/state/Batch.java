@@ -89,8 +89,13 @@ public final class Batch {
     lock.handle.disturb();
   }
 
-  public List<Lock> pinned() {
-    return pinned;
+  /**
+   * Forgets them too. A settled batch may be remembered for long, and must keep no object alive.
+   */
+  public List<Lock> takePinned() {
+    List<Lock> taken = pinned;
+    pinned = List.of();
+    return taken;
   }
 
   /** Notes a lock whose next holder would depend on this and on nothing newer. */
