@@ -103,3 +103,26 @@ stack inside sections. Explicit locks are read from their fields again for `unlo
 
 The checks were run before the fixes, to see them fail. In 15 s, `moment` was broken in 6,379 of 108,808 cases, and
 `counted` in 588 of 1,893. Unlocked reads now check the lease, so `recent` no longer excuses a reader's own pauses.
+
+## Several stripes
+
+An object goes to the stripe of whatever first holds it, so the bank would have lain on one stripe and tested
+nothing. Its accounts are now made by one root on each stripe. A node dials the addresses that servers advertise, which
+would have passed by its proxies. So servers advertise a name, and each node's hosts file leads that to its own.
+
+A stripe's outage lasts until the threads that need only the others have been served, or for 12 s more. The
+record then decides `spared`, so a slow machine does not break it.
+
+The first runs on four stripes found these. The last two came from a separate black-box program.
+
+| Found | Cause | Fix |
+|---|---|---|
+| 7 of 8 readers of one moment hung, with no fault | A moment was pinned at a stamp that suited the copy, and nothing tried it again | Try again |
+| `clean` was broken once in 965,385 reads | A read that an old version had served still got its fetch's answer, and the next read took that for another object | An answer names its object |
+| A stream over a concurrent map missed a put that had returned: 20 times of 20, and never on one stripe | It scanned as of the stamps that its node had heard | It first asks every stripe for its stamp, at one more round trip |
+| With stripe 0 down, all 16 threads that made objects stalled | Stripe 0 had the only counter of ids | A counter on each stripe |
+
+The counters' ranges are apart, since a restore may give a partition to another stripe. That makes the ids of every stripe but
+the first 2 to 4 bytes longer on the wire. Larger blocks of ids would only have put the stall off.
+
+With the first three fixes, seed 2 broke nothing in 23 faults and 1.15 million calls. 81,000 saved transfers spanned stripes.

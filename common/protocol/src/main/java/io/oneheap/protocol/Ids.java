@@ -20,11 +20,8 @@ public final class Ids {
    */
   public static final long WELL_KNOWN_SERIALS = 1 << 18;
 
-  /** The owner of the counter for serial numbers. It exists only as the owner of that entry. */
-  public static final long COUNTERS = of(2, 0);
-
-  /** The bucket whose first entry is the counter for serial numbers. */
-  public static final long SERIAL_COUNTER = bucket(COUNTERS);
+  /** So many that the last of 64 stripes' ranges ends below the top three bits. */
+  private static final long SERIALS_PER_COUNTER = 1L << 43;
 
   /** The map of roots. It exists only as the owner of entries in buckets. */
   public static final long ROOTS = of(3, 0);
@@ -40,6 +37,19 @@ public final class Ids {
   /** Returns the id of an ordinary object. Serial numbers start at 1. */
   public static long of(long serial, int partition) {
     return serial << (PARTITION_BITS + 1) | partition;
+  }
+
+  /**
+   * Returns the owner of a stripe's counter for serial numbers. It exists only as the owner of the
+   * first entry in its own {@link #bucket}.
+   */
+  public static long counter(int stripe) {
+    return of(2, stripe);
+  }
+
+  /** Counters' ranges are apart, since a restore may give a partition to another stripe. */
+  public static long firstSerial(int stripe) {
+    return stripe * SERIALS_PER_COUNTER + WELL_KNOWN_SERIALS;
   }
 
   /**
