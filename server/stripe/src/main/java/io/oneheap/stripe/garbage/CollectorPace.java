@@ -35,6 +35,7 @@ final class CollectorPace {
   private long grownBytes;
   private long bytesAtEnd;
   private long heldBytes;
+  private long heldUpNanos;
 
   /** The cycles in a row that found much to be held by nodes alone, and freed little. */
   private int fruitless;
@@ -105,6 +106,19 @@ final class CollectorPace {
     bytesAtStart = usedBytes;
     grownBytes = 0;
     workNanos = 0;
+    heldUpNanos = 0;
+  }
+
+  /**
+   * Counts a tick in which the cycle waits only for expired nodes, and returns whether to begin
+   * another instead. This one could not free what the live nodes have just been told to let go of,
+   * and if a node keeps dying, each cycle lasts a whole grace.
+   */
+  boolean startsOverAfter(long elapsedNanos, long usedBytes, long nowHeldBytes) {
+    heldUpNanos += elapsedNanos;
+    return heldUpNanos >= settings.restNanos() / HURRY
+        && fruitless < CYCLES_TO_LET_GO
+        && isMuch(nowHeldBytes, usedBytes);
   }
 
   /**
@@ -149,6 +163,10 @@ final class CollectorPace {
   }
 
   private boolean isMuchHeld() {
-    return heldBytes >= Math.max(LEAST_GAIN_BYTES, bytesAtEnd / 4);
+    return isMuch(heldBytes, bytesAtEnd);
+  }
+
+  private static boolean isMuch(long bytes, long usedBytes) {
+    return bytes >= Math.max(LEAST_GAIN_BYTES, usedBytes / 4);
   }
 }

@@ -79,7 +79,7 @@ public final class Cycles {
         || IntStream.range(0, stripes).allMatch(s -> s == self || others.reaches(s));
   }
 
-  private void giveUp() {
+  void giveUp() {
     collector.dropCycle();
     if (leader != null) {
       leader.abandon();

@@ -117,6 +117,11 @@ public final class GarbageCollector {
     pace.tick(elapsedNanos, saved.lastStamp());
     noteOldReads();
     while (proceed()) {} // What a quiet stripe has left of the last tick's slices.
+    if (reports.awaitsOnlyGrace()
+        && pace.startsOverAfter(elapsedNanos, store.usedBytes(), marking.heldBytes())) {
+      pace.ended(store.usedBytes(), 0, marking.heldBytes());
+      cycles.giveUp();
+    }
     slicesLeft = pace.slices(store.usedBytes(), counters.batches);
     return cycle == 0
         && isIdle()

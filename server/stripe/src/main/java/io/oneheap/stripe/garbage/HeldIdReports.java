@@ -30,6 +30,8 @@ final class HeldIdReports {
 
   private final Map<NodeStream, Piece> pieces = new LinkedHashMap<>();
 
+  private boolean allReported;
+
   HeldIdReports(Collection<MemberNode> members, Marking marking, RejoinGrace grace, int pieceIds) {
     this.members = members;
     this.marking = marking;
@@ -47,17 +49,22 @@ final class HeldIdReports {
     if (asked.size() > members.size() || complete.size() > members.size()) {
       forgetDeparted();
     }
-    boolean all = !grace.holdsUpCycle();
+    allReported = true;
     for (MemberNode member : members) {
       if (!complete.contains(member.number)) {
-        all = false;
+        allReported = false;
         NodeStream stream = member.stream();
         if (stream != null && asked.add(stream.number)) {
           stream.outbox.now().report(cycle, pieceIds, gainBytes);
         }
       }
     }
-    return all;
+    return allReported && !grace.holdsUpCycle();
+  }
+
+  /** Returns whether the cycle waits only for nodes that have expired. */
+  boolean awaitsOnlyGrace() {
+    return allReported && grace.holdsUpCycle();
   }
 
   /** A cycle that is held up may outlast many members and connections. */
@@ -105,6 +112,7 @@ final class HeldIdReports {
   }
 
   void forget() {
+    allReported = false;
     pieces.clear();
     asked.clear();
     complete.clear();

@@ -115,6 +115,32 @@ class GarbageTest {
   }
 
   @Test
+  void whatALiveNodeLetsGoOfIsFreedAfterOneGraceThoughNodesKeepDying() {
+    startWithGrace(1);
+    node.save(edits().set(id(VALUE), "x".repeat(2 << 20)));
+    node.held.add(id(VALUE));
+    stripe.node().frozen = true;
+    node.withholdsReport = true;
+    unlink();
+    stripe.pass(TestStripe.LEASE_MILLIS + 50);
+    node.withholdsReport = false;
+    for (int ticks = 0; node.unreachable.length == 0; ticks++) {
+      assertThat(ticks).isLessThan(1000);
+      passTicks(1);
+    }
+    node.held.clear();
+
+    for (int death = 0; death < 3; death++) {
+      assertThat(stripe.status().contents().objects()).isEqualTo(WHOLE);
+      TestNode dying = stripe.node();
+      stripe.pass(500);
+      dying.frozen = true;
+      stripe.pass(GRACE_MILLIS / 3);
+    }
+    assertThat(stripe.status().contents().objects()).isEqualTo(ONLY_THE_ROOT);
+  }
+
+  @Test
   void theGraceStandsStillWhileNobodyCanRejoin() {
     expireAHolder(1); // With mirrors, the stall would end the view.
     stripe.holdDisks();
