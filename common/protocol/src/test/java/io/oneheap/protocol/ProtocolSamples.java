@@ -106,6 +106,7 @@ final class ProtocolSamples {
 
   static void messages(ToStripe to) {
     to.ping();
+    to.complain();
     to.checkIn(new CheckIn(1, -2, true, 3, Long.MAX_VALUE, "pid 7 on hôte"));
     to.claim(ID, Mode.WRITE, 4);
     to.checkedIn();

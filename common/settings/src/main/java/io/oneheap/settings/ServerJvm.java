@@ -24,6 +24,9 @@ public final class ServerJvm {
   /** For batches on their way, the log's cache and grants. */
   private static final long RESERVED_JAVA_BYTES = 512 * MIB;
 
+  /** As a frame, as a record, as the log's blocks, and as it is applied. */
+  private static final int COPIES_OF_A_BATCH = 4;
+
   /** The Java heap has room for as many objects of this size as the capacity has. */
   private static final int SMALL_OBJECT_BYTES = 128;
 
@@ -104,11 +107,23 @@ public final class ServerJvm {
 
   /** Returns how many objects this JVM's heap has room for, beside a fixed young generation. */
   public static long mostObjects() {
+    return (oldBytes() - reservedBytes()) / JAVA_BYTES_PER_OBJECT;
+  }
+
+  /** Returns the size of the largest batch that this JVM's heap has room to take in. */
+  public static long largestBatchBytes() {
+    return Math.max(reservedBytes(), oldBytes() / 4) / COPIES_OF_A_BATCH;
+  }
+
+  private static long reservedBytes() {
+    return Math.min(oldBytes() / 2, RESERVED_JAVA_BYTES);
+  }
+
+  private static long oldBytes() {
     VMOption young = option("NewSize");
     boolean isFixed = young.getOrigin() == VMOption.Origin.VM_CREATION;
     long youngBytes = isFixed ? Long.parseLong(young.getValue()) : 0;
-    long oldBytes = Runtime.getRuntime().maxMemory() - youngBytes;
-    return (oldBytes - Math.min(oldBytes / 2, RESERVED_JAVA_BYTES)) / JAVA_BYTES_PER_OBJECT;
+    return Runtime.getRuntime().maxMemory() - youngBytes;
   }
 
   private static VMOption option(String name) {

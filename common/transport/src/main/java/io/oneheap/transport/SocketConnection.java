@@ -47,6 +47,7 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   private @Nullable NioSocketChannel channel;
   private @Nullable Dialler dialler;
   private boolean ended;
+  private long reads;
 
   /** The socket is written by tasks given to {@code writer}, on any thread. */
   SocketConnection(
@@ -127,6 +128,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   public long queuedBytes() {
     Sender open = sender;
     return open == null ? 0 : open.queuedBytes();
+  }
+
+  @Override
+  public long reads() {
+    return reads;
   }
 
   @Override
@@ -215,6 +221,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     } else if (!closing) {
       listener.received(this, ByteBufUtil.getBytes(frame));
     }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) {
+    reads++;
   }
 
   /** Netty always sends this as a task of its own, never from within a write. */

@@ -3,6 +3,7 @@ package io.oneheap.server;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.settings.ServerJvm;
 import io.oneheap.stripe.core.ServerCore;
 import io.oneheap.transport.PolledNetwork;
 import io.oneheap.transport.Security;
@@ -60,6 +61,7 @@ final class CoreLoop implements Executor, AutoCloseable {
   void run(ServerCore driven, BooleanSupplier stopping) {
     core = driven;
     WarmUp warmUp = WarmUp.ifThereIsRoom(driven::status);
+    driven.limitBatches(ServerJvm.largestBatchBytes());
     driven.alsoWarnOf(
         () -> Stream.concat(security.warnings().stream(), failures.recent().stream()).toList());
     try {

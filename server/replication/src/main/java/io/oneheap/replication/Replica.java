@@ -14,6 +14,7 @@ import io.oneheap.replication.base.StateMachine;
 import io.oneheap.replication.base.Timing;
 import io.oneheap.replication.disk.Directory;
 import io.oneheap.replication.disk.Disk;
+import io.oneheap.replication.election.Workload;
 import io.oneheap.replication.link.Link;
 import io.oneheap.replication.link.Message;
 import io.oneheap.replication.link.MessageCodec;
@@ -44,9 +45,9 @@ public final class Replica {
   public static final long TICK_NANOS = 10_000_000;
 
   private final ReplicaContext context;
+  private final Workload workload = new Workload();
   private Roles roles;
   private boolean hasNodes;
-  private boolean saturated;
   private int preferred = -1;
   private boolean closed;
 
@@ -170,7 +171,7 @@ public final class Replica {
   public void tick() {
     if (!closed) {
       context.timing().advance();
-      roles.tick(saturated, preferred);
+      roles.tick(workload, preferred);
     }
   }
 
@@ -214,9 +215,9 @@ public final class Replica {
     hasNodes = count > 0;
   }
 
-  /** Says whether the owner's thread has all the work that it can do. */
-  public void setSaturated(boolean saturated) {
-    this.saturated = saturated;
+  /** Returns where the owner says how busy this server is, and how its nodes fare. */
+  public Workload workload() {
+    return workload;
   }
 
   /** Names the server to which this one hands the role of active back, after a failover. */

@@ -48,6 +48,9 @@ public final class Cache {
 
   private static final int IN_USE_SHARE = 50;
 
+  /** The node's threads wait during a trim, so one that has more to do goes on at the next tick. */
+  private static final int MAX_TRIM_STEPS = 1 << 16;
+
   public final Handles handles;
   private final ArrayDeque<Handle> probation = new ArrayDeque<>();
   private final ArrayDeque<Handle> main = new ArrayDeque<>();
@@ -63,6 +66,7 @@ public final class Cache {
   private int arrivals;
   private int arrivalsInLastTick;
   private int ticks;
+  private boolean isTrimCutShort;
 
   /** How many handles probation may have, before its bounds are applied. */
   private double probationTarget;
@@ -196,6 +200,7 @@ public final class Cache {
     arrivalsInLastTick = arrivals;
     arrivals = 0;
     ticks++;
+    isTrimCutShort = false;
     budget.tick();
     versions.clear();
     handles.tick();
@@ -213,7 +218,9 @@ public final class Cache {
     int recent = Math.min(MAX_RECENT_ARRIVALS, arrivals + arrivalsInLastTick);
     double least = Math.min(Math.max(MIN_PROBATION, recent), fullCount / 10);
     probationTarget = Math.max(least, Math.min(probationTarget, fullCount / 2));
-    for (int steps = (MAX_ROUNDS + 3) * count; steps > 0; steps--) {
+    long enough = (MAX_ROUNDS + 3L) * count;
+    for (int step = 0; step < enough && !isTrimCutShort; step++) {
+      isTrimCutShort = step == MAX_TRIM_STEPS;
       if (probation.size() > probationTarget || (bytes > capacityBytes && main.isEmpty())) {
         boolean evicted = endProbation(probation.remove(), letGo);
         probationTarget = Math.max(least, probationTarget - (evicted ? 0.5 : 0));

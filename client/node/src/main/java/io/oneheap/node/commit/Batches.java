@@ -192,8 +192,9 @@ public final class Batches {
       locks = Stream.concat(locks.stream(), encoded.callers.writeLocks().stream()).toList();
     }
     encoded.addPremises(Conflicts.basesOf(strand), locks, unseen, scratch);
-    if (encoded.isTooLarge()) {
-      return Failures.TOO_LARGE;
+    Supplier<HeapException> tooLarge = encoded.refusalForSize();
+    if (tooLarge != null) {
+      return tooLarge;
     }
     int home = homeOf(encoded.stripes());
     Batch batch =

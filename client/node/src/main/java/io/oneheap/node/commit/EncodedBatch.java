@@ -1,11 +1,13 @@
 package io.oneheap.node.commit;
 
+import io.oneheap.HeapException;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Lock;
 import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Body;
@@ -18,12 +20,14 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Unseen;
+import io.oneheap.protocol.message.Role;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;
+import java.util.function.Supplier;
 import java.util.function.ToLongFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -84,7 +88,21 @@ public final class EncodedBatch {
     return stripes;
   }
 
-  boolean isTooLarge() {
+  /** Returns why the batch cannot be sent, if it is past the limit or past a server's memory. */
+  @Nullable Supplier<HeapException> refusalForSize() {
+    if (isTooLarge()) {
+      return Failures.TOO_LARGE;
+    }
+    for (Share share : shares) {
+      long room = memberships.get(share.stripe).link.batchBytes();
+      if (share.bytes + (long) Role.BYTES_PER_CREATION * share.created.size() > room) {
+        return Failures.beyondServersMemory(room);
+      }
+    }
+    return null;
+  }
+
+  private boolean isTooLarge() {
     return bytes > Limits.BATCH_BYTES;
   }
 

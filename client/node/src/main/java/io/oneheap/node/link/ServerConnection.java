@@ -1,5 +1,6 @@
 package io.oneheap.node.link;
 
+import io.oneheap.node.state.Ticks;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToStripe;
@@ -22,6 +23,16 @@ final class ServerConnection implements Connection.Listener {
   /** So short that a node can replace a dead connection within a lease, and keep its locks. */
   private static final long ANSWER_NANOS = 1_600_000_000;
 
+  /** A silence this long, after the node has sent something, is worth a ping at once. */
+  private static final long DOUBT_NANOS = 2 * Ticks.NANOS;
+
+  /** TCP waits 200 ms before it resends a lost packet that no other has followed. */
+  private static final long STALL_NANOS = 100_000_000;
+
+  /** A longer gap between ticks means that this node was busy, which is no server's silence. */
+  private static final long MAX_TICK_NANOS = 4 * Ticks.NANOS;
+
+  private static final long NOT_PINGED = Long.MAX_VALUE;
   private static final long FIRST_RETRY_NANOS = 20_000_000;
   private static final long LAST_RETRY_NANOS = 500_000_000;
 
@@ -34,15 +45,23 @@ final class ServerConnection implements Connection.Listener {
   private @Nullable ToStripeCodec out;
   private long dialAtNanos;
   private long retryNanos = FIRST_RETRY_NANOS;
-  private long heardAtNanos;
+  private long tickedAtNanos;
+  private long silentNanos;
   private long pingedAtNanos;
-  private long lastQueuedBytes;
+  private long lastReads;
+  private long sentBytesWhenHeard;
+
+  /** The silence at which the first ping since the server was heard went out. */
+  private long pingedAtSilenceNanos = NOT_PINGED;
 
   /** What an operator would want to know if this server is not serving the node. */
   String state = "does not answer";
 
   /** What the server last said of itself on this connection. */
   @Nullable Role role;
+
+  /** The largest batch that this server last said it has memory for. */
+  long batchBytes = Role.ANY_BATCH;
 
   ServerConnection(
       Address address,
@@ -58,30 +77,57 @@ final class ServerConnection implements Connection.Listener {
     this.dialAtNanos = now();
   }
 
-  /** {@code active} is the connection on which the node has checked in, if any. */
-  void tick(@Nullable ServerConnection active) {
+  /** While {@code probing}, each answer from a mirror is followed by another ping. */
+  void tick(@Nullable ServerConnection active, boolean probing) {
     long now = now();
+    long elapsedNanos = Math.min(now - tickedAtNanos, MAX_TICK_NANOS);
+    tickedAtNanos = now;
     if (connection == null) {
       if (now - dialAtNanos >= 0) {
-        heardAtNanos = now;
+        silentNanos = 0;
+        pingedAtSilenceNanos = NOT_PINGED;
         connection = network.dial(address, this);
       }
       return;
     }
-    long queued = connection.queuedBytes();
-    if (queued < lastQueuedBytes) { // A ping may be stuck behind a large batch that is moving.
-      heardAtNanos = now;
+    if (connection.reads() != lastReads) { // A large frame may take seconds to arrive.
+      lastReads = connection.reads();
+      heard();
     }
-    lastQueuedBytes = queued;
+    silentNanos += elapsedNanos;
     long pingNanos = active == null || active == this ? PING_NANOS : MIRROR_PING_NANOS;
-    boolean isAnswering = active == this && now - heardAtNanos < pingNanos;
-    if (now - heardAtNanos > pingNanos + ANSWER_NANOS) {
+    boolean isAnswering = active == this && silentNanos < pingNanos;
+    boolean isDue = !isAnswering && now - pingedAtNanos >= pingNanos;
+    if (silentNanos > pingNanos + ANSWER_NANOS) {
       state = "does not answer";
       hangUp();
-    } else if (!isAnswering && now - pingedAtNanos >= pingNanos) {
+    } else if (isOpen() && (isDue || isInDoubt(probing && active != this))) {
       pingedAtNanos = now;
+      pingedAtSilenceNanos = Math.min(pingedAtSilenceNanos, silentNanos);
       sendUpkeep(ToStripe::ping);
     }
+  }
+
+  private boolean isInDoubt(boolean probing) {
+    return pingedAtSilenceNanos == NOT_PINGED
+        && (probing || (silentNanos >= DOUBT_NANOS && sentBytes() != sentBytesWhenHeard));
+  }
+
+  private long sentBytes() {
+    return out == null ? 0 : out.bytesSent();
+  }
+
+  /** Returns whether nothing at all has come for a while since a ping. */
+  boolean isStalled() {
+    return silentNanos - pingedAtSilenceNanos >= STALL_NANOS;
+  }
+
+  private void heard() {
+    if (isStalled()) {
+      link.onStallEnded(this);
+    }
+    silentNanos = 0;
+    pingedAtSilenceNanos = NOT_PINGED;
   }
 
   void send(Consumer<ToStripe> messages) {
@@ -126,7 +172,7 @@ final class ServerConnection implements Connection.Listener {
       connection = null;
       out = null;
       role = null;
-      lastQueuedBytes = 0;
+      lastReads = 0;
       dialAtNanos = now() + random.nextLong(retryNanos);
       retryNanos = Math.min(LAST_RETRY_NANOS, retryNanos * 2);
       link.onHungUp(this);
@@ -147,7 +193,8 @@ final class ServerConnection implements Connection.Listener {
   @Override
   public void received(Connection from, byte[] frame) {
     if (from == connection) {
-      heardAtNanos = now();
+      heard();
+      sentBytesWhenHeard = sentBytes();
       link.onFrame(this, frame);
     }
   }

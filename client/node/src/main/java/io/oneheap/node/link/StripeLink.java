@@ -33,6 +33,7 @@ public final class StripeLink {
   private final LongSupplier clock;
   private final RandomGenerator random;
   private final List<ServerConnection> servers = new ArrayList<>();
+  private final LinkComparison comparison = new LinkComparison();
   private @Nullable ToNode receiver;
   private @Nullable ServerConnection active;
   private @Nullable ServerConnection speaking;
@@ -45,6 +46,7 @@ public final class StripeLink {
   /** Upkeep that goes ahead of the next message, so that it needs no frame of its own. */
   private @Nullable Consumer<ToStripe> rider;
 
+  private long batchBytes = Role.ANY_BATCH;
   private boolean unflushed;
   private boolean expectsMore;
 
@@ -71,6 +73,11 @@ public final class StripeLink {
 
   public boolean hasActive() {
     return active != null;
+  }
+
+  /** Returns the largest batch that all the stripe's servers have memory for. */
+  public long batchBytes() {
+    return batchBytes;
   }
 
   public void send(Consumer<ToStripe> messages) {
@@ -170,7 +177,23 @@ public final class StripeLink {
 
   void tick() {
     for (ServerConnection server : servers) {
-      server.tick(active);
+      server.tick(active, comparison.isProbing());
+      if (server != active && server.isStalled()) {
+        comparison.mirrorStalled();
+      }
+    }
+    if (active == null
+        || servers.size() == 1
+        || !servers.stream().allMatch(ServerConnection::isOpen)) {
+      comparison.forget();
+    } else if (comparison.tick()) {
+      active.sendUpkeep(ToStripe::complain);
+    }
+  }
+
+  void onStallEnded(ServerConnection server) {
+    if (server == active) {
+      comparison.activeStalled();
     }
   }
 
@@ -218,6 +241,10 @@ public final class StripeLink {
     if (heap != 0 && role.heap() != 0 && role.heap() != heap) {
       server.state = "holds another heap than this node joined, so the node must be restarted";
       return false;
+    }
+    if (server.batchBytes != role.batchBytes()) {
+      server.batchBytes = role.batchBytes();
+      batchBytes = servers.stream().mapToLong(each -> each.batchBytes).min().orElseThrow();
     }
     // Seeds that name the whole stripe are kept as they are: they may be the only route to it.
     for (int i = 0; i < role.servers().size() && servers.size() < role.servers().size(); i++) {

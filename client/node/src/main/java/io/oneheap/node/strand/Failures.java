@@ -96,6 +96,13 @@ public final class Failures {
                 ONE_LOCK));
   }
 
+  public static Supplier<HeapException> beyondServersMemory(long roomBytes) {
+    return refusal(
+        ("A server's Java heap has room for batches of only %d MiB. Share or change less under one"
+                + " lock, or restart the servers one at a time with a larger -Xmx, or with none.")
+            .formatted(roomBytes >> 20));
+  }
+
   public static Supplier<HeapException> readTooMany(String slot) {
     return refusal(
         ("It may overwrite a change to %s that this thread never saw. The thread has read over %d"

@@ -43,6 +43,7 @@ final class CoreRunner {
 
   private final Mutex mutex = new Mutex();
   private final Breakdown breakdown = new Breakdown();
+  private final BusyPings busyPings = new BusyPings();
   private final SocketNetwork sockets;
   private final Network network;
   private final NodeCore core;
@@ -125,6 +126,10 @@ final class CoreRunner {
         } else if (!tickScheduled) {
           tickScheduled = true;
           sockets.loop().execute(tick);
+          busyPings.ticked();
+        } else if (busyPings.missedTick()) {
+          sends.add(busyPings::send);
+          send();
         }
       } catch (Throwable e) {
         breakdown.note(e); // Closing is tried again, until there is memory for it.
@@ -400,6 +405,7 @@ final class CoreRunner {
                 @Override
                 public void opened(Connection connection) {
                   onLoop(() -> listener.opened(Socket.this));
+                  busyPings.add(Socket.this.real);
                 }
 
                 @Override
@@ -409,6 +415,7 @@ final class CoreRunner {
 
                 @Override
                 public void closed(Connection connection) {
+                  busyPings.remove(Socket.this.real);
                   onLoop(() -> listener.closed(Socket.this));
                 }
               });
@@ -423,6 +430,11 @@ final class CoreRunner {
     @Override
     public long queuedBytes() {
       return real.queuedBytes();
+    }
+
+    @Override
+    public long reads() {
+      return real.reads();
     }
 
     @Override

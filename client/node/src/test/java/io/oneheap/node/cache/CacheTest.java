@@ -62,6 +62,23 @@ class CacheTest {
   }
 
   @Test
+  void aCacheThatIsFarPastItsBoundIsTrimmedALittleAtEachTick() {
+    int handles = 300_000;
+    LongStream.rangeClosed(1, handles).forEach(cache::handle);
+    int[] asked = {0};
+    for (int flush = 0; flush < 10; flush++) {
+      cache.trim(inUse -> ++asked[0] < 0);
+    }
+    assertThat(asked[0]).isBetween(1, handles / 4);
+
+    for (int tick = 0; tick < 20; tick++) {
+      cache.tick();
+      cache.trim(idle -> true);
+    }
+    assertThat(cache.bytes()).isLessThanOrEqualTo(CAPACITY);
+  }
+
+  @Test
   void whatIsUsedInBurstsIsSoonFetchedOnlyOnce() {
     LongStream.range(100_000, 101_000).forEach(this::use);
     int misses = 0;

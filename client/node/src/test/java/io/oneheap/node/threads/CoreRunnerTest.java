@@ -20,6 +20,7 @@ import java.net.ServerSocket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.locks.LockSupport;
 import org.junit.jupiter.api.Test;
@@ -29,6 +30,7 @@ class CoreRunnerTest {
   private static final Duration LIMIT = Duration.ofSeconds(10);
 
   private final CompletableFuture<Void> isSending = new CompletableFuture<>();
+  private final Semaphore framesSent = new Semaphore(0);
   private volatile boolean mayGoOn;
   private volatile Thread caller;
 
@@ -65,6 +67,26 @@ class CoreRunnerTest {
 
         caller.join(LIMIT.toMillis());
         assertThat(caller.getState()).isEqualTo(Thread.State.TERMINATED);
+      } finally {
+        runner.close();
+      }
+    }
+  }
+
+  @Test
+  @Timeout(60)
+  void theServersHearFromANodeWhoseCoreIsInOneLongCall() throws Exception {
+    try (SocketNetwork sockets = new SocketNetwork("stripe", 1)) {
+      CoreRunner runner = quietNodeOn(sockets);
+      try {
+        Runnable longCall =
+            () -> {
+              runner.start();
+              framesSent.drainPermits();
+              framesSent.acquireUninterruptibly(4);
+            };
+        assertThat(CompletableFuture.runAsync(() -> runner.run(longCall)))
+            .succeedsWithin(Duration.ofSeconds(50));
       } finally {
         runner.close();
       }
@@ -118,6 +140,7 @@ class CoreRunnerTest {
         LockSupport.parkNanos(1); // This uses up the wake-up, as a sleep for a lock does.
       }
       real.send(frame);
+      framesSent.release();
     }
 
     @Override

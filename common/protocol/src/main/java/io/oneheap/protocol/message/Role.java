@@ -11,11 +11,32 @@ import java.util.List;
  * @param active whether this server serves {@code view} now
  * @param stripe its stripe's index in {@code topology}
  * @param self its index in {@link #servers}
+ * @param batchBytes the largest batch that it has memory for, with {@link #BYTES_PER_CREATION}
  */
-public record Role(long heap, long view, boolean active, int stripe, int self, Topology topology) {
+public record Role(
+    long heap,
+    long view,
+    boolean active,
+    int stripe,
+    int self,
+    Topology topology,
+    long batchBytes) {
+  public static final long ANY_BATCH = Integer.MAX_VALUE;
+
+  /** What each new object adds to a batch's size, for its entry in a server's index. */
+  public static final int BYTES_PER_CREATION = 16;
+
   /** In a heap of one stripe. */
   public Role(long heap, long view, boolean active, int self, List<Address> servers) {
-    this(heap, view, active, 0, self, Topology.oneStripe(servers));
+    this(heap, view, active, 0, self, Topology.oneStripe(servers), ANY_BATCH);
+  }
+
+  public Role with(long newHeap, long newView, boolean isActive) {
+    return new Role(newHeap, newView, isActive, stripe, self, topology, batchBytes);
+  }
+
+  public Role withBatchBytes(long bytes) {
+    return new Role(heap, view, active, stripe, self, topology, bytes);
   }
 
   /** Returns all the servers of its stripe. */

@@ -19,6 +19,7 @@ public final class SessionCodec {
   private static final int RENEWED = Tags.SESSION + 11;
   private static final int INSPECT = Tags.SESSION + 12;
   private static final int PONG = Tags.SESSION + 13;
+  private static final int COMPLAIN = Tags.SESSION + 14;
 
   private SessionCodec() {}
 
@@ -27,6 +28,11 @@ public final class SessionCodec {
     @Override
     default void ping() {
       begin(PING);
+    }
+
+    @Override
+    default void complain() {
+      begin(COMPLAIN);
     }
 
     @Override
@@ -64,6 +70,7 @@ public final class SessionCodec {
   static void readToStripe(int tag, Input in, SessionMessages.ToStripe to) {
     switch (tag) {
       case PING -> to.ping();
+      case COMPLAIN -> to.complain();
       case CHECK_IN ->
           to.checkIn(
               new CheckIn(
@@ -87,7 +94,7 @@ public final class SessionCodec {
     default void role(Role role) {
       Output out = begin(ROLE).writeFixed(role.heap()).writeVar(role.view());
       role.topology().write(out.writeBoolean(role.active()));
-      out.writeVar(role.stripe()).writeVar(role.self());
+      out.writeVar(role.stripe()).writeVar(role.self()).writeVar(role.batchBytes());
     }
 
     @Override
@@ -141,6 +148,6 @@ public final class SessionCodec {
     Topology topology = Topology.read(in);
     int stripe = in.readInt(topology.count() - 1);
     int self = in.readInt(topology.servers(stripe).size() - 1);
-    return new Role(heap, view, active, stripe, self, topology);
+    return new Role(heap, view, active, stripe, self, topology, in.readVar());
   }
 }

@@ -13,6 +13,9 @@ public final class SessionMessages {
     /** Shows that the node can reach the server, and asks for a {@link ToNode#pong}. */
     void ping();
 
+    /** Says that the link to this server has lately stalled, and those to its mirrors have not. */
+    void complain();
+
     void checkIn(CheckIn checkIn);
 
     /**

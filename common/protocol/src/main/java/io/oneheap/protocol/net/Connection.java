@@ -14,6 +14,14 @@ public interface Connection {
   long queuedBytes();
 
   /**
+   * Returns a count that rises as bytes arrive, even in the middle of a frame. Only the listener's
+   * thread may ask.
+   */
+  default long reads() {
+    return 0;
+  }
+
+  /**
    * Closes this end without waiting. Frames that the network has already taken still arrive. The
    * listener may yet hear of frames received before, and is told of the close later.
    */

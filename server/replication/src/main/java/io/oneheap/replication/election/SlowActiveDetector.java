@@ -11,7 +11,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Decides when the two mirrors would serve much faster without the active; safety does not rest on
  * it. Each server times its own disk and its round trips, and tells the others. A round trip passes
- * through both servers' loops, so it shows a starved process as well as a slow or lossy link.
+ * through both servers' loops, so it shows a starved process as well as a slow or lossy link. The
+ * links to nodes are timed by the nodes, which complain.
  */
 public final class SlowActiveDetector {
   /**
@@ -23,7 +24,15 @@ public final class SlowActiveDetector {
   private static final int TIMES_SLOWER = 4;
 
   /** Longer than a {@link AverageDelay} remembers one stall. */
-  private static final long HAND_OVER_NANOS = 3_000_000_000L;
+  private static final long HAND_OVER_NANOS = 2_000_000_000L;
+
+  /** A smaller delay must last twice as long. */
+  private static final long PLAINLY_SLOW_NANOS = 2 * SLOW_NANOS;
+
+  /** Nodes complain for this long about a stall that the mirrors have seen and counted already. */
+  private static final long ECHO_NANOS = 3_000_000_000L;
+
+  private static final long STEADY_NANOS = 3_000_000_000L;
 
   private static final long MAX_PAUSE_NANOS = 500_000_000;
   private static final long TRIAL_NANOS = 10_000_000_000L;
@@ -35,7 +44,12 @@ public final class SlowActiveDetector {
   /** The time spent slower than the mirrors, less the time spent otherwise. */
   private long slowForNanos;
 
-  private long trialLeftNanos;
+  /** The same, for the time in which nodes complained. */
+  private long complaintsForNanos;
+
+  private long echoLeftNanos;
+  private long promptForNanos;
+  private boolean isOnTrial;
 
   public SlowActiveDetector(Timing timing) {
     this.timing = timing;
@@ -61,7 +75,7 @@ public final class SlowActiveDetector {
    * it keeps the role until it has been prompt for a while.
    */
   public void beginTrial() {
-    trialLeftNanos = TRIAL_NANOS;
+    isOnTrial = true;
   }
 
   /** Returns whether a mirror is so much slower than the others that it would soon hand over. */
@@ -80,16 +94,13 @@ public final class SlowActiveDetector {
   /** Notes that another server leads. */
   public void forget() {
     slowForNanos = 0;
-    trialLeftNanos = 0;
+    complaintsForNanos = 0;
+    promptForNanos = 0;
+    isOnTrial = false;
   }
 
-  /**
-   * Returns why the active should hand over, if it should.
-   *
-   * @param saturated whether its thread has all the work that it can do, which makes it answer late
-   *     and would do the same to any successor
-   */
-  public @Nullable String judge(List<Link> links, boolean saturated) {
+  /** Returns why the active should hand over, if it should. */
+  public @Nullable String judge(List<Link> links, Workload workload) {
     // Its own pauses count here, since they may be the fault.
     long elapsedNanos = Math.min(timing.clockNanos() - judgedAtNanos, MAX_PAUSE_NANOS);
     judgedAtNanos = timing.clockNanos();
@@ -102,23 +113,34 @@ public final class SlowActiveDetector {
       answerNanos = Math.min(answerNanos, heard.receiverNanos());
       mirrorsNanos = Math.max(mirrorsNanos, Math.max(heard.diskNanos(), heard.otherNanos()));
     }
-    if (trialLeftNanos > 0) {
-      boolean prompt = Math.max(disk.nanos(), answerNanos) < SLOW_NANOS;
-      trialLeftNanos = prompt ? trialLeftNanos - elapsedNanos : TRIAL_NANOS;
-      return null;
+    echoLeftNanos = answerNanos >= SLOW_NANOS ? ECHO_NANOS : echoLeftNanos - elapsedNanos;
+    boolean prompt = Math.max(disk.nanos(), answerNanos) < SLOW_NANOS && !workload.nodesComplain();
+    promptForNanos = prompt ? promptForNanos + elapsedNanos : 0;
+    isOnTrial &= promptForNanos < TRIAL_NANOS;
+    if (promptForNanos >= STEADY_NANOS) {
+      workload.carried();
     }
-    long limitNanos = Math.max(SLOW_NANOS, TIMES_SLOWER * mirrorsNanos);
-    boolean late = !saturated && answerNanos >= limitNanos;
-    if (!replaceable || (!late && disk.nanos() < limitNanos)) {
-      slowForNanos = Math.max(0, slowForNanos - elapsedNanos);
-      return null;
+    // Overload would make any successor as slow.
+    boolean mayBlame = replaceable && !isOnTrial && !workload.isMoreThanEverCarried();
+    long lateNanos = workload.isSaturated() ? 0 : answerNanos;
+    long delayNanos = Math.max(lateNanos, disk.nanos());
+    boolean slow = mayBlame && delayNanos >= Math.max(SLOW_NANOS, TIMES_SLOWER * mirrorsNanos);
+    boolean lossy =
+        mayBlame && workload.nodesComplain() && !workload.isSaturated() && echoLeftNanos <= 0;
+    long slowNanos = delayNanos >= PLAINLY_SLOW_NANOS ? elapsedNanos : elapsedNanos / 2;
+    slowForNanos = bounded(slowForNanos + (slow ? slowNanos : -elapsedNanos));
+    complaintsForNanos = bounded(complaintsForNanos + (lossy ? elapsedNanos : -elapsedNanos));
+    if (slow && slowForNanos == HAND_OVER_NANOS) {
+      return lateNanos >= disk.nanos()
+          ? "it answers both mirrors late, so its network or its processor is slow"
+          : "its disk is much slower than the mirrors'";
     }
-    slowForNanos = Math.min(HAND_OVER_NANOS, slowForNanos + elapsedNanos);
-    if (slowForNanos < HAND_OVER_NANOS) {
-      return null;
-    }
-    return late
-        ? "it answers both mirrors late, so its network or its processor is slow"
-        : "its disk is much slower than the mirrors'";
+    return lossy && complaintsForNanos == HAND_OVER_NANOS
+        ? "its links to the nodes keep stalling, and the mirrors' do not, so its network is at fault"
+        : null;
+  }
+
+  private static long bounded(long nanos) {
+    return Math.max(0, Math.min(HAND_OVER_NANOS, nanos));
   }
 }

@@ -3,12 +3,12 @@ package io.oneheap.replication.link;
 import io.oneheap.replication.base.Timing;
 
 /**
- * For how long something has been awaited, averaged over about the last second. A moment with no
- * wait counts as zero, so a steady delay and rare long stalls both show, and a rare short one does
- * not.
+ * For how long something has been awaited, averaged over about the last half second. A moment with
+ * no wait counts as zero, so a steady delay and rare long stalls both show, and a rare short one
+ * does not.
  */
 public final class AverageDelay {
-  private static final double MEMORY_NANOS = 1e9;
+  private static final double MEMORY_NANOS = 5e8;
 
   /** Bounds how long one stall is remembered, however long it was. */
   private static final double MAX_NANOS = 40e6;

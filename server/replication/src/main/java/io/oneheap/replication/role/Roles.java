@@ -11,6 +11,7 @@ import io.oneheap.replication.election.ElectionTrigger;
 import io.oneheap.replication.election.HandBack;
 import io.oneheap.replication.election.SlowActiveDetector;
 import io.oneheap.replication.election.VotingRight;
+import io.oneheap.replication.election.Workload;
 import io.oneheap.replication.link.Link;
 import io.oneheap.replication.link.LinkTable;
 import io.oneheap.replication.link.Message;
@@ -143,10 +144,10 @@ public final class Roles implements Link.Handler {
     return successor;
   }
 
-  public void tick(boolean saturated, int preferred) {
+  public void tick(Workload workload, int preferred) {
     peers.tick();
     storage.tick(active != null);
-    handOverIfSlow(saturated);
+    handOverIfSlow(workload);
     if (handBack.isDue(readyMirror(preferred))) {
       handOver(index -> index == preferred, false);
     }
@@ -162,11 +163,12 @@ public final class Roles implements Link.Handler {
     }
   }
 
-  private void handOverIfSlow(boolean saturated) {
+  private void handOverIfSlow(Workload workload) {
     List<Link> links = peers.up();
     links.removeIf(link -> !link.isTold());
     slowActive.measure(storage.log(), links);
-    String reason = serving() == null ? null : slowActive.judge(links, saturated);
+    workload.advance(context.timing().clockNanos());
+    String reason = serving() == null ? null : slowActive.judge(links, workload);
     if (reason != null && handOver(any -> true, true).isPresent()) {
       context.warnings().report("slow", "This server gave up the role of active: " + reason + ".");
     }

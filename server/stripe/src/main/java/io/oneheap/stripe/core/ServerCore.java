@@ -119,7 +119,8 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
             false,
             settings.stripe(),
             settings.self(),
-            settings.topology());
+            settings.topology(),
+            Role.ANY_BATCH);
     this.tickedAtNanos = host.clockNanos().getAsLong();
     requireOwnStripe();
     ActiveSpread.betterActive(settings).ifPresent(replica::prefer);
@@ -163,7 +164,8 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     long nowNanos = host.clockNanos().getAsLong();
     long elapsedNanos = Math.min(nowNanos - tickedAtNanos, MAX_TICK_NANOS);
     tickedAtNanos = nowNanos;
-    replica.reachableNodes(tickCallers(elapsedNanos));
+    tickCallers(elapsedNanos);
+    replica.workload().count(counters.batches, counters.nodeBytesSent + counters.nodeBytesReceived);
     replica.tick();
     if (active != null) {
       active.tick(elapsedNanos);
@@ -230,7 +232,12 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
   /** Says whether the owner's thread has all the work that it can do. */
   public void setSaturated(boolean saturated) {
-    replica.setSaturated(saturated);
+    replica.workload().setSaturated(saturated);
+  }
+
+  /** Says what batches the JVM has memory for, before any node connects. */
+  public void limitBatches(long bytes) {
+    role = role.withBatchBytes(bytes);
   }
 
   /** Adds to the status what only the owner knows. */
@@ -312,21 +319,27 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     }
   }
 
-  /** Closes silent connections, and returns how many nodes were heard lately. */
-  private int tickCallers(long elapsedNanos) {
+  /** Closes silent connections, and tells the replica how the nodes fare. */
+  private void tickCallers(long elapsedNanos) {
     int nodesHeard = 0;
+    int complaining = 0;
     for (Map.Entry<Connection, Caller> entry : callers.entrySet()) {
       Caller caller = entry.getValue();
+      if (caller.node != null && caller.node.tick(elapsedNanos)) {
+        caller.silence.heard();
+      }
       long silenceNanos = caller.silence.extend(elapsedNanos);
       if (caller.node != null && silenceNanos < HEARD_LATELY_NANOS) {
         nodesHeard++;
+        complaining += caller.node.hasComplainedLately() ? 1 : 0;
       }
       // The replica times its own peers.
       if (silenceNanos >= SILENCE_LIMIT_NANOS && caller.peer == null && !caller.isDismissed) {
         dismiss(entry.getKey(), caller, "it was silent for too long");
       }
     }
-    return nodesHeard;
+    replica.reachableNodes(nodesHeard);
+    replica.workload().setComplaints(complaining, nodesHeard);
   }
 
   private Role role() {
@@ -366,7 +379,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     } catch (IOException e) {
       throw new UncheckedIOException(e.getMessage(), e);
     }
-    role = new Role(replica.heap(), view, isActive, role.stripe(), role.self(), role.topology());
+    role = role.with(replica.heap(), view, isActive);
     links.roleChanged();
     for (Caller caller : callers.values()) {
       if (caller.node != null) {

@@ -21,6 +21,7 @@ import io.oneheap.stripe.copies.NodeCopies;
 import io.oneheap.stripe.locks.Grant;
 import io.oneheap.stripe.locks.NodeLocks;
 import io.oneheap.stripe.log.PartId;
+import io.oneheap.stripe.log.SilenceTimer;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.member.Outboxes;
@@ -42,6 +43,12 @@ public final class NodeSession implements ToStripe {
   /** What may arrive between a check-in and its welcome: a full window, and as much again. */
   private static final long MAX_UNREAD_BYTES = 2L * (Limits.WINDOW_BYTES + Limits.FRAME_BYTES);
 
+  /** While one frame is arriving, the node is told this often that it is heard. */
+  private static final long LONG_FRAME_NANOS = 250_000_000;
+
+  /** A node whose link keeps stalling complains about once a second. */
+  private static final long COMPLAINT_NANOS = 1_500_000_000;
+
   private enum Phase {
     /** It has not checked in, and only pings. */
     QUIET,
@@ -60,6 +67,9 @@ public final class NodeSession implements ToStripe {
   private final Supplier<Role> role;
   private final Supplier<@Nullable ActiveView> currentActive;
   private final ArrayDeque<Input> unread = new ArrayDeque<>();
+  private final SilenceTimer sinceFrame = new SilenceTimer();
+  private long reads;
+  private long complaintLeftNanos;
   private long unreadBytes;
   private Phase phase = Phase.QUIET;
   private @Nullable ActiveView active;
@@ -84,12 +94,34 @@ public final class NodeSession implements ToStripe {
     return outbox;
   }
 
-  public void received(byte[] frame) {
-    if (phase == Phase.ENDING || phase == Phase.CLOSED) {
-      return;
+  /** Returns whether a long frame is arriving. The node's pings and renewals wait behind that. */
+  public boolean tick(long elapsedNanos) {
+    complaintLeftNanos -= elapsedNanos;
+    boolean isMoving = connection.reads() != reads;
+    reads = connection.reads();
+    boolean isLong = sinceFrame.extend(elapsedNanos) >= LONG_FRAME_NANOS;
+    if (!isMoving || !isLong || admitted == null || !heard()) {
+      return false;
     }
+    outbox.now().pong();
+    return true;
+  }
+
+  /** Returns false if the node is no longer listened to. */
+  private boolean heard() {
+    if (phase == Phase.ENDING || phase == Phase.CLOSED) {
+      return false;
+    }
+    sinceFrame.heard();
     if (admitted != null) {
       admitted.silence.heard();
+    }
+    return true;
+  }
+
+  public void received(byte[] frame) {
+    if (!heard()) {
+      return;
     }
     unread.add(new Input(frame));
     unreadBytes += frame.length;
@@ -174,6 +206,15 @@ public final class NodeSession implements ToStripe {
     if (phase != Phase.CHECKING_IN && outbox.hasRoom()) {
       outbox.now().pong();
     }
+  }
+
+  @Override
+  public void complain() {
+    complaintLeftNanos = COMPLAINT_NANOS;
+  }
+
+  public boolean hasComplainedLately() {
+    return complaintLeftNanos > 0;
   }
 
   @Override

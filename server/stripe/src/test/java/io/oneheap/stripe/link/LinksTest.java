@@ -38,7 +38,8 @@ class LinksTest {
             return wires.get(address.port());
           });
   private final AcceptedLinks accepted =
-      new AcceptedLinks(() -> new Role(OWN, 1, true, 0, 0, TOPOLOGY), this::receiver);
+      new AcceptedLinks(
+          () -> new Role(OWN, 1, true, 0, 0, TOPOLOGY, Role.ANY_BATCH), this::receiver);
 
   LinksTest() {
     others.whenReached(reached::add);

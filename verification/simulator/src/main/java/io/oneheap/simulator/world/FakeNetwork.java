@@ -32,6 +32,7 @@ public final class FakeNetwork {
   private final Set<Route> cuts = new HashSet<>();
   private final Map<String, Impairment> impairments = new HashMap<>();
   private final Map<Route, Long> slowRoutes = new HashMap<>();
+  private final Map<Route, Integer> lossyRoutes = new HashMap<>();
   private final Set<FakeSocket> sockets = new LinkedHashSet<>();
   private long minDelayNanos = 50 * World.MICROSECOND;
   private long maxDelayNanos = 500 * World.MICROSECOND;
@@ -69,6 +70,11 @@ public final class FakeNetwork {
   /** Delays what one host sends to another. */
   public void slowRoute(String from, String to, long delayNanos) {
     slowRoutes.put(new Route(from, to), delayNanos);
+  }
+
+  /** Makes some of what one host sends to another wait to be sent again, as if lost. */
+  public void loseOnRoute(String from, String to, int percent) {
+    lossyRoutes.put(new Route(from, to), percent);
   }
 
   public void repair(String host) {
@@ -118,6 +124,8 @@ public final class FakeNetwork {
   long drawDelayNanos(String from, String to) {
     long nanos = world.between(minDelayNanos, maxDelayNanos);
     nanos += slowRoutes.isEmpty() ? 0 : slowRoutes.getOrDefault(new Route(from, to), 0L);
+    int lossPercent = lossyRoutes.isEmpty() ? 0 : lossyRoutes.getOrDefault(new Route(from, to), 0);
+    nanos += lossPercent > 0 && world.random().nextInt(100) < lossPercent ? RETRANSMIT_NANOS : 0;
     Impairment impairment = impairments.get(from);
     if (impairment == null) {
       return nanos;

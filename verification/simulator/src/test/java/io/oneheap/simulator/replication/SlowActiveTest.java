@@ -19,6 +19,9 @@ class SlowActiveTest extends Story {
     DELAY
   }
 
+  private long batchesPerSecond;
+  private long batches;
+
   @ParameterizedTest
   @EnumSource
   void aSlowActiveHandsOverWithinFiveSecondsAndStaysAMirror(Fault fault) {
@@ -53,6 +56,15 @@ class SlowActiveTest extends Story {
     assertViewLasts(20 * SECOND);
   }
 
+  /** That leaves two of the five seconds for working off the backlog. */
+  @ParameterizedTest
+  @EnumSource(names = {"DISK", "DELAY"})
+  void anActiveThatIsSteadilySlowHandsOverWithinThreeSeconds(Fault fault) {
+    inflict(fault, a);
+
+    assertThat(awaitSuccessorOf(a)).isLessThan(3 * SECOND);
+  }
+
   @Test
   void singleStallsAreForgiven() {
     for (int i = 0; i < 10; i++) {
@@ -64,10 +76,36 @@ class SlowActiveTest extends Story {
 
   @Test
   void anActiveThatIsLateBecauseItIsFullyUsedStays() {
-    a.replica().setSaturated(true);
+    a.replica().workload().setSaturated(true);
     inflict(Fault.SHORT_PAUSES, a);
 
     assertViewLasts(30 * SECOND);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anActiveThatIsSlowUnderMoreLoadThanItHasEverCarriedStays(Fault fault) {
+    offerBatches(20_000);
+    assertViewLasts(8 * SECOND);
+    offerBatches(30_000);
+    inflict(fault, a);
+    assertViewLasts(20 * SECOND);
+
+    offerBatches(20_000);
+    assertThat(awaitSuccessorOf(a)).isLessThan(6 * SECOND);
+  }
+
+  private void offerBatches(long perSecond) {
+    if (batchesPerSecond == 0) {
+      world.after(0, this::countBatches);
+    }
+    batchesPerSecond = perSecond;
+  }
+
+  private void countBatches() {
+    batches += batchesPerSecond / 100;
+    a.replica().workload().count(batches, 0);
+    world.after(SECOND / 100, this::countBatches);
   }
 
   @Test
@@ -96,7 +134,7 @@ class SlowActiveTest extends Story {
   @Test
   void aBusyActiveOffersNothingOnANewLinkBeforeItsOwnState() {
     assertThat(a).isSameAs(stripe.servers.get(0));
-    a.replica().setSaturated(true);
+    a.replica().workload().setSaturated(true);
     stripe.maxAppendsPerTick = 20;
     inflict(Fault.SHORT_PAUSES, a);
     inflict(Fault.DELAY, c);

@@ -10,7 +10,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Proxies through which a node hears from servers at about 50 KB a second. */
+/** Proxies through which a node and the servers hear each other at about 50 KB a second. */
 final class SlowLinks implements AutoCloseable {
   private static final int SIP_BYTES = 1000;
   private static final Duration SIP_TIME = Duration.ofMillis(20);
@@ -26,8 +26,8 @@ final class SlowLinks implements AutoCloseable {
           while (true) {
             Socket near = listener.accept();
             Socket far = new Socket(server.host(), server.port());
-            untilClosed(() -> relay(near, far, Duration.ZERO));
-            untilClosed(() -> relay(far, near, SIP_TIME));
+            untilClosed(() -> relay(near, far));
+            untilClosed(() -> relay(far, near));
           }
         });
     return listener.getInetAddress().getHostAddress() + ":" + listener.getLocalPort();
@@ -40,11 +40,11 @@ final class SlowLinks implements AutoCloseable {
     }
   }
 
-  private static void relay(Socket from, Socket to, Duration pause) throws IOException {
+  private static void relay(Socket from, Socket to) throws IOException {
     try (from;
         to) {
       byte[] sip = new byte[SIP_BYTES];
-      for (int count; (count = from.getInputStream().read(sip)) > 0; Await.sleep(pause)) {
+      for (int count; (count = from.getInputStream().read(sip)) > 0; Await.sleep(SIP_TIME)) {
         to.getOutputStream().write(sip, 0, count);
       }
     }
