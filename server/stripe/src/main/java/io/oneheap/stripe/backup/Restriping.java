@@ -14,6 +14,7 @@ import io.oneheap.store.snapshot.ObjectSnapshot;
 import io.oneheap.stripe.commit.PreparedPart;
 import io.oneheap.stripe.commit.SavedParts;
 import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.commit.SnapshotChunks;
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.metrics.Counters;
 import java.io.IOException;
@@ -61,7 +62,8 @@ public final class Restriping {
     BackupFile.read(file, (done, total) -> {}, this::readAllButObjects);
     long lastStamp = sources.stream().mapToLong(SavedState::stampBound).max().orElse(0);
     long tokenEra = sources.stream().mapToLong(SavedState::tokenEra).max().orElse(0);
-    targets.forEach(target -> target.chunks.accept(SavedState.clocksChunk(lastStamp, tokenEra)));
+    targets.forEach(
+        target -> target.chunks.accept(SnapshotChunks.clocksChunk(lastStamp, tokenEra)));
     BackupFile.read(file, gauge, this::readObjects);
     sources.forEach(this::decideParts);
     targets.forEach(Target::endChunk);
@@ -72,7 +74,7 @@ public final class Restriping {
       sources.add(
           new SavedState(new ObjectStore(ByteBuffer::allocate), id -> false, new Counters()));
     }
-    if (SavedState.objectsIn(chunk) != null) {
+    if (SnapshotChunks.objectsIn(chunk) != null) {
       return false;
     }
     sources.get(stripe).restore(chunk);
@@ -80,7 +82,7 @@ public final class Restriping {
   }
 
   private boolean readObjects(int stripe, Input chunk) {
-    Input objects = SavedState.objectsIn(chunk);
+    Input objects = SnapshotChunks.objectsIn(chunk);
     if (objects != null) {
       ObjectSnapshot.read(
           objects, (id, version, fate) -> sort(sources.get(stripe), id, version, fate));
@@ -142,7 +144,7 @@ public final class Restriping {
 
     void add(long id, StoredVersion version) {
       if (chunk.size() == 0) {
-        ObjectSnapshot.beginChunk(SavedState.beginObjectsChunk(chunk));
+        ObjectSnapshot.beginChunk(SnapshotChunks.beginObjectsChunk(chunk));
       }
       if (ObjectSnapshot.add(chunk, id, version).size() >= CHUNK_BYTES) {
         endChunk();

@@ -16,7 +16,6 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.util.ArrayDeque;
 import java.util.List;
 import java.util.function.LongPredicate;
 import java.util.function.Supplier;
@@ -27,14 +26,6 @@ import org.jspecify.annotations.Nullable;
  * tokens. It depends on nothing but the records, so it is the same on every server.
  */
 public final class SavedState implements Records.Visitor {
-  private static final int CLOCKS_CHUNK = 0;
-  private static final int ROSTER_CHUNK = 1;
-  private static final int OBJECTS_CHUNK = 2;
-  private static final int ANSWERS_CHUNK = 20;
-  private static final int TRAILS_CHUNK = 21;
-  private static final int PARTS_CHUNK = 22;
-  private static final int CHUNK_BYTES = 1 << 20;
-
   /**
    * A longer batch mostly creates objects, and reading it once more would cost more than it saves.
    */
@@ -373,66 +364,17 @@ public final class SavedState implements Records.Visitor {
 
   /** Copies all but the objects at once, which is little. The store keeps its own part exact. */
   public StateMachine.Snapshot snapshot() {
-    ArrayDeque<Output> copied = new ArrayDeque<>();
-    copied.add(Records.begin(new Output(), CLOCKS_CHUNK).writeVar(lastStamp).writeVar(tokenEra));
-    copied.getLast().writeVar(graceNanos).writeVar(leaseNanos).writeVar(ceiling);
-    copied.getLast().writeVar(cycle).writeVar(firstMoment);
-    roster.write(chunksOf(ROSTER_CHUNK, copied));
-    answers.write(chunksOf(ANSWERS_CHUNK, copied));
-    parts.write(chunksOf(PARTS_CHUNK, copied));
-    Supplier<Output> trailsChunk = chunksOf(TRAILS_CHUNK, copied);
+    SnapshotChunks chunks = new SnapshotChunks(store);
+    Output clocks = chunks.begin(SnapshotChunks.CLOCKS).writeVar(lastStamp).writeVar(tokenEra);
+    clocks.writeVar(graceNanos).writeVar(leaseNanos).writeVar(ceiling);
+    clocks.writeVar(cycle).writeVar(firstMoment);
+    roster.write(chunks.beginMany(SnapshotChunks.ROSTER));
+    answers.write(chunks.beginMany(SnapshotChunks.ANSWERS));
+    parts.write(chunks.beginMany(SnapshotChunks.PARTS));
+    Supplier<Output> trailsChunk = chunks.beginMany(SnapshotChunks.TRAILS);
     trails.forEach((id, trail) -> trail.write(trailsChunk.get().writeFixed(id)));
     store.beginSnapshot();
-    return new StateMachine.Snapshot() {
-      private final Output chunk = new Output();
-      private boolean objectsRemain = true;
-
-      @Override
-      public byte @Nullable [] nextChunk() {
-        if (!copied.isEmpty()) {
-          return copied.removeFirst().toArray();
-        }
-        if (!objectsRemain) {
-          return null;
-        }
-        chunk.clear();
-        objectsRemain = store.nextChunk(Records.begin(chunk, OBJECTS_CHUNK));
-        return chunk.toArray();
-      }
-
-      @Override
-      public void close() {
-        store.abandonSnapshot();
-      }
-    };
-  }
-
-  /** Returns the first chunk of a snapshot that will have nothing else but objects. */
-  public static Input clocksChunk(long lastStamp, long tokenEra) {
-    return Records.begin(new Output(), CLOCKS_CHUNK)
-        .writeVar(lastStamp)
-        .writeVar(tokenEra)
-        .toInput();
-  }
-
-  public static Output beginObjectsChunk(Output out) {
-    return Records.begin(out, OBJECTS_CHUNK);
-  }
-
-  /** Returns the store's part of a chunk of objects. Those come after all the other chunks. */
-  public static @Nullable Input objectsIn(Input chunk) {
-    Input rest = chunk.duplicate();
-    return Records.readKind(rest) == OBJECTS_CHUNK ? rest : null;
-  }
-
-  private static Supplier<Output> chunksOf(int kind, ArrayDeque<Output> copied) {
-    copied.add(Records.begin(new Output(), kind));
-    return () -> {
-      if (copied.getLast().size() >= CHUNK_BYTES) {
-        copied.add(Records.begin(new Output(), kind));
-      }
-      return copied.getLast();
-    };
+    return chunks;
   }
 
   public void reset() {
@@ -459,7 +401,7 @@ public final class SavedState implements Records.Visitor {
   public void restore(Input chunk) {
     int kind = Records.readKind(chunk);
     switch (kind) {
-      case CLOCKS_CHUNK -> {
+      case SnapshotChunks.CLOCKS -> {
         lastStamp = chunk.readVar();
         startPastAfter(lastStamp);
         tokenEra = chunk.readVar();
@@ -469,15 +411,15 @@ public final class SavedState implements Records.Visitor {
         cycle = chunk.hasRemaining() ? chunk.readVar() : 0;
         firstMoment = chunk.hasRemaining() ? chunk.readVar() : 0;
       }
-      case ROSTER_CHUNK -> roster.restore(chunk);
-      case ANSWERS_CHUNK -> calls(chunk);
-      case PARTS_CHUNK -> parts.restore(chunk);
-      case TRAILS_CHUNK -> {
+      case SnapshotChunks.ROSTER -> roster.restore(chunk);
+      case SnapshotChunks.ANSWERS -> calls(chunk);
+      case SnapshotChunks.PARTS -> parts.restore(chunk);
+      case SnapshotChunks.TRAILS -> {
         while (chunk.hasRemaining()) {
           trails.put(chunk.readFixed(), UnconfirmedBatches.read(chunk));
         }
       }
-      case OBJECTS_CHUNK -> store.restore(chunk);
+      case SnapshotChunks.OBJECTS -> store.restore(chunk);
       default -> throw new IllegalStateException("A snapshot has a chunk of unknown kind " + kind);
     }
   }

@@ -1,0 +1,75 @@
+package io.oneheap.stripe.commit;
+
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
+import io.oneheap.replication.base.StateMachine;
+import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.log.Records;
+import java.util.ArrayDeque;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** A snapshot of the {@link SavedState}: the chunks that were written at once, then the objects. */
+public final class SnapshotChunks implements StateMachine.Snapshot {
+  static final int CLOCKS = 0;
+  static final int ROSTER = 1;
+  static final int OBJECTS = 2;
+  static final int ANSWERS = 20;
+  static final int TRAILS = 21;
+  static final int PARTS = 22;
+
+  private static final int CHUNK_BYTES = 1 << 20;
+
+  private final ObjectStore store;
+  private final ArrayDeque<Output> written = new ArrayDeque<>();
+  private final Output objects = new Output();
+  private boolean objectsRemain = true;
+
+  SnapshotChunks(ObjectStore store) {
+    this.store = store;
+  }
+
+  /** Returns the first chunk of a snapshot that will have nothing else but objects. */
+  public static Input clocksChunk(long lastStamp, long tokenEra) {
+    return Records.begin(new Output(), CLOCKS).writeVar(lastStamp).writeVar(tokenEra).toInput();
+  }
+
+  public static Output beginObjectsChunk(Output out) {
+    return Records.begin(out, OBJECTS);
+  }
+
+  /** Returns the store's part of a chunk of objects. Those come after all the other chunks. */
+  public static @Nullable Input objectsIn(Input chunk) {
+    Input rest = chunk.duplicate();
+    return Records.readKind(rest) == OBJECTS ? rest : null;
+  }
+
+  Output begin(int kind) {
+    written.add(Records.begin(new Output(), kind));
+    return written.getLast();
+  }
+
+  /** Begins a kind that may need many chunks. Returns what gives one with room for an entry. */
+  Supplier<Output> beginMany(int kind) {
+    begin(kind);
+    return () -> written.getLast().size() >= CHUNK_BYTES ? begin(kind) : written.getLast();
+  }
+
+  @Override
+  public byte @Nullable [] nextChunk() {
+    if (!written.isEmpty()) {
+      return written.removeFirst().toArray();
+    }
+    if (!objectsRemain) {
+      return null;
+    }
+    objects.clear();
+    objectsRemain = store.nextChunk(beginObjectsChunk(objects));
+    return objects.toArray();
+  }
+
+  @Override
+  public void close() {
+    store.abandonSnapshot();
+  }
+}
