@@ -27,6 +27,7 @@ import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.link.Stamps;
 import io.oneheap.node.link.StripeLink;
+import io.oneheap.node.locks.Grants;
 import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.locks.Occupants;
@@ -65,6 +66,7 @@ final class NodeAssembly {
   final SpanningBatches spanning;
   final Batches batches;
   final Occupants occupants;
+  final Grants grants;
   final Locks locks;
   final HotLocks hotLocks;
   final Moments moments;
@@ -98,7 +100,8 @@ final class NodeAssembly {
     occupants = new Occupants(clock);
     recent = new RecentChanges(cache, changes, memberships, occupants.strands());
     conflicts = new Conflicts(cache, copies, recent);
-    locks = new Locks(memberships, cache, occupants, dependents, changes, clock, this::servesCalls);
+    grants = new Grants(memberships, cache, occupants, changes, clock, this::servesCalls);
+    locks = new Locks(memberships, grants, occupants, dependents, changes);
     drafting = new Drafting(copies);
     Results results =
         new Results(memberships, copies, locks, drafting, dependents, recent, conflicts);
@@ -141,7 +144,7 @@ final class NodeAssembly {
             batches,
             drafting,
             sections,
-            locks,
+            grants,
             newObjects,
             needs,
             calls);
@@ -156,7 +159,7 @@ final class NodeAssembly {
         new SetAsideCalls(memberships, checks, locks, sections, objects, drafting);
     BroughtCopies brought = new BroughtCopies(cache, copies, this::letGo);
     return new CallExecutors(
-        memberships, checks, cache, locks, sections, runs, setAside, brought, needs, clock);
+        memberships, checks, cache, grants, sections, runs, setAside, brought, needs, clock);
   }
 
   private static Membership membership(
@@ -187,7 +190,7 @@ final class NodeAssembly {
       revalidation.tick();
       calls.tick();
       executors.tick();
-      locks.tick();
+      grants.tick();
       occupants.tick();
       recent.tick();
       hotLocks.tick(clock.getAsLong());
@@ -198,7 +201,7 @@ final class NodeAssembly {
 
   /** Frees a handle's grant and copy for its eviction, unless its lock is in use. */
   boolean letGo(Handle handle) {
-    boolean idle = locks.letGo(handle);
+    boolean idle = grants.letGo(handle);
     if (idle) {
       recent.outdating(handle);
       copies.letGo(handle);

@@ -68,7 +68,7 @@ public final class NodeCore {
   /** Returns a map's bucket, for a look-up that goes on to take its read lock. */
   public Handle bucketToRead(Handle map, long id) {
     Handle bucket = handle(id);
-    node.locks.lookUp(map.id(), bucket);
+    node.grants.lookUp(map.id(), bucket);
     return bucket;
   }
 
@@ -381,7 +381,7 @@ public final class NodeCore {
   /** Asks for a grant without waiting for it. */
   public void request(Handle handle, Mode mode) {
     node.cache.use(handle);
-    node.locks.request(handle, mode);
+    node.grants.request(handle, mode);
   }
 
   /** Returns the buckets of which the strand reads a draft. */
@@ -433,7 +433,7 @@ public final class NodeCore {
   public NodeStatistics statistics() {
     return new NodeStatistics(
         node.locks.writeAcquisitions(),
-        node.locks.writeGrants(),
+        node.grants.writeGrants(),
         node.batches.published(),
         node.copies.faults(),
         memberships.all().stream().mapToLong(each -> each.stampWaits.count()).sum(),

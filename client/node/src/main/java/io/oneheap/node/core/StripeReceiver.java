@@ -35,10 +35,10 @@ final class StripeReceiver implements ToNode {
     membership.checkIn(
         role.view(),
         stripe -> {
-          node.locks.claimAll(membership, stripe);
+          node.grants.claimAll(membership, stripe);
           window.resendAll(stripe);
         });
-    node.locks.requestAgain(membership);
+    node.grants.requestAgain(membership);
     node.copies.fetchAgain(membership);
     node.scans.askAgain(membership);
     node.gcReporter.onCheckIn(membership);
@@ -93,7 +93,7 @@ final class StripeReceiver implements ToNode {
     advance(through);
     node.spanning.onExpired(membership);
     window.onExpired(lastBatch, through);
-    node.locks.onExpired(membership);
+    node.grants.onExpired(membership);
     node.calls.onExpired(membership, lastBatch == FORGOTTEN);
     node.executors.forgetQueues(membership);
     node.memberships.startAfresh(membership);
@@ -141,7 +141,7 @@ final class StripeReceiver implements ToNode {
   public void grant(long lock, Mode mode, long token, long stamp) {
     link.expectActive();
     link.heard(stamp);
-    node.locks.onGrant(lock, mode, token, stamp);
+    node.grants.onGrant(lock, mode, token, stamp);
     if (mode == Mode.WRITE) {
       node.hotLocks.onWriteGrant(lock);
     }
@@ -150,19 +150,19 @@ final class StripeReceiver implements ToNode {
   @Override
   public void recall(long lock, Mode keep) {
     link.expectActive();
-    node.locks.onRecall(lock, keep);
+    node.grants.onRecall(lock, keep);
   }
 
   @Override
   public void recallIfIdle(long lock) {
     link.expectActive();
-    node.locks.onRecallIfIdle(lock);
+    node.grants.onRecallIfIdle(lock);
   }
 
   @Override
   public void lent(long lock) {
     link.expectActive();
-    node.locks.onLent(lock);
+    node.grants.onLent(lock);
   }
 
   @Override
@@ -203,13 +203,13 @@ final class StripeReceiver implements ToNode {
   @Override
   public void probe(long lock, long ticket) {
     link.expectActive();
-    node.locks.onProbe(lock, ticket);
+    node.grants.onProbe(lock, ticket);
   }
 
   @Override
   public void busy(long lock, int number) {
     link.expectActive();
-    node.locks.onBusy(lock, number);
+    node.grants.onBusy(lock, number);
   }
 
   @Override

@@ -3,7 +3,7 @@ package io.oneheap.node.delegation;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
-import io.oneheap.node.locks.Locks;
+import io.oneheap.node.locks.Grants;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Lock;
@@ -51,7 +51,7 @@ public final class CallExecutors {
 
   private final Memberships memberships;
   private final Cache cache;
-  private final Locks locks;
+  private final Grants grants;
   private final Supplier<CallExecutor> newExecutor;
   private final SetAsideCalls setAside;
   private final BroughtCopies brought;
@@ -75,7 +75,7 @@ public final class CallExecutors {
       Memberships memberships,
       SectionChecks checks,
       Cache cache,
-      Locks locks,
+      Grants grants,
       Sections sections,
       RunBatches runs,
       SetAsideCalls setAside,
@@ -84,7 +84,7 @@ public final class CallExecutors {
       LongSupplier clock) {
     this.memberships = memberships;
     this.cache = cache;
-    this.locks = locks;
+    this.grants = grants;
     this.setAside = setAside;
     this.brought = brought;
     this.needs = needs;
@@ -130,7 +130,7 @@ public final class CallExecutors {
     note(flow, caller);
     if (cold || (flow.streakCalls > SOLE_CALLS && nowNanos - flow.streakSinceNanos > SOLE_NANOS)) {
       if (caller != owner.id()) {
-        locks.letGo(lock); // That saves a recall.
+        grants.letGo(lock); // That saves a recall.
       }
       owner.link.send(stripe -> stripe.decline(caller, number));
       return;

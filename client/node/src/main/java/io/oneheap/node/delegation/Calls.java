@@ -283,7 +283,7 @@ public final class Calls {
     Call call = open.remove(number);
     if (call != null) {
       call.isQueued = true;
-      locks.onQueued(call.lock);
+      locks.grants.onQueued(call.lock);
       settle(call, null);
     }
   }

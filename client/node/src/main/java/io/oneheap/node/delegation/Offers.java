@@ -5,7 +5,7 @@ import io.oneheap.node.commit.Batches;
 import io.oneheap.node.commit.Drafting;
 import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.link.Memberships;
-import io.oneheap.node.locks.Locks;
+import io.oneheap.node.locks.Grants;
 import io.oneheap.node.locks.PartlySaved;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Batch;
@@ -49,7 +49,7 @@ public final class Offers {
   private final Drafting drafting;
   private final Sections sections;
   private final Calls calls;
-  private final Locks locks;
+  private final Grants grants;
   private final NewObjects newObjects;
   private final CallNeeds needs;
   private final Footprints footprints = new Footprints();
@@ -64,7 +64,7 @@ public final class Offers {
       Batches batches,
       Drafting drafting,
       Sections sections,
-      Locks locks,
+      Grants grants,
       NewObjects newObjects,
       CallNeeds needs,
       Calls calls) {
@@ -75,7 +75,7 @@ public final class Offers {
     this.drafting = drafting;
     this.sections = sections;
     this.calls = calls;
-    this.locks = locks;
+    this.grants = grants;
     this.newObjects = newObjects;
     this.needs = needs;
   }
@@ -154,7 +154,7 @@ public final class Offers {
             bases,
             drafts.toInput());
     // These matter only if the lock comes here.
-    List<Want> wants = lock.isShipped ? List.of() : Wants.of(locks.likelyUnder(lock));
+    List<Want> wants = lock.isShipped ? List.of() : Wants.of(grants.likelyUnder(lock));
     Calls.Call call =
         calls.send(
             strand,

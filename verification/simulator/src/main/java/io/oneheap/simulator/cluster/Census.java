@@ -31,7 +31,7 @@ public final class Census {
           "HandleGroups.groups",
           "Slots.references",
           "Guesses.scores",
-          "Locks.all",
+          "Grants.all",
           "LockHistory.newer",
           "LockHistory.older",
           "StripeLink.servers",
