@@ -43,7 +43,8 @@ class SafeguardScenariosTest extends Story {
     LockedCell flag = sim.layout.volatiles.get(0);
     sees(a.thread().readLocked(flag), flag, 0);
     aWhile();
-    a.core.tryReadLocked(a.core.newStrand(() -> {}), a.handle(flag.lock), a.handle(flag.object));
+    a.core.quietReads.tryReadLocked(
+        a.core.newStrand(() -> {}), a.handle(flag.lock), a.handle(flag.object));
     assertThat(readWithNoLock(flag)).isNotNull();
 
     Faults.Fault pause = sim.faults.pause(a);
@@ -56,6 +57,7 @@ class SafeguardScenariosTest extends Story {
   }
 
   private Slots readWithNoLock(LockedCell cell) {
-    return a.core.readIfQuiet(a.core.newStrand(() -> {}), cell.lock, a.handle(cell.object));
+    return a.core.quietReads.readIfQuiet(
+        a.core.newStrand(() -> {}), cell.lock, a.handle(cell.object));
   }
 }

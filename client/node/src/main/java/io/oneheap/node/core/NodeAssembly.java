@@ -1,5 +1,6 @@
 package io.oneheap.node.core;
 
+import io.oneheap.NodeStatistics;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Copies;
 import io.oneheap.node.cache.Subscriptions;
@@ -173,6 +174,24 @@ final class NodeAssembly {
         new StripeLink(servers, stamps, environment.network(), clock, environment.random());
     Lease lease = new Lease(clock, environment.wallMillis());
     return new Membership(stripe, settings.name(), link, lease, environment.random());
+  }
+
+  NodeStatistics statistics() {
+    return new NodeStatistics(
+        locks.writeAcquisitions(),
+        grants.writeGrants(),
+        batches.published(),
+        copies.faults(),
+        memberships.all().stream().mapToLong(each -> each.stampWaits.count()).sum(),
+        cache.evictions(),
+        cache.bytes(),
+        memberships.sum(link -> link.bytesSent),
+        memberships.sum(link -> link.bytesReceived),
+        memberships.sum(link -> link.upkeepBytesSent),
+        calls.sent(),
+        executors.served(),
+        offers.shipped(),
+        hotLocks.samples());
   }
 
   void tick() {

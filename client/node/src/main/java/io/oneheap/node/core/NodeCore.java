@@ -15,7 +15,6 @@ import io.oneheap.node.moments.MomentLostException;
 import io.oneheap.node.moments.Page;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Lock;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.state.Ticks;
 import io.oneheap.node.strand.Failures;
@@ -44,6 +43,8 @@ import org.jspecify.annotations.Nullable;
 public final class NodeCore {
   public static final long TICK_NANOS = Ticks.NANOS;
 
+  public final QuietReads quietReads;
+
   private final NodeAssembly node;
   private final Memberships memberships;
   private final SectionChecks checks;
@@ -54,6 +55,7 @@ public final class NodeCore {
     memberships = node.memberships;
     checks = node.checks;
     sections = node.sections;
+    quietReads = new QuietReads(node);
     memberships.deliverTo(membership -> new StripeReceiver(node, membership));
   }
 
@@ -141,55 +143,6 @@ public final class NodeCore {
       cancel(strand, handle);
       throw e;
     }
-  }
-
-  /**
-   * Does the work of taking a read lock, reading an object and releasing the lock, if none of them
-   * would wait or leave a trace. Otherwise it returns null, and need not be repeated.
-   */
-  public @Nullable Slots tryReadLocked(Strand strand, Handle lock, Handle object) {
-    boolean quiet =
-        strand.isUntroubled()
-            && checks.mayGoOn(strand, lock)
-            && node.locks.isFreeFor(strand, lock, Mode.READ)
-            && lock.lock != null
-            && !lock.lock.isInUse()
-            && lock.lock.dependencies().newestUnsettled() == null;
-    if (!quiet) {
-      return null;
-    }
-    node.cache.use(lock);
-    node.cache.use(object);
-    node.copies.refresh(object);
-    node.cache.handles.noteQuiet(lock);
-    node.recent.beforeRead(strand);
-    return readBehind(strand, lock, object);
-  }
-
-  /**
-   * Repeats a successful {@link #tryReadLocked}, if nothing has happened to the lock since. The
-   * strand's thread may call this at any time, even during another thread's call.
-   *
-   * @param object what to read, or null for the lock's own object
-   */
-  public @Nullable Slots readIfQuiet(Strand strand, long lockId, @Nullable Handle object) {
-    Handle lock = node.cache.handles.quiet(lockId);
-    // In this order: the copy was the latest while the lock was quiet, and can only get newer.
-    return lock == null || !strand.isUntroubled()
-        ? null
-        : readBehind(strand, lock, object == null ? lock : object);
-  }
-
-  /** On one stripe every copy suits a lock's stamp, which is then not worth loading. */
-  private @Nullable Slots readBehind(Strand strand, Handle lock, Handle object) {
-    if (memberships.count() > 1) {
-      Lock grant = lock.lock;
-      if (grant == null) {
-        return null;
-      }
-      strand.viewpoint().raiseFloor(grant.stampFor(Mode.READ));
-    }
-    return strand.viewpoint().latest(object);
   }
 
   /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */
@@ -431,21 +384,7 @@ public final class NodeCore {
   }
 
   public NodeStatistics statistics() {
-    return new NodeStatistics(
-        node.locks.writeAcquisitions(),
-        node.grants.writeGrants(),
-        node.batches.published(),
-        node.copies.faults(),
-        memberships.all().stream().mapToLong(each -> each.stampWaits.count()).sum(),
-        node.cache.evictions(),
-        node.cache.bytes(),
-        memberships.sum(link -> link.bytesSent),
-        memberships.sum(link -> link.bytesReceived),
-        memberships.sum(link -> link.upkeepBytesSent),
-        node.calls.sent(),
-        node.executors.served(),
-        node.offers.shipped(),
-        node.hotLocks.samples());
+    return node.statistics();
   }
 
   public Stamps stamps() {

@@ -216,7 +216,7 @@ public final class Node implements AutoCloseable {
     if (strand.viewpoint().isFixed()) {
       return read(strand, handle(id));
     }
-    Slots quiet = core.readIfQuiet(strand, id, null);
+    Slots quiet = core.quietReads.readIfQuiet(strand, id, null);
     return quiet != null
         ? quiet
         : readLocked(strand, () -> core.bucketToRead(map, id), lock -> lock);
@@ -227,7 +227,7 @@ public final class Node implements AutoCloseable {
     if (strand.viewpoint().isFixed()) {
       return read(strand, object);
     }
-    Slots quiet = core.readIfQuiet(strand, Ids.guard(object.id()), object);
+    Slots quiet = core.quietReads.readIfQuiet(strand, Ids.guard(object.id()), object);
     return quiet != null ? quiet : readLocked(strand, () -> core.guardOf(object), lock -> object);
   }
 
@@ -236,7 +236,7 @@ public final class Node implements AutoCloseable {
         runner.call(
             () -> {
               Handle lock = locks.get();
-              return core.tryReadLocked(strand, lock, objects.apply(lock));
+              return core.quietReads.tryReadLocked(strand, lock, objects.apply(lock));
             });
     if (version != null) {
       return version;

@@ -19,11 +19,11 @@ final class QuietReads {
   /** Returns whether the short cut that needs no mutex answered. It leaves that one ready. */
   static boolean check(NodeCore core, Handle lock, Handle object) {
     Strand strand = core.newStrand(() -> {});
-    Slots unguarded = core.readIfQuiet(strand, lock.id(), object);
+    Slots unguarded = core.quietReads.readIfQuiet(strand, lock.id(), object);
     compare(core, strand, lock, object, unguarded);
     if (core.hasLease()) {
-      compare(core, strand, lock, object, core.tryReadLocked(strand, lock, object));
-      core.tryReadLocked(strand, lock, object);
+      compare(core, strand, lock, object, core.quietReads.tryReadLocked(strand, lock, object));
+      core.quietReads.tryReadLocked(strand, lock, object);
     }
     return unguarded != null;
   }

@@ -1,0 +1,75 @@
+package io.oneheap.node.core;
+
+import io.oneheap.node.link.Memberships;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Lock;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.SectionChecks;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Mode;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads an object as if under a read lock, without entering it. That is safe while the lock is
+ * <i>quiet</i>: granted to this node, not in use, and behind no unsaved batch.
+ */
+public final class QuietReads {
+  private final NodeAssembly node;
+  private final Memberships memberships;
+  private final SectionChecks checks;
+
+  QuietReads(NodeAssembly node) {
+    this.node = node;
+    memberships = node.memberships;
+    checks = node.checks;
+  }
+
+  /**
+   * Does the work of taking a read lock, reading an object and releasing the lock, if none of them
+   * would wait or leave a trace. Otherwise it returns null, and need not be repeated.
+   */
+  public @Nullable Slots tryReadLocked(Strand strand, Handle lock, Handle object) {
+    boolean quiet =
+        strand.isUntroubled()
+            && checks.mayGoOn(strand, lock)
+            && node.locks.isFreeFor(strand, lock, Mode.READ)
+            && lock.lock != null
+            && !lock.lock.isInUse()
+            && lock.lock.dependencies().newestUnsettled() == null;
+    if (!quiet) {
+      return null;
+    }
+    node.cache.use(lock);
+    node.cache.use(object);
+    node.copies.refresh(object);
+    node.cache.handles.noteQuiet(lock);
+    node.recent.beforeRead(strand);
+    return readBehind(strand, lock, object);
+  }
+
+  /**
+   * Repeats a successful {@link #tryReadLocked}, if nothing has happened to the lock since. The
+   * strand's thread may call this at any time, even during another thread's call.
+   *
+   * @param object what to read, or null for the lock's own object
+   */
+  public @Nullable Slots readIfQuiet(Strand strand, long lockId, @Nullable Handle object) {
+    Handle lock = node.cache.handles.quiet(lockId);
+    // In this order: the copy was the latest while the lock was quiet, and can only get newer.
+    return lock == null || !strand.isUntroubled()
+        ? null
+        : readBehind(strand, lock, object == null ? lock : object);
+  }
+
+  /** On one stripe every copy suits a lock's stamp, which is then not worth loading. */
+  private @Nullable Slots readBehind(Strand strand, Handle lock, Handle object) {
+    if (memberships.count() > 1) {
+      Lock grant = lock.lock;
+      if (grant == null) {
+        return null;
+      }
+      strand.viewpoint().raiseFloor(grant.stampFor(Mode.READ));
+    }
+    return strand.viewpoint().latest(object);
+  }
+}
