@@ -2,7 +2,6 @@ package io.oneheap.node.threads;
 
 import io.oneheap.HeapException;
 import io.oneheap.HeapSetupException;
-import io.oneheap.HeapUnavailableException;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.conflicts.Names;
 import io.oneheap.node.core.NodeCore;
@@ -11,25 +10,18 @@ import io.oneheap.node.delegation.Outcome;
 import io.oneheap.node.delegation.Run;
 import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.PartlySaved;
-import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Strand;
-import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.net.Network;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -38,8 +30,10 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node implements AutoCloseable {
   private static final Duration LEAVE_LIMIT = Duration.ofSeconds(2);
-  private static final int SNAPSHOT_ATTEMPTS = 5;
   private static final int MAX_WARMED = 16;
+
+  public final LookUps lookUps;
+  public final Blocks blocks;
 
   private final CoreRunner runner;
   private final NodeCore core;
@@ -54,6 +48,8 @@ public final class Node implements AutoCloseable {
   private Node(CoreRunner runner) {
     this.runner = runner;
     core = runner.core();
+    lookUps = new LookUps(this, runner);
+    blocks = new Blocks(this, runner);
     skippedReleases = new SkippedReleases(runner);
     rewrites = new Rewrites(this, runner);
     tasks = new Tasks(runner, strands);
@@ -149,18 +145,6 @@ public final class Node implements AutoCloseable {
     return (Handle) Objects.requireNonNull(slots.get(slot));
   }
 
-  /**
-   * Throws if a map has been collected. Call it after reading the map's buckets, which would seem
-   * to be merely empty. Only an expiry lets that happen, so the map's own stripe is rarely needed.
-   */
-  public void requireUncollected(Strand strand, Handle map) {
-    int membership = (int) core.memberships().expiries() + 1;
-    if (map.foundIn != membership && Ids.isMortal(map.id())) {
-      read(strand, map);
-      map.foundIn = membership;
-    }
-  }
-
   public int stripeOf(long id) {
     return core.memberships().stripeOf(id);
   }
@@ -206,52 +190,6 @@ public final class Node implements AutoCloseable {
 
   private Slots readFor(Strand strand, Handle handle, int slot) {
     return runner.block(() -> core.read(strand, handle, slot));
-  }
-
-  /**
-   * Returns the latest version of a map's bucket, as read under its read lock. A snapshot or a
-   * rendering reads its moment instead.
-   */
-  public Slots lookUp(Strand strand, Handle map, long id) {
-    if (strand.viewpoint().isFixed()) {
-      return read(strand, handle(id));
-    }
-    Slots quiet = core.quietReads.readIfQuiet(strand, id, null);
-    return quiet != null
-        ? quiet
-        : readLocked(strand, () -> core.bucketToRead(map, id), lock -> lock);
-  }
-
-  /** Reads as {@link #lookUp} does, under an object's guard. */
-  public Slots readGuarded(Strand strand, Handle object) {
-    if (strand.viewpoint().isFixed()) {
-      return read(strand, object);
-    }
-    Slots quiet = core.quietReads.readIfQuiet(strand, Ids.guard(object.id()), object);
-    return quiet != null ? quiet : readLocked(strand, () -> core.guardOf(object), lock -> object);
-  }
-
-  private Slots readLocked(Strand strand, Supplier<Handle> locks, UnaryOperator<Handle> objects) {
-    Slots version =
-        runner.call(
-            () -> {
-              Handle lock = locks.get();
-              return core.quietReads.tryReadLocked(strand, lock, objects.apply(lock));
-            });
-    if (version != null) {
-      return version;
-    }
-    Handle lock = runner.call(locks);
-    if (strand.isTask() && runner.call(() -> strand.parents.keep(lock))) {
-      // An atomic body keeps the lock until it ends, and may be waiting for this task.
-      return read(strand, objects.apply(lock));
-    }
-    acquire(strand, lock, Mode.READ);
-    try {
-      return runner.block(() -> core.read(strand, objects.apply(lock), Parents.NO_SLOT));
-    } finally {
-      release(strand, lock);
-    }
   }
 
   /** Asks for copies without waiting for them. */
@@ -339,81 +277,6 @@ public final class Node implements AutoCloseable {
         () -> core.awaitChange(strand, handle, seen),
         limitNanos,
         () -> core.cancel(strand, handle));
-  }
-
-  /**
-   * Runs {@code body} under all the locks, and publishes its writes as one batch or, if it throws,
-   * drops them. The locks are taken in one order on every node.
-   */
-  public <T extends @Nullable Object> T atomically(
-      Strand strand, List<Handle> locks, Supplier<T> body) {
-    StackRoom.forOperation();
-    List<Handle> sorted = locks.stream().sorted(Comparator.comparingLong(Handle::id)).toList();
-    int held = 0;
-    boolean begun = false;
-    boolean completed = false;
-    try {
-      for (; held < sorted.size(); held++) {
-        acquire(strand, sorted.get(held), Mode.WRITE);
-      }
-      runner.run(() -> core.beginAtomic(strand));
-      begun = true;
-      T result = body.get();
-      completed = true;
-      return result;
-    } finally {
-      endAtomically(strand, sorted, held, begun, completed);
-    }
-  }
-
-  private void endAtomically(
-      Strand strand, List<Handle> locks, int held, boolean begun, boolean keep) {
-    try {
-      List<Handle> all = new ArrayList<>(locks.subList(0, held));
-      if (begun) {
-        all.addAll(runner.call(() -> core.endAtomic(strand, keep)));
-      }
-      releaseAll(strand, all);
-    } catch (Error e) {
-      throw breakDown(e);
-    }
-  }
-
-  /** Runs {@code body} on one saved state of the heap. If that state is lost, it runs again. */
-  public <T extends @Nullable Object> T snapshot(Strand strand, Supplier<T> body) {
-    if (strand.isInSnapshot()) {
-      return body.get();
-    }
-    StackRoom.forLock();
-    for (int attempt = 0; attempt < SNAPSHOT_ATTEMPTS; attempt++) {
-      runner.blockUntil(() -> core.openMoment(strand));
-      T result;
-      try {
-        result = body.get();
-      } catch (Throwable e) {
-        // The body may have wrapped the signal to start again, or failed because of it.
-        if (endSnapshot(strand)) {
-          throw e;
-        }
-        continue;
-      }
-      if (endSnapshot(strand)) {
-        return result;
-      }
-    }
-    throw new HeapUnavailableException(
-        "A snapshot had to start again "
-            + SNAPSHOT_ATTEMPTS
-            + " times, because more changed meanwhile than the servers keep."
-            + " Read less in one snapshot.");
-  }
-
-  private boolean endSnapshot(Strand strand) {
-    try {
-      return runner.call(() -> core.closeMoment(strand));
-    } catch (Error e) {
-      throw breakDown(e);
-    }
   }
 
   /**
@@ -553,19 +416,6 @@ public final class Node implements AutoCloseable {
 
   public HotLocks hotLocks() {
     return core.hotLocks();
-  }
-
-  /** Returns up to {@code limit} of a concurrent map's buckets with ids above {@code after}. */
-  public Page scan(Handle map, long after, int limit) {
-    Strand strand = strand();
-    Page page = runner.block(() -> core.scan(strand, map, after, limit));
-    requireUncollected(strand, map);
-    return page;
-  }
-
-  /** See {@link NodeCore#draftedBuckets}. */
-  public List<Handle> draftedBuckets(Strand strand) {
-    return runner.call(() -> core.draftedBuckets(strand));
   }
 
   /** See {@link NodeCore#fail}. */

@@ -51,7 +51,7 @@ final class ConnectedHeap implements Heap {
 
   @Override
   public <T extends @Nullable Object> T snapshot(Supplier<T> body) {
-    return DroppedFrames.watch(() -> node.snapshot(node.strand(), body));
+    return DroppedFrames.watch(() -> node.blocks.snapshot(node.strand(), body));
   }
 
   @Override

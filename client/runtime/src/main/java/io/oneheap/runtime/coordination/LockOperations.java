@@ -50,10 +50,10 @@ public final class LockOperations {
     }
     behindGates.sort(Comparator.comparingLong(Handle::id));
     Strand strand = node.strand();
-    return node.atomically(
+    return node.blocks.atomically(
         strand,
         first,
-        behindGates.isEmpty() ? body : () -> node.atomically(strand, behindGates, body));
+        behindGates.isEmpty() ? body : () -> node.blocks.atomically(strand, behindGates, body));
   }
 
   public static long fencingToken(Object held) {

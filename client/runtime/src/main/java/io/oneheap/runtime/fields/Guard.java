@@ -36,7 +36,7 @@ public final class Guard extends Hold {
   /** Returns an object's latest version. While the grant is here, that sends nothing. */
   public static Slots read(Handle object) {
     Node node = Shared.node();
-    return node.readGuarded(node.strand(), object);
+    return node.lookUps.readGuarded(node.strand(), object);
   }
 
   /** Writes one slot, and returns when that and the thread's earlier writes are saved. */

@@ -60,7 +60,7 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
         places.add(new Place(version, entry));
       }
     }
-    node.requireUncollected(node.strand(), map.contents.handle());
+    node.lookUps.requireUncollected(node.strand(), map.contents.handle());
     // Nothing changes until every read has succeeded, so the caller may try again.
     page.clear();
     page.addAll(places);

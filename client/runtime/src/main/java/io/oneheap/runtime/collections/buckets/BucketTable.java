@@ -126,7 +126,7 @@ public final class BucketTable {
 
   /** Returns the buckets of one saved page, and those in its range that only the strand has. */
   Page scan(Strand strand, long afterBucket, int limit) {
-    Page saved = node.scan(map, afterBucket, limit);
+    Page saved = node.lookUps.scan(map, afterBucket, limit);
     List<Handle> drafted = drafted(strand);
     if (drafted.isEmpty()) {
       return saved;
@@ -144,7 +144,7 @@ public final class BucketTable {
 
   /** Returns how many entries are saved, corrected for what the strand has yet to publish. */
   long count(Strand strand) {
-    long count = node.scan(map, 0, 0).entries();
+    long count = node.lookUps.scan(map, 0, 0).entries();
     for (Handle bucket : drafted(strand)) {
       count += entries(node.read(strand, bucket)).length;
       count -= entries(node.read(node.newStrand(), bucket)).length;
@@ -154,12 +154,12 @@ public final class BucketTable {
 
   /** Outside an atomic body, each change is published as its lock is left. */
   private List<Handle> drafted(Strand strand) {
-    return strand.isAtomic() || strand.isTask() ? node.draftedBuckets(strand) : List.of();
+    return strand.isAtomic() || strand.isTask() ? node.lookUps.draftedBuckets(strand) : List.of();
   }
 
   Slots read(Strand strand, long keyHash) {
-    Slots version = node.lookUp(strand, map, bucketId(keyHash));
-    node.requireUncollected(strand, map);
+    Slots version = node.lookUps.lookUp(strand, map, bucketId(keyHash));
+    node.lookUps.requireUncollected(strand, map);
     return version;
   }
 
@@ -222,7 +222,7 @@ public final class BucketTable {
 
   private Slots readLocked(Strand strand, Handle bucket) {
     Slots version = node.read(strand, bucket);
-    node.requireUncollected(strand, map);
+    node.lookUps.requireUncollected(strand, map);
     return version;
   }
 

@@ -73,7 +73,7 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
 
   private List<E> now() {
     Node node = contents().node();
-    Slots version = node.readGuarded(node.strand(), contents().handle());
+    Slots version = node.lookUps.readGuarded(node.strand(), contents().handle());
     return Collections.unmodifiableList(directed(range.elementsOf(version)));
   }
 

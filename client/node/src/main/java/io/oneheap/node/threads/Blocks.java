@@ -1,0 +1,102 @@
+package io.oneheap.node.threads;
+
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.node.core.NodeCore;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Mode;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs a block of the program's code as one batch, or on one saved state of the heap. */
+public final class Blocks {
+  private static final int SNAPSHOT_ATTEMPTS = 5;
+
+  private final Node node;
+  private final CoreRunner runner;
+  private final NodeCore core;
+
+  Blocks(Node node, CoreRunner runner) {
+    this.node = node;
+    this.runner = runner;
+    core = runner.core();
+  }
+
+  /**
+   * Runs {@code body} under all the locks, and publishes its writes as one batch or, if it throws,
+   * drops them. The locks are taken in one order on every node.
+   */
+  public <T extends @Nullable Object> T atomically(
+      Strand strand, List<Handle> locks, Supplier<T> body) {
+    StackRoom.forOperation();
+    List<Handle> sorted = locks.stream().sorted(Comparator.comparingLong(Handle::id)).toList();
+    int held = 0;
+    boolean begun = false;
+    boolean completed = false;
+    try {
+      for (; held < sorted.size(); held++) {
+        node.acquire(strand, sorted.get(held), Mode.WRITE);
+      }
+      runner.run(() -> core.beginAtomic(strand));
+      begun = true;
+      T result = body.get();
+      completed = true;
+      return result;
+    } finally {
+      endAtomically(strand, sorted, held, begun, completed);
+    }
+  }
+
+  private void endAtomically(
+      Strand strand, List<Handle> locks, int held, boolean begun, boolean keep) {
+    try {
+      List<Handle> all = new ArrayList<>(locks.subList(0, held));
+      if (begun) {
+        all.addAll(runner.call(() -> core.endAtomic(strand, keep)));
+      }
+      node.releaseAll(strand, all);
+    } catch (Error e) {
+      throw node.breakDown(e);
+    }
+  }
+
+  /** Runs {@code body} on one saved state of the heap. If that state is lost, it runs again. */
+  public <T extends @Nullable Object> T snapshot(Strand strand, Supplier<T> body) {
+    if (strand.isInSnapshot()) {
+      return body.get();
+    }
+    StackRoom.forLock();
+    for (int attempt = 0; attempt < SNAPSHOT_ATTEMPTS; attempt++) {
+      runner.blockUntil(() -> core.openMoment(strand));
+      T result;
+      try {
+        result = body.get();
+      } catch (Throwable e) {
+        // The body may have wrapped the signal to start again, or failed because of it.
+        if (endSnapshot(strand)) {
+          throw e;
+        }
+        continue;
+      }
+      if (endSnapshot(strand)) {
+        return result;
+      }
+    }
+    throw new HeapUnavailableException(
+        "A snapshot had to start again "
+            + SNAPSHOT_ATTEMPTS
+            + " times, because more changed meanwhile than the servers keep."
+            + " Read less in one snapshot.");
+  }
+
+  private boolean endSnapshot(Strand strand) {
+    try {
+      return runner.call(() -> core.closeMoment(strand));
+    } catch (Error e) {
+      throw node.breakDown(e);
+    }
+  }
+}

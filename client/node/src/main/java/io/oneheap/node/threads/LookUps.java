@@ -1,0 +1,97 @@
+package io.oneheap.node.threads;
+
+import io.oneheap.node.core.NodeCore;
+import io.oneheap.node.moments.Page;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Parents;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import java.util.List;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
+
+/** The reads of concurrent maps and of volatile state, which need no lock of the caller's. */
+public final class LookUps {
+  private final Node node;
+  private final CoreRunner runner;
+  private final NodeCore core;
+
+  LookUps(Node node, CoreRunner runner) {
+    this.node = node;
+    this.runner = runner;
+    core = runner.core();
+  }
+
+  /**
+   * Returns the latest version of a map's bucket, as read under its read lock. A snapshot or a
+   * rendering reads its moment instead.
+   */
+  public Slots lookUp(Strand strand, Handle map, long id) {
+    if (strand.viewpoint().isFixed()) {
+      return node.read(strand, node.handle(id));
+    }
+    Slots quiet = core.quietReads.readIfQuiet(strand, id, null);
+    return quiet != null
+        ? quiet
+        : readLocked(strand, () -> core.bucketToRead(map, id), lock -> lock);
+  }
+
+  /** Reads as {@link #lookUp} does, under an object's guard. */
+  public Slots readGuarded(Strand strand, Handle object) {
+    if (strand.viewpoint().isFixed()) {
+      return node.read(strand, object);
+    }
+    Slots quiet = core.quietReads.readIfQuiet(strand, Ids.guard(object.id()), object);
+    return quiet != null ? quiet : readLocked(strand, () -> core.guardOf(object), lock -> object);
+  }
+
+  private Slots readLocked(Strand strand, Supplier<Handle> locks, UnaryOperator<Handle> objects) {
+    Slots version =
+        runner.call(
+            () -> {
+              Handle lock = locks.get();
+              return core.quietReads.tryReadLocked(strand, lock, objects.apply(lock));
+            });
+    if (version != null) {
+      return version;
+    }
+    Handle lock = runner.call(locks);
+    if (strand.isTask() && runner.call(() -> strand.parents.keep(lock))) {
+      // An atomic body keeps the lock until it ends, and may be waiting for this task.
+      return node.read(strand, objects.apply(lock));
+    }
+    node.acquire(strand, lock, Mode.READ);
+    try {
+      return runner.block(() -> core.read(strand, objects.apply(lock), Parents.NO_SLOT));
+    } finally {
+      node.release(strand, lock);
+    }
+  }
+
+  /** Returns up to {@code limit} of a concurrent map's buckets with ids above {@code after}. */
+  public Page scan(Handle map, long after, int limit) {
+    Strand strand = node.strand();
+    Page page = runner.block(() -> core.scan(strand, map, after, limit));
+    requireUncollected(strand, map);
+    return page;
+  }
+
+  /** See {@link NodeCore#draftedBuckets}. */
+  public List<Handle> draftedBuckets(Strand strand) {
+    return runner.call(() -> core.draftedBuckets(strand));
+  }
+
+  /**
+   * Throws if a map has been collected. Call it after reading the map's buckets, which would seem
+   * to be merely empty. Only an expiry lets that happen, so the map's own stripe is rarely needed.
+   */
+  public void requireUncollected(Strand strand, Handle map) {
+    int membership = (int) core.memberships().expiries() + 1;
+    if (map.foundIn != membership && Ids.isMortal(map.id())) {
+      node.read(strand, map);
+      map.foundIn = membership;
+    }
+  }
+}
