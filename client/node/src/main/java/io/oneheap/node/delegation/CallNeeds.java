@@ -63,7 +63,8 @@ public final class CallNeeds {
    */
   boolean areMet(ServedCall call, long floor, Strand scout) {
     // A moment opens at the later of the two.
-    long stamp = Math.max(floor, memberships.stamps.renewed());
+    long stamp =
+        Math.max(floor, memberships.recentStampAt(memberships.nowNanos(), memberships.wallNanos()));
     if (!memberships.haveReached(call.stripes, stamp, scout.waiter)) {
       return false;
     }

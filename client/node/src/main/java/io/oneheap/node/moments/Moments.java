@@ -18,10 +18,13 @@ import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.message.ToStripe;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -383,7 +386,14 @@ public final class Moments {
   }
 
   private void send(Moment moment, Collection<Handle> handles) {
-    long[] ids = handles.stream().mapToLong(Handle::id).toArray();
-    memberships.sendIds(ids, (stripe, part) -> stripe.fetchAt(moment.number, moment.stamp, part));
+    Map<Long, LongList> byStamp = new TreeMap<>();
+    for (Handle handle : handles) {
+      long id = handle.id();
+      byStamp.computeIfAbsent(moment.stampFor(id), unused -> new LongArrayList()).add(id);
+    }
+    byStamp.forEach(
+        (stamp, ids) ->
+            memberships.sendIds(
+                ids.toLongArray(), (stripe, part) -> stripe.fetchAt(moment.number, stamp, part)));
   }
 }

@@ -193,7 +193,7 @@ public final class Sections {
     if (strand.section.awaitingResult && (strand.section.published || !strand.isBehindLock())) {
       strand.restartMoment(); // It must see what it has waited for.
     }
-    strand.viewpoint().raiseFloor(strand.dependencies.stamp());
+    strand.viewpoint().follow(strand.dependencies);
     strand.section.awaitingResult = false;
     stalls.done(strand);
     Supplier<HeapException> failure = strand.dependencies.failure();
@@ -220,7 +220,7 @@ public final class Sections {
       if (strand.dependencies.newestUnsettled() != null) {
         strand.section.owed = strand.dependencies;
       }
-      strand.viewpoint().raiseFloor(strand.dependencies.stamp());
+      strand.viewpoint().follow(strand.dependencies);
       strand.dependencies = Dependencies.NONE;
       strand.section.failure = null;
       strand.writes().refusal(null);

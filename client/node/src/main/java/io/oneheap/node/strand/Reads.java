@@ -128,7 +128,8 @@ public final class Reads {
     if (!view.isInMoment() || (handle.hasGoodCopy() && handle.since <= view.stamp)) {
       return;
     }
-    ReadList.Older older = new ReadList.Older(new KeptVersion(version), view.stamp);
+    long stamp = view.moment == null ? view.stamp : view.moment.stampFor(handle.id());
+    ReadList.Older older = new ReadList.Older(new KeptVersion(version), stamp);
     if (inSection) {
       own.showed(handle.id(), older);
     }

@@ -3,6 +3,7 @@ package io.oneheap.node.strand;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.link.Timeline;
+import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.SlotSource;
@@ -16,7 +17,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Each stripe's stream comes at its own pace. So a thread has a <i>floor</i>, the highest stamp
  * that it has seen or is ordered after, and reads a copy only once its stripe has reached that. A
- * moment starts at the floor, and moves up as it meets newer copies.
+ * moment starts at the floor, and moves up as it meets newer copies. The floor leaves out the
+ * thread's {@link OwnWrites}.
  *
  * <p>The methods that begin a call or read a copy are for the strand's own thread. They take no
  * lock, send nothing and allocate nothing. The core uses the rest, while that thread is in a call
@@ -34,6 +36,7 @@ public final class Viewpoint {
   private final Queries queries = new Queries();
 
   public final ShownStripes shown;
+  final OwnWrites ownWrites = new OwnWrites();
 
   private long floor;
 
@@ -77,8 +80,25 @@ public final class Viewpoint {
     this.holds = holds;
   }
 
+  /** Returns the floor for a thread that is ordered after this one, and so after its writes. */
   public long floor() {
-    return floor;
+    return Math.max(floor, ownWrites.newestStamp());
+  }
+
+  /** Has later reads show those of these batches that are saved. */
+  public void follow(Dependencies batches) {
+    Batch last = batches.newest();
+    long[] written = last == null || last.author != reads ? null : last.foldedIds;
+    if (last == null || written == null || stamp != NOT_OPEN) {
+      raiseFloor(batches.stamp());
+      return;
+    }
+    raiseFloor(Math.max(batches.stampApartFrom(last), last.foldedOver));
+    if (last.stamp != ownWrites.newestStamp()) {
+      for (long id : written) {
+        raiseFloor(ownWrites.add(id, last.stamp));
+      }
+    }
   }
 
   /** Has later reads show nothing older than a stamp, once any open moment has ended. */
@@ -97,7 +117,7 @@ public final class Viewpoint {
   /** Lets the tasks that start from now on see all that this thread has. */
   public void handOverFloor() {
     if (memberships.count() > 1) {
-      memberships.stamps.handOver(floor);
+      memberships.stamps.handOver(floor());
     }
   }
 
