@@ -142,15 +142,17 @@ public final class Copies {
 
   private void fetch(List<Handle> handles, Predicate<Handle> isWanted) {
     List<Want> wants = new ArrayList<>();
+    long stripes = 0;
     for (Handle handle : handles) {
       if (isWanted.test(handle) && fetches.putIfAbsent(handle, new ArrayList<>()) == null) {
         cache.admit(handle);
         handle.pins++;
         wants.add(Wants.of(handle));
+        stripes |= memberships.of(handle.id()).bit();
       }
     }
-    for (int stripe = 0; !wants.isEmpty() && stripe < memberships.count(); stripe++) {
-      send(memberships.get(stripe), wants);
+    for (long left = stripes; left != 0; left &= left - 1) {
+      send(memberships.get(Long.numberOfTrailingZeros(left)), wants);
     }
   }
 

@@ -94,9 +94,14 @@ public final class Memberships {
 
   /** Sends each stripe the ids that it owns, in as many messages as they need. */
   public void sendIds(long[] ids, BiConsumer<ToStripe, long[]> message) {
-    for (Membership owner : members) {
+    long stripes = 0;
+    for (long id : ids) {
+      stripes |= of(id).bit();
+    }
+    for (long left = stripes; left != 0; left &= left - 1) {
+      Membership owner = get(Long.numberOfTrailingZeros(left));
       long[] owned =
-          count() == 1 ? ids : Arrays.stream(ids).filter(id -> of(id) == owner).toArray();
+          stripes == owner.bit() ? ids : Arrays.stream(ids).filter(id -> of(id) == owner).toArray();
       owner.link.sendIds(owned, message);
     }
   }
@@ -205,8 +210,13 @@ public final class Memberships {
 
   /** Returns whether each of these stripes' leases is good now. */
   public boolean hasLeases(long stripes) {
+    if (stripes == 0) {
+      return true;
+    }
+    long nowNanos = nowNanos();
+    long wallNanos = wallNanos();
     for (long left = stripes; left != 0; left &= left - 1) {
-      if (!get(Long.numberOfTrailingZeros(left)).lease.isValid()) {
+      if (!get(Long.numberOfTrailingZeros(left)).lease.isValidAt(nowNanos, wallNanos)) {
         return false;
       }
     }
@@ -215,11 +225,7 @@ public final class Memberships {
 
   /** Returns the set of stripes whose leases are good now. */
   public long leased() {
-    long leased = 0;
-    for (Membership member : members) {
-      leased |= member.lease.isValid() ? member.bit() : 0;
-    }
-    return leased;
+    return leasedAt(nowNanos(), wallNanos());
   }
 
   /** Returns whether each of these stripes also has an active that has welcomed the node. */
