@@ -53,13 +53,8 @@ machine was overloaded, so only the counts mean anything.
 We expected grants to be the cause, and planned to ask a waiter's other stripes for `through` at each grant. They are among
 the "other", so we left that out. Renewals cause a fixed number of waits each second, and their share falls with the rate.
 
-Nearly every wait is the first look-up after a write: the thread's floor is then the newest stamp on the node. That is at most one round
-trip, with no disk in it, for each save and each other stripe that the thread goes on to read. Three ways to remove it:
-
-- *Let a bucket under its own read grant pass.* That is safe, but the wait moves to the value, which is on the same stripe.
-- *Ask before the stamp is known, for a guess.* Each guess pushes the clocks up, and so spoils the other nodes' guesses.
-- *Leave the thread's last batch out of its floor*, and lay it over a pinned moment as an inherited batch is. This would work, and
-  is the one to try if the round trip shows on real machines. It costs a record of each batch's edits.
+Nearly every wait was the first look-up after a write: the thread's floor was then the newest stamp on the node.
+[stripes-trips.md](stripes-trips.md) says how most of them were removed.
 
 A cached read of a field, in a call that goes round 64 objects in a local array, takes 4.5 ns of CPU time on one stripe and 4.8 ns on
 four. It allocates nothing.
