@@ -21,11 +21,12 @@ renewed four times a second with each active. Worked out from those rates, for o
 - A mirror is pinged once a second, and as before while the node has no active. Once in 4 s would save 24 more frames. But a mirror reports
   whether it has heard a node in the last 1.5 s, and elections break ties by that. It would have changed on both mirrors in the middle of one.
 
-Renewals that ride come at all times, and each used to raise the stamp at which moments start. That would have made most reads on 16 stripes
-wait. A moment now starts at an earlier renewal's stamp, which every stripe has passed, for as long as that renewal's lease lasts.
+Renewals that ride come at all times, and each used to raise the stamp at which moments start. By our estimate, half of all calls on 16 stripes would have
+waited. A moment now starts at an earlier renewal's stamp, which every stripe has passed, for as long as that renewal's lease lasts.
 
 The tick and the flush visit each stripe for a few loads. Three things cost more, and were changed: a check of several leases read both clocks for
-each, and every fetch and every drop filtered its ids once for each stripe.
+each, and every fetch and every drop filtered its ids once for each stripe. And a frame from any stripe flushed every link, so a
+message that could wait often left alone.
 
 ## Waits for a stripe
 

@@ -212,6 +212,10 @@ final class ServerConnection implements Connection.Listener {
     }
   }
 
+  boolean hasUnsent() {
+    return out != null && !out.isEmpty();
+  }
+
   boolean isOpen() {
     return out != null;
   }

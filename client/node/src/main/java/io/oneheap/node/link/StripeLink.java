@@ -169,13 +169,14 @@ public final class StripeLink {
   }
 
   public void flush() {
-    unflushed = false;
-    if (active != null) {
+    if (unflushed && active != null) {
       active.flush();
     }
+    unflushed = false;
   }
 
   void tick() {
+    unflushed |= active != null && active.hasUnsent();
     for (ServerConnection server : servers) {
       server.tick(active, comparison.isProbing());
       if (server != active && server.isStalled()) {
