@@ -161,6 +161,16 @@ public final class GarbageCollector {
         .toArray();
   }
 
+  /**
+   * A node joins that has never been shown anything. That is as good as a report of nothing, so one
+   * that always dies before it can report adds no grace to a cycle that is gathering them.
+   */
+  public void joinedEmpty(MemberNode member) {
+    if (foreign != null && foreign.isMarkingHeld()) {
+      reports.joinedEmpty(member);
+    }
+  }
+
   /** The member is about to expire without having left, so it may come back. */
   public void lapsing(MemberNode member) {
     reports.lapsing(member);

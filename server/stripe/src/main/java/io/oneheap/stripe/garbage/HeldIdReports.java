@@ -28,6 +28,9 @@ final class HeldIdReports {
   /** The members whose reports are whole, by number. */
   private final IntSet complete = new IntOpenHashSet();
 
+  /** The members that held nothing as they joined, while reports were being gathered. */
+  private final IntSet joinedEmpty = new IntOpenHashSet();
+
   private final Map<NodeStream, Piece> pieces = new LinkedHashMap<>();
 
   private boolean allReported;
@@ -39,9 +42,14 @@ final class HeldIdReports {
     this.pieceIds = pieceIds;
   }
 
+  /** It is asked all the same, since a node answers a cycle's stripes together. */
+  void joinedEmpty(MemberNode member) {
+    joinedEmpty.add(member.number);
+  }
+
   /** The member is about to expire without having left, so it may come back. */
   void lapsing(MemberNode member) {
-    grace.restart(complete.contains(member.number));
+    grace.restart(complete.contains(member.number) || joinedEmpty.contains(member.number));
   }
 
   /** Returns whether every member has reported, after asking those that can be asked. */
@@ -79,6 +87,7 @@ final class HeldIdReports {
       }
     }
     complete.retainAll(numbers);
+    joinedEmpty.retainAll(numbers);
     asked.retainAll(streams);
   }
 
@@ -116,6 +125,7 @@ final class HeldIdReports {
     pieces.clear();
     asked.clear();
     complete.clear();
+    joinedEmpty.clear();
     grace.nextCycle();
   }
 }

@@ -123,6 +123,9 @@ final class Admissions {
     String name = printableName(checkIn);
     AdmittedNode node = add(checkIn.incarnation(), name, 0);
     active.log.append(out -> Records.join(out, checkIn.incarnation(), name));
+    if (checkIn.highestStamp() == 0) {
+      active.collector.joinedEmpty(node.member);
+    }
     active.notices.info("Node {} joined", node.member);
     return node;
   }

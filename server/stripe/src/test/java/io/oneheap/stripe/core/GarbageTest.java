@@ -141,6 +141,17 @@ class GarbageTest {
   }
 
   @Test
+  void newNodesThatKeepDyingBeforeTheyCanReportDoNotStopCollection() {
+    expireAHolder(1);
+    for (int death = 0; death < 4; death++) {
+      TestNode dying = stripe.node();
+      dying.frozen = true;
+      stripe.pass(GRACE_MILLIS / 2);
+    }
+    assertThat(stripe.status().contents().objects()).isEqualTo(ONLY_THE_ROOT);
+  }
+
+  @Test
   void theGraceStandsStillWhileNobodyCanRejoin() {
     expireAHolder(1); // With mirrors, the stall would end the view.
     stripe.holdDisks();
@@ -315,7 +326,10 @@ class GarbageTest {
   }
 
   private void assertRejoinsInTime() {
-    stripe.node().held.add(id(PARENT));
+    TestNode rejoined = stripe.stranger();
+    rejoined.highestStamp = node.highestStamp;
+    rejoined.held.add(id(PARENT));
+    rejoined.checkIn(s -> {});
     stripe.pass(2 * GRACE_MILLIS);
     assertThat(objectsAfterCycles()).isEqualTo(WHOLE);
   }
