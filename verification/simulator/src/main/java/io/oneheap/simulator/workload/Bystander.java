@@ -69,16 +69,10 @@ public final class Bystander extends Worker {
         served
             || !node.isAlive()
             || node.isLeaving()
-            || cluster.stripes.stream().anyMatch(each -> isExcusedBy(each.index, sinceNanos)),
+            || cluster.excuses.hasHadTrouble(node, stripe, sinceNanos - AFTERMATH_NANOS),
         "a thread of %s needs only stripe %d, which is well, and %s",
         node,
         stripe,
         otherwise);
-  }
-
-  /** A node that has expired anywhere must hear from every stripe what was collected meanwhile. */
-  private boolean isExcusedBy(int other, long sinceNanos) {
-    return (other == stripe || node.incarnation() > 0)
-        && cluster.excuses.hasHadTrouble(node, other, sinceNanos - AFTERMATH_NANOS);
   }
 }
