@@ -17,9 +17,9 @@ class SabotageTest {
         Promise.APPLIED_ONCE,
         new Sabotage.Cut("stripe.commit.BatchLogger", "batch", "hasLogged", false),
         // The server's own checks would otherwise stop it before the simulator's could.
-        new Sabotage.Cut("stripe.commit.BatchLogger", "batch", "logging", Sabotage.NOTHING),
+        new Sabotage.Cut("stripe.commit.BatchLogger", "accept", "logging", Sabotage.NOTHING),
         new Sabotage.Cut("stripe.locks.LockTable", "giveBack", "hasLogged", true),
-        new Sabotage.Cut("stripe.commit.SavedState", "batch", "check", Sabotage.NOTHING));
+        new Sabotage.Cut("stripe.commit.SavedState", "advance", "check", Sabotage.NOTHING));
   }
 
   @Test
@@ -75,7 +75,7 @@ class SabotageTest {
   @Test
   void withoutTheLeaseCheckALockFreeReadIsStale() throws Exception {
     Sabotage sabotage =
-        new Sabotage(new Sabotage.Cut("node.strand.Viewpoint", "limit", "isValid", true));
+        new Sabotage(new Sabotage.Cut("node.strand.Viewpoint", "hasLease", "isValid", true));
     assertThatThrownBy(
             () ->
                 sabotage.play(

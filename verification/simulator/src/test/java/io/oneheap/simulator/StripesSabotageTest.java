@@ -87,7 +87,7 @@ class StripesSabotageTest {
   void aCommitThatIsForgottenEarlyTearsItsBatch() throws Exception {
     assertBreaks(
         Promise.ACQUIRER_SEES_EARLIER_RELEASES,
-        new Cut("node.commit.Window", "advanceDone", "isOver", true),
+        new Cut("node.commit.Attempt", "endIfOver", "isOver", true),
         ResolverScenariosTest.class,
         "anExpiryOnOneStripeDoesNotMakeTheOthersForgetACommit");
   }
