@@ -332,4 +332,19 @@ class PartScenariosTest extends StripesStory {
 
     sees(writer, one.field(), 1);
   }
+
+  @Test
+  void afterAnUnknownOutcomeEvenALockFreeReadWaitsForIt() {
+    begin(TWO_STRIPES.withTimeLimit(1500 * MILLISECOND));
+    var writer = writerOfBoth(a);
+    cutStripesApart();
+    sim.faults.cut(a, stripe(1).servers, false, true);
+    fails(writer.unlock(one.lock()), OutcomeUnknownException.class);
+    succeeds(a.thread().read(one.detail()).read(one.detail())); // Opens the lock-free path.
+
+    waits(writer.call(() -> writer.read(one.detail())));
+    sim.faults.healAll();
+
+    succeeds(writer);
+  }
 }

@@ -219,6 +219,7 @@ public final class Sections {
       drafting.dropDrafts(strand);
       if (strand.dependencies.newestUnsettled() != null) {
         strand.section.owed = strand.dependencies;
+        strand.restartMoment();
       }
       strand.viewpoint().follow(strand.dependencies);
       strand.dependencies = Dependencies.NONE;

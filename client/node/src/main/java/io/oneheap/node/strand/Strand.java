@@ -61,7 +61,7 @@ public final class Strand {
 
   public Strand(Runnable wake, Memberships memberships) {
     this.waiter = new Waiter(wake);
-    this.viewpoint = new Viewpoint(memberships, reads, holds);
+    this.viewpoint = new Viewpoint(memberships, reads, holds, section);
   }
 
   public boolean holdsWriteLock() {

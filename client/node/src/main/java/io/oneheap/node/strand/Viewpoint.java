@@ -33,6 +33,7 @@ public final class Viewpoint {
   private final Memberships memberships;
   private final Reads reads;
   private final Holds holds;
+  private final Section section;
   private final Queries queries = new Queries();
 
   public final ShownStripes shown;
@@ -71,13 +72,14 @@ public final class Viewpoint {
   /** Whether a fork of this call has taken a lock, and so may have written or seen later state. */
   private volatile boolean forkHasLocked;
 
-  Viewpoint(Memberships memberships, Reads reads, Holds holds) {
+  Viewpoint(Memberships memberships, Reads reads, Holds holds, Section section) {
     inCall = reads.noted.inCall;
     inRendering = reads.noted.inRendering;
     this.reads = reads;
     this.memberships = memberships;
     this.shown = new ShownStripes(memberships.count());
     this.holds = holds;
+    this.section = section;
   }
 
   /** Returns the floor for a thread that is ordered after this one, and so after its writes. */
@@ -391,7 +393,9 @@ public final class Viewpoint {
    * before loading the copy: a copy that is followed after that has missed nothing up to the stamp.
    */
   private long throughOf(Membership owner) {
-    if (!isInMoment()) {
+    if (section.owed != null) {
+      return NOT_OPEN; // The thread must first learn what became of its last batch.
+    } else if (!isInMoment()) {
       reads.catchUp();
       return hasLease(owner) && !reads.isEarlyDue() ? owner.timeline.through() : NOT_OPEN;
     } else if (stamp == NOT_OPEN) {
