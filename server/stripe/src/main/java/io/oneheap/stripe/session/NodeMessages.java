@@ -1,0 +1,312 @@
+package io.oneheap.stripe.session;
+
+import static io.oneheap.stripe.session.NodeSession.expect;
+
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Limits;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Origin;
+import io.oneheap.protocol.Part;
+import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Shipment;
+import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.message.ToStripe;
+import io.oneheap.stripe.commit.BatchLogger;
+import io.oneheap.stripe.copies.NodeCopies;
+import io.oneheap.stripe.locks.Grant;
+import io.oneheap.stripe.locks.NodeLocks;
+import io.oneheap.stripe.log.PartId;
+import io.oneheap.stripe.member.MemberNode;
+import io.oneheap.stripe.member.NodeStream;
+import io.oneheap.stripe.settings.Ownership;
+import java.util.List;
+
+/**
+ * Checks that each message of a {@link NodeSession} is in its place, and passes it to its feature
+ * in the {@link ActiveView}.
+ */
+final class NodeMessages implements ToStripe {
+  private final NodeSession session;
+
+  NodeMessages(NodeSession session) {
+    this.session = session;
+  }
+
+  @Override
+  public void ping() {
+    session.ping();
+  }
+
+  @Override
+  public void checkIn(CheckIn checkIn) {
+    session.checkIn(checkIn);
+  }
+
+  @Override
+  public void checkedIn() {
+    session.checkedIn();
+  }
+
+  @Override
+  public void renew(long sentAt) {
+    session.renew(sentAt);
+  }
+
+  @Override
+  public void complain() {
+    session.complain();
+  }
+
+  @Override
+  public void claim(long lock, Mode mode, long token) {
+    NodeLocks claimant = session.checkedInNode().locks;
+    if (session.isCheckingIn()) {
+      expect(mode != Mode.NONE && token >= 0 && token <= Grant.MAX_TOKEN, "a claim of no grant");
+      active().locks.claim(claimant, own().check(lock), mode, token);
+    } else {
+      expect(mode == Mode.WRITE && token == 0, "a claim");
+      active().locks.claimNew(claimant, own().check(lock));
+    }
+  }
+
+  @Override
+  public void batch(long number, long confirmed, Premises premises, Input changes) {
+    BatchLogger.Sent sent = sent(number, confirmed, premises, changes);
+    active().batches.batch(sent, session.checkedInNode().batches);
+  }
+
+  @Override
+  public void part(long number, long confirmed, Part part, Premises premises, Input changes) {
+    BatchLogger.Sent sent = sent(number, confirmed, premises, changes);
+    active().batches.part(sent, part, session.checkedInNode().batches);
+  }
+
+  private BatchLogger.Sent sent(long number, long confirmed, Premises premises, Input changes) {
+    expect(confirmed >= 0 && confirmed < number, "a confirmation");
+    for (long dependency : premises.dependencies()) {
+      expect(dependency > confirmed && dependency < number, "a dependency");
+    }
+    long incarnation = session.checkedInNode().member.incarnation;
+    return new BatchLogger.Sent(incarnation, number, confirmed, premises, changes);
+  }
+
+  @Override
+  public void outcome(long number, long stamp) {
+    AdmittedNode writer = session.checkedInNode();
+    expect(stamp >= 0, "an outcome");
+    PartId id = new PartId(writer.member.incarnation, number);
+    active().batches.outcome(id, stamp, writer.batches);
+    active().calls.outcomeHeard(id, stamp);
+    if (session.isWelcomed() && stamp != Part.ABORTED) {
+      session.stream().reach(stamp); // Its writer's next read needs this stamp.
+    }
+  }
+
+  @Override
+  public void acquire(long lock, Mode mode, List<Want> wants) {
+    expect(mode != Mode.NONE, "a request for no mode");
+    session.stream().checkBacklog();
+    active()
+        .locks
+        .acquire(session.checkedInNode().locks, own().check(lock), mode, own().check(wants));
+  }
+
+  @Override
+  public void guess(long bucket) {
+    expect(Ids.isBucket(bucket), "a guess at no bucket");
+    session.stream().checkBacklog();
+    long value = active().copies.valueIn(bucket);
+    if (value != 0) {
+      active().locks.guess(session.checkedInNode().locks, value);
+    }
+  }
+
+  @Override
+  public void partlySaved(long lock, String site) {
+    expect(site.length() <= Limits.CALL_SITE_CHARS, "so long a call site");
+    session.checkedInNode().unfinished.note(lock, site);
+  }
+
+  @Override
+  public void withdraw(long lock) {
+    NodeLocks waiter = session.welcomedNode().locks;
+    active().locks.withdraw(waiter, lock);
+  }
+
+  @Override
+  public void lend(long lock, List<Want> wants) {
+    session.stream().checkBacklog();
+    active().locks.lend(session.checkedInNode().locks, lock, own().check(wants));
+  }
+
+  @Override
+  public void giveBack(long lock, long token, Mode keep, long afterBatch, long stamp) {
+    NodeLocks holder = session.welcomedNode().locks;
+    active().locks.giveBack(holder, lock, token, keep, afterBatch, stamp);
+  }
+
+  @Override
+  public void call(long lock, long number, Origin origin, Input parcel) {
+    MemberNode caller = session.welcomedNode().member;
+    active().calls.call(caller, lock, number, origin, parcel);
+  }
+
+  @Override
+  public void offer(long lock, long number, List<Want> wants, Shipment shipment, Input parcel) {
+    session.stream().checkBacklog();
+    AdmittedNode caller = session.checkedInNode();
+    expect(caller.batches.hasLogged(shipment.afterBatch()), "an offer ahead of its creations");
+    if (!active().calls.isHot(caller.member, lock)) {
+      // The grant that follows takes this along, so the thread wakes once.
+      (caller.locks.mode(lock) == Mode.WRITE ? session.outbox().now() : session.outbox().soon())
+          .queued(number);
+      active().locks.acquire(caller.locks, own().check(lock), Mode.WRITE, own().check(wants));
+    } else {
+      boolean waits = !caller.batches.hasSaved(shipment.afterBatch());
+      active().calls.ship(caller.member, lock, number, shipment, parcel, waits);
+    }
+  }
+
+  @Override
+  public void reply(long caller, long number, long stamp, Input parcel) {
+    NodeStream holder = session.stream();
+    active().calls.reply(holder, caller, number, stamp, parcel);
+  }
+
+  @Override
+  public void decline(long caller, long number) {
+    session.welcomedNode();
+    active().calls.decline(caller, number);
+  }
+
+  @Override
+  public void confirmCalls(long through, long[] open) {
+    MemberNode caller = session.welcomedNode().member;
+    active().calls.confirm(caller, through, open);
+  }
+
+  @Override
+  public void seen(long stamp) {
+    session.checkedInNode();
+    active().clock.seen(stamp);
+  }
+
+  @Override
+  public void reach(long stamp) {
+    seen(stamp);
+    session.stream().reach(stamp);
+  }
+
+  @Override
+  public void fetch(List<Want> wants) {
+    session.stream().checkBacklog();
+    active().copies.fetch(session.stream(), own().check(wants));
+  }
+
+  @Override
+  public void await(long id) {
+    NodeCopies node = copies();
+    active().copies.await(node, id);
+  }
+
+  @Override
+  public void subscribe(long id, int changes) {
+    NodeCopies node = copies();
+    active().copies.subscribe(node, id, changes);
+  }
+
+  @Override
+  public void drop(long[] ids) {
+    NodeCopies node = copies();
+    active().copies.drop(node, ids);
+  }
+
+  @Override
+  public void scan(long request, long map, long afterBucket, int limit) {
+    session.stream().checkBacklog();
+    active().copies.scan(copies(), request, map, afterBucket, limit);
+  }
+
+  @Override
+  public void probe(long lock, int number) {
+    NodeLocks asker = session.welcomedNode().locks;
+    active().locks.probe(asker, lock, number);
+  }
+
+  @Override
+  public void busy(long lock, long ticket) {
+    session.welcomedNode();
+    active().locks.busy(lock, ticket);
+  }
+
+  @Override
+  public void openMoment(long moment) {
+    NodeStream stream = session.stream();
+    active().moments.openSnapshot(stream, moment);
+  }
+
+  @Override
+  public void fixMoment(long moment, long stamp) {
+    NodeStream stream = session.stream();
+    active().snapshots.fix(stream, moment, stamp);
+  }
+
+  @Override
+  public void closeMoment(long moment) {
+    NodeStream stream = session.stream();
+    active().snapshots.close(stream, moment);
+  }
+
+  @Override
+  public void fetchAt(long moment, long stamp, long[] ids) {
+    NodeStream stream = session.stream();
+    stream.checkBacklog();
+    active().moments.fetchAt(stream, moment, stamp, own().check(ids));
+  }
+
+  @Override
+  public void scanAt(long moment, long stamp, long request, long map, long afterBucket, int limit) {
+    NodeStream stream = session.stream();
+    stream.checkBacklog();
+    active().moments.scanAt(stream, moment, stamp, request, map, afterBucket, limit);
+  }
+
+  @Override
+  public void holds(long cycle, long[] ids, boolean more) {
+    MemberNode holder = session.welcomedNode().member;
+    active().collector.holds(holder, cycle, ids, more);
+  }
+
+  @Override
+  public void revalidate(long[] ids) {
+    NodeStream stream = session.stream();
+    stream.outbox.now().collected(active().collector.revalidate(ids));
+  }
+
+  @Override
+  public void inspected(long ticket, Input report) {
+    MemberNode reporter = session.welcomedNode().member;
+    active().survey.answered(reporter, ticket, report);
+  }
+
+  @Override
+  public void leave() {
+    AdmittedNode leaver = session.welcomedNode();
+    active().admissions.expire(leaver, "left");
+  }
+
+  private Ownership own() {
+    return active().own;
+  }
+
+  private NodeCopies copies() {
+    NodeStream stream = session.stream();
+    return active().copies.of(stream);
+  }
+
+  private ActiveView active() {
+    return session.active();
+  }
+}
