@@ -14,7 +14,6 @@ import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.metrics.Meters;
-import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMaps;
@@ -24,7 +23,6 @@ import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
-import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -32,13 +30,13 @@ import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Who has each lock during one view, and who waits for it.
+ * Who waits for each lock during one view, and when it passes from one of its {@link Holders} to
+ * the next.
  *
- * <p>A grant is an entry in its node's table and one in {@link #holders}. Only a lock that is
- * awaited has a queue, and a lock that nobody has or awaits is nowhere. The head of a queue is
- * granted as soon as four things hold: no other node's grant conflicts, no return of the lock is
- * riding behind an unsaved batch, no undecided part names it, and no node that has yet to check in
- * could have the lock.
+ * <p>Only a lock that is awaited has a queue, and a lock that nobody has or awaits is nowhere. The
+ * head of a queue is granted as soon as four things hold: no other node's grant conflicts, no
+ * return of the lock is riding behind an unsaved batch, no undecided part names it, and no node
+ * that has yet to check in could have the lock.
  *
  * <p>A node that returns a lock may stay in the queue as its <i>lender</i>, and one that looks up
  * an object may be queued for it as a <i>guess</i>. No thread waits for those requests, so they
@@ -51,6 +49,9 @@ public final class LockTable {
   /** The locks of an expired node that have yet to be looked at. */
   private record ExpiredGrants(NodeLocks node, LongIterator locks) {}
 
+  public final Holders holders = new Holders();
+  public final Probes probes = new Probes(holders);
+
   private final LongSupplier tokens;
   private final Clock clock;
   private final SavedParts parts;
@@ -58,8 +59,6 @@ public final class LockTable {
   private final CopyTracker copies;
   private final Counters counters;
   private final Meters meters;
-  private final IdIndex holders = new IdIndex();
-  private final Int2ObjectOpenHashMap<NodeLocks> nodes = new Int2ObjectOpenHashMap<>();
   private final Long2ObjectOpenHashMap<ArrayDeque<LockRequest>> queues =
       new Long2ObjectOpenHashMap<>();
   private final Long2IntOpenHashMap ridingReturns = new Long2IntOpenHashMap();
@@ -87,18 +86,8 @@ public final class LockTable {
     this.meters = meters;
   }
 
-  public long grants() {
-    return holders.size();
-  }
-
-  public List<NodeLocks> grantees(long lock) {
-    return Arrays.stream(holders.numbers(lock)).mapToObj(this::holder).toList();
-  }
-
   public NodeLocks add(MemberNode member, BatchWindow batches) {
-    NodeLocks node = new NodeLocks(member, batches);
-    nodes.put(member.number, node);
-    return node;
+    return holders.add(member, batches);
   }
 
   /** Every node of the earlier views has checked in or expired, so no grant is unknown. */
@@ -122,7 +111,7 @@ public final class LockTable {
       }
     }
     int sole = holders.sole(lock);
-    NodeLocks holder = sole == IdIndex.NONE || sole == IdIndex.SEVERAL ? null : holder(sole);
+    NodeLocks holder = sole == IdIndex.NONE || sole == IdIndex.SEVERAL ? null : holders.node(sole);
     return holder != null && holder.member.isLive() && holder.mode(lock) == Mode.WRITE
         ? holder.member.stream()
         : null;
@@ -169,10 +158,12 @@ public final class LockTable {
       grant(node, lock, Mode.WRITE, wants);
     } else if (sole == IdIndex.NONE) {
       enqueue(lock, new LockRequest(node, Kind.GUESS, Mode.WRITE, wants));
-    } else if (sole != IdIndex.SEVERAL && writes(sole, lock) && holder(sole).isConnected()) {
+    } else if (sole != IdIndex.SEVERAL
+        && holders.writes(sole, lock)
+        && holders.node(sole).isConnected()) {
       enqueue(lock, new LockRequest(node, Kind.GUESS, Mode.WRITE, wants));
       counters.recalls++;
-      holder(sole).sendRecallIfIdle(lock);
+      holders.node(sole).sendRecallIfIdle(lock);
     }
   }
 
@@ -230,37 +221,6 @@ public final class LockTable {
     locks.forEach(this::serve);
   }
 
-  public void probe(NodeLocks node, long lock, int number) {
-    LockRequest request = node.requests.get(lock);
-    if (request != null) { // Otherwise the grant is on its way.
-      request.probe = number;
-      askHolders(lock, request);
-    }
-  }
-
-  /** Passes a holder's answer on. The ticket names the node that asked, and its probe. */
-  public void busy(long lock, long ticket) {
-    NodeLocks asker = nodes.get((int) (ticket >>> Integer.SIZE));
-    LockRequest request = asker == null ? null : asker.requests.get(lock);
-    if (request != null && request.probe == (int) ticket) {
-      request.probe = 0;
-      request.node.sendBusy(lock, (int) ticket);
-    }
-  }
-
-  /** A grant may be idle, and only its holder knows. Each new holder is asked in turn. */
-  private void askHolders(long lock, LockRequest request) {
-    if (request.probe != 0) {
-      long ticket = (long) request.node.number() << Integer.SIZE | request.probe;
-      for (int number : holders.numbers(lock)) {
-        NodeLocks holder = holder(number);
-        if (holder.isConnected() && number != request.node.number()) {
-          holder.sendProbe(lock, ticket);
-        }
-      }
-    }
-  }
-
   /** Passes on the locks whose returns rode behind batches that now have saved results. */
   public void batchSaved(NodeLocks node, long stamp) {
     node.lastSavedStamp = Math.max(node.lastSavedStamp, stamp);
@@ -297,7 +257,7 @@ public final class LockTable {
     LockRequest request = node.requests.remove(lock);
     Objects.requireNonNull(queues.get(lock)).remove(request);
     for (int number : request.recallsSent ? holders.numbers(lock) : new int[0]) {
-      NodeLocks holder = holder(number);
+      NodeLocks holder = holders.node(number);
       long grant = holder.grants.get(lock);
       if (holder.isConnected() && Grant.keep(grant) == Mode.NONE) {
         holder.grants.put(lock, Grant.keeping(grant, Grant.mode(grant)));
@@ -313,29 +273,17 @@ public final class LockTable {
     }
   }
 
-  /** Records a grant that a check-in declares. A new active takes millions, on trust. */
-  public void claim(NodeLocks node, long lock, Mode mode, long token) {
-    // The token is the node's, since a later grant may have been lost with its connection.
-    Mode recorded = Grant.mode(node.grants.put(lock, Grant.of(token, mode, mode)));
-    if (recorded == Mode.NONE) {
-      holders.addInBulk(lock, node.number());
-    } else if (!mode.covers(recorded)) {
-      node.grants.put(lock, Grant.of(token, recorded, mode));
-    }
-  }
-
   /** Records the write grant of an object that the node has just made. */
   public void claimNew(NodeLocks node, long lock) {
     for (int number : holders.numbers(lock)) {
-      if (holder(number).member.hasExpired()) {
-        takeBack(holder(number), lock, Mode.NONE);
+      if (holders.node(number).member.hasExpired()) {
+        takeBack(holders.node(number), lock, Mode.NONE);
       }
     }
-    if (isHeldAgainst(node, lock, Mode.WRITE)) {
+    if (holders.isHeldAgainst(node, lock, Mode.WRITE)) {
       throw new MalformedException("it claims a lock that another node has");
     }
-    node.grants.put(lock, Grant.of(0, Mode.WRITE, Mode.WRITE));
-    holders.add(lock, node.number());
+    holders.grant(node, lock, Mode.WRITE, 0);
     reconsider(lock);
   }
 
@@ -372,7 +320,7 @@ public final class LockTable {
         takeBack(expired.node(), lock, Mode.NONE);
         serve(lock);
       } else {
-        nodes.remove(toReclaim.removeFirst().node().number());
+        holders.forget(toReclaim.removeFirst().node());
       }
     }
   }
@@ -402,10 +350,10 @@ public final class LockTable {
     while (!queue.isEmpty()) {
       LockRequest head = queue.getFirst();
       boolean wanted = head.kind == Kind.WANTED;
-      if (!head.recallsSent && wanted && isHeldAgainst(head.node, lock, head.mode)) {
+      if (!head.recallsSent && wanted && holders.isHeldAgainst(head.node, lock, head.mode)) {
         head.recallsSent = true;
         recallFromOthers(head.node, lock, head.mode.leaves());
-        queue.forEach(request -> askHolders(lock, request));
+        queue.forEach(request -> probes.askHolders(lock, request));
       }
       if (!mayGrant(head.node, lock, head.mode)) {
         return;
@@ -424,40 +372,15 @@ public final class LockTable {
   }
 
   private boolean mayGrant(NodeLocks node, long lock, Mode mode) {
-    return !isHeldAgainst(node, lock, mode)
+    return !holders.isHeldAgainst(node, lock, mode)
         && !ridingReturns.containsKey(lock)
         && !parts.holdsUp(lock)
         && (vouchedFor == null || vouchedFor.contains(lock));
   }
 
-  private boolean isHeldAgainst(NodeLocks node, long lock, Mode mode) {
-    int sole = holders.sole(lock);
-    if (sole == IdIndex.NONE || sole == node.number()) {
-      return false;
-    }
-    if (mode == Mode.WRITE) {
-      return true;
-    }
-    if (sole != IdIndex.SEVERAL) {
-      return writes(sole, lock);
-    }
-    // Several holders need not be readers: a node that rejoins may claim what its old self has.
-    for (int number : holders.numbers(lock)) {
-      if (number != node.number() && writes(number, lock)) {
-        return true;
-      }
-    }
-    return false;
-  }
-
-  private boolean writes(int number, long lock) {
-    return holder(number).mode(lock) == Mode.WRITE;
-  }
-
   private void grant(NodeLocks node, long lock, Mode mode, List<Want> wants) {
     long token = tokens.getAsLong();
-    node.grants.put(lock, Grant.of(token, mode, mode));
-    holders.add(lock, node.number());
+    holders.grant(node, lock, mode, token);
     counters.grants++;
     copies.fetchUnlessFollowed(node.stream(), wants);
     node.sendGrant(lock, mode, token, stamps.get(lock));
@@ -465,7 +388,7 @@ public final class LockTable {
 
   private void recallFromOthers(NodeLocks waiter, long lock, Mode keep) {
     for (int number : holders.numbers(lock)) {
-      NodeLocks holder = holder(number);
+      NodeLocks holder = holders.node(number);
       long grant = holder.grants.get(lock);
       if (holder.member.hasExpired()) {
         takeBack(holder, lock, Mode.NONE);
@@ -491,14 +414,9 @@ public final class LockTable {
       vouchedFor.add(lock);
     }
     if (mode == Mode.NONE) {
-      node.grants.remove(lock);
-      holders.remove(lock, node.number());
+      holders.remove(node, lock);
     } else {
       node.grants.put(lock, Grant.lowered(grant, mode));
     }
-  }
-
-  private NodeLocks holder(int number) {
-    return Objects.requireNonNull(nodes.get(number));
   }
 }

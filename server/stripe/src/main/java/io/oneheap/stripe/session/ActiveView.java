@@ -128,7 +128,7 @@ public final class ActiveView implements SavedState.Observer {
   }
 
   public long grants() {
-    return locks.grants();
+    return locks.holders.grants();
   }
 
   public void tick(long elapsedNanos) {

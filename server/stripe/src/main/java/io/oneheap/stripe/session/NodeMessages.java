@@ -64,7 +64,7 @@ final class NodeMessages implements ToStripe {
     NodeLocks claimant = session.checkedInNode().locks;
     if (session.isCheckingIn()) {
       expect(mode != Mode.NONE && token >= 0 && token <= Grant.MAX_TOKEN, "a claim of no grant");
-      active().locks.claim(claimant, own().check(lock), mode, token);
+      active().locks.holders.claim(claimant, own().check(lock), mode, token);
     } else {
       expect(mode == Mode.WRITE && token == 0, "a claim");
       active().locks.claimNew(claimant, own().check(lock));
@@ -232,13 +232,13 @@ final class NodeMessages implements ToStripe {
   @Override
   public void probe(long lock, int number) {
     NodeLocks asker = session.welcomedNode().locks;
-    active().locks.probe(asker, lock, number);
+    active().locks.probes.probe(asker, lock, number);
   }
 
   @Override
   public void busy(long lock, long ticket) {
     session.welcomedNode();
-    active().locks.busy(lock, ticket);
+    active().locks.probes.busy(lock, ticket);
   }
 
   @Override

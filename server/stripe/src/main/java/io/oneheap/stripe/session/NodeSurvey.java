@@ -69,7 +69,7 @@ final class NodeSurvey {
 
   /** Returns the nodes with a grant of a lock. */
   List<Reply.Grantee> grantees(long lock) {
-    return locks.grantees(lock).stream()
+    return locks.holders.grantees(lock).stream()
         .map(
             node ->
                 new Reply.Grantee(node.member().incarnation, node.member().name, node.mode(lock)))

@@ -1,0 +1,103 @@
+package io.oneheap.stripe.locks;
+
+import io.oneheap.protocol.Mode;
+import io.oneheap.stripe.commit.BatchWindow;
+import io.oneheap.stripe.member.IdIndex;
+import io.oneheap.stripe.member.MemberNode;
+import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which nodes have each lock. A grant is an entry in its node's table and one in the index, which
+ * names the node by its number.
+ */
+public final class Holders {
+  private final IdIndex index = new IdIndex();
+  private final Int2ObjectOpenHashMap<NodeLocks> nodes = new Int2ObjectOpenHashMap<>();
+
+  Holders() {}
+
+  public long grants() {
+    return index.size();
+  }
+
+  public List<NodeLocks> grantees(long lock) {
+    return Arrays.stream(index.numbers(lock)).mapToObj(this::node).toList();
+  }
+
+  NodeLocks add(MemberNode member, BatchWindow batches) {
+    NodeLocks node = new NodeLocks(member, batches);
+    nodes.put(member.number, node);
+    return node;
+  }
+
+  /** Records a grant that a check-in declares. A new active takes millions, on trust. */
+  public void claim(NodeLocks node, long lock, Mode mode, long token) {
+    // The token is the node's, since a later grant may have been lost with its connection.
+    Mode recorded = Grant.mode(node.grants.put(lock, Grant.of(token, mode, mode)));
+    if (recorded == Mode.NONE) {
+      index.addInBulk(lock, node.number());
+    } else if (!mode.covers(recorded)) {
+      node.grants.put(lock, Grant.of(token, recorded, mode));
+    }
+  }
+
+  boolean isHeldAgainst(NodeLocks node, long lock, Mode mode) {
+    int sole = index.sole(lock);
+    if (sole == IdIndex.NONE || sole == node.number()) {
+      return false;
+    }
+    if (mode == Mode.WRITE) {
+      return true;
+    }
+    if (sole != IdIndex.SEVERAL) {
+      return writes(sole, lock);
+    }
+    // Several holders need not be readers: a node that rejoins may claim what its old self has.
+    for (int number : index.numbers(lock)) {
+      if (number != node.number() && writes(number, lock)) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  boolean writes(int number, long lock) {
+    return node(number).mode(lock) == Mode.WRITE;
+  }
+
+  void grant(NodeLocks node, long lock, Mode mode, long token) {
+    node.grants.put(lock, Grant.of(token, mode, mode));
+    index.add(lock, node.number());
+  }
+
+  void remove(NodeLocks node, long lock) {
+    node.grants.remove(lock);
+    index.remove(lock, node.number());
+  }
+
+  /** Forgets a node that has no grants left. */
+  void forget(NodeLocks node) {
+    nodes.remove(node.number());
+  }
+
+  int[] numbers(long lock) {
+    return index.numbers(lock);
+  }
+
+  /** See {@link IdIndex#sole}. */
+  int sole(long lock) {
+    return index.sole(lock);
+  }
+
+  NodeLocks node(int number) {
+    return Objects.requireNonNull(find(number));
+  }
+
+  @Nullable NodeLocks find(int number) {
+    return nodes.get(number);
+  }
+}
