@@ -16,7 +16,7 @@ no progress at all.
 | The active times its mirrors | A paused process sends nothing while paused, so it misses its own pauses |
 | Each mirror times both other servers, and every server its disk (chosen) | One observer compares two servers, so its own slowness cancels out |
 
-The figure is the age of the outstanding wait, averaged over a second. A median would miss packet loss,
+The figure is the age of the outstanding wait, averaged over a second at first, and [now over half of one](#sooner). A median would miss packet loss,
 where most trips are quick and a few take 200 ms. A maximum would fire on each garbage collection.
 
 These values are calculated, and the threshold of 5 ms lies between them:
@@ -28,15 +28,22 @@ These values are calculated, and the threshold of 5 ms lies between them:
 | 40 ms added to a link | 13 ms |
 | Writes of 45 ms | 22 ms |
 
-The average is capped at 40 ms, so one stall of any length is forgotten in 2.1 s. The active must be
-slow for 3 s, so one stall never moves the role.
+The average is capped at 40 ms, so one stall of any length is forgotten in about a second. The active must be
+slow for 2 s, so one stall never moves the role.
 
 ## Not flapping
 
 A mirror does less work than the active, so under overload it always looks healthier. Late answers are
 therefore excused while the active's thread runs 80% of the time. That misses an overloaded machine
 which the server shares. So a successor must also be prompt for 10 s before it may hand over in its turn.
-Overload then costs one switchover at most.
+
+That was not enough: with 200 nodes on real machines the active changed once or twice in each run, once for a "slow disk"
+while it loaded data. Each calm between two phases ended the trial. What tells the two apart is that sickness comes without
+a rise in load. So a server remembers the most batches and bytes a second that it has carried while prompt for 3 s,
+and nothing counts while it has 15% more. Only the simulator has tested this rule.
+
+It has two costs. A load that creeps up can still move the role once. And a server that is already sick when it first meets a heavy
+load keeps the role until the load falls.
 
 ## Measured
 
@@ -57,8 +64,33 @@ second, where p99 was normally 10 to 15 ms. One run of 20 s each:
 | 5% of its packets lost | 200 to 620 throughout | **Not replaced** |
 
 The simulator makes a lost frame wait 200 ms, and there the active is replaced. The likely cause of the miss: the links between
-servers are busy, so TCP repairs their losses at once, while a node's quieter link waits for a retransmission timer. Nothing
-times those links yet. Nodes that pinged the mirrors as well as the active could compare them.
+servers are busy, so TCP repairs their losses at once, while a node's quieter link waits for a retransmission timer.
+
+## Sooner
+
+Of the 6 s with a delayed link, about 3.5 went on deciding and the rest on the backlog, which grows with that time. The average now
+has half the memory, and a delay of 10 ms or more must last 2 s. A marginal one must last 4 s. In the simulator a slow disk or a
+delayed link is replaced within 3 s. The runs on real machines have not been repeated.
+
+## The links to nodes
+
+| Option | Judgement |
+|---|---|
+| Nodes compare round trips to the three servers | The active's link is the busy one, so under load it always looks worst |
+| The kernel's count of retransmissions | Java has no portable way to read it |
+| Each node decides alone, after several stalls | One stall in ten seconds on each of 21 nodes is enough for the p99 above, and no node would see several |
+| Nodes report each silence that the mirrors do not share, and the active counts the nodes (chosen) | A busy link is never silent, so load does not show. A healthy node sends next to nothing more |
+
+Every node notices a pause of the active too. The mirrors have counted that already, so complaints are ignored for 3 s after it.
+
+Real processes, with 4 nodes behind a proxy that held 5% of what a server sent them for 200 ms, on a machine with a load near 80:
+
+| Lossy | Result |
+|---|---|
+| All three servers, for 20 s | No switchover |
+| The active; twice, 21 s apart | It handed over after 3.3 s both times |
+
+Real packet loss has not been tried again.
 
 ## "A message came out of turn"
 
