@@ -15,6 +15,7 @@ import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.HeldLock;
 import io.oneheap.node.state.Lock;
+import io.oneheap.node.state.Ticks;
 import io.oneheap.node.strand.ChangeClock;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Hold;
@@ -57,6 +58,8 @@ public final class Calls {
 
     boolean isOffer;
 
+    private long sentAtTick;
+
     private final Strand caller;
 
     /** Its stamp is the answer's. */
@@ -97,6 +100,7 @@ public final class Calls {
   private final Map<Strand, Call> byStrand = new HashMap<>();
   private final Output scratch = new Output();
   private long lastNumber;
+  private long ticks;
 
   // Sets of stripes: those ever called, those that keep answers, and those that have dropped some.
   private long called;
@@ -228,6 +232,7 @@ public final class Calls {
 
   Call send(Strand strand, Handle lock, @Nullable Object[] arguments, Message message) {
     Call call = new Call(strand, lock, memberships.of(lock.id()), arguments);
+    call.sentAtTick = ticks;
     occupants.calls(strand, lock);
     open.put(++lastNumber, call);
     byStrand.put(strand, call);
@@ -320,7 +325,12 @@ public final class Calls {
     forgotten &= ~owner.bit();
   }
 
+  long ageNanos(Call call) {
+    return (ticks - call.sentAtTick) * Ticks.NANOS;
+  }
+
   public void tick() {
+    ticks++;
     long now = clock.getAsLong();
     if (unconfirmed == 0 || now - confirmAtNanos < 0) {
       return;

@@ -38,6 +38,20 @@ import org.jspecify.annotations.Nullable;
  * nothing: the thread's drafts go with it, and are saved with the body's writes or not at all.
  */
 public final class Offers {
+  /**
+   * A section runs in place once its declines add up to this. If every declined caller queued for
+   * the lock at once, it would visit each, and the calls behind them would grow stale and be
+   * declined too.
+   */
+  private static final int MAX_DECLINES = 8;
+
+  /**
+   * A prompt decline may be the call's own fault, which fails a whole run. A late one only waited.
+   */
+  private static final int PROMPT_WEIGHT = 4;
+
+  private static final long LATE_NANOS = 500_000_000;
+
   private static final Outcome DECLINED = new Outcome(null, null);
   private static final Outcome TOO_MUCH =
       new Outcome(null, "has too many locks, inputs or unpublished writes to send");
@@ -109,9 +123,10 @@ public final class Offers {
     if (answer == null) {
       return null;
     }
-    // One bad call fails a whole run. If all the others then queued, the lock would visit each.
-    boolean again = answer.length == 0 && !call.isQueued && !strand.section.isOfferingAgain;
-    strand.section.isOfferingAgain = again;
+    int declines =
+        strand.section.declines + (calls.ageNanos(call) < LATE_NANOS ? PROMPT_WEIGHT : 1);
+    boolean again = answer.length == 0 && !call.isQueued && declines < MAX_DECLINES;
+    strand.section.declines = again ? declines : 0;
     lock.isShipped = answer.length > 0;
     if (answer.length == 0) {
       return again ? offer(strand, lock, parcel) : DECLINED;

@@ -22,8 +22,8 @@ public final class Section {
   /** Whether that release published a batch of the strand's own. */
   public boolean published;
 
-  /** Whether the strand's last offer was declined, and this is its second try. */
-  public boolean isOfferingAgain;
+  /** Adds up the declines of the section that the strand is offering. */
+  public int declines;
 
   // The last section that the strand offered and then ran in place, until it leaves that lock.
   public long inPlaceLock;
