@@ -1,7 +1,7 @@
 # Upkeep, waits and bytes on many stripes
 
 On real machines the slowest requests are set by packets and by round trips in a row. These are counts from small runs on a
-loaded machine, so they hold no times.
+loaded machine, so the few times among them are rough.
 
 ## Upkeep
 
@@ -21,6 +21,9 @@ renewed four times a second with each active. Worked out from those rates, for o
 - A mirror is pinged once a second, and as before while the node has no active. Once in 4 s would save 24 more frames. But a mirror reports
   whether it has heard a node in the last 1.5 s, and elections break ties by that. It would have changed on both mirrors in the middle of one.
 
+With an active killed, the slowest request took 313 ms before and 266 ms after, in one run each. A dead connection to a mirror is now
+replaced after 2.6 s, not 2 s.
+
 Renewals that ride come at all times, and each used to raise the stamp at which moments start. By our estimate, half of all calls on 16 stripes would have
 waited. A moment now starts at an earlier renewal's stamp, which every stripe has passed, for as long as that renewal's lease lasts.
 
@@ -37,6 +40,8 @@ Waits for each `booking` request, on 8 stripes with two nodes of 16 threads and 
 | 750 | 0.075 | 0.070 | 0.014 |
 | 4,000 | | 0.198 | 0.046 |
 | 12,000 offered, 4,600 to 6,100 served | 0.488 | 0.510 | 0.078 |
+
+`day` went from 0.100 to 0.016 at 750 a second, and from 0.654 to 0.102 in a closed loop.
 
 We expected the same count at every rate. But in an open loop a thread rests after its batch, and other threads' frames bring the
 stamp meanwhile. So floors cost most on a node that is already short of threads.
