@@ -46,7 +46,7 @@ final class Audit {
   }
 
   private static boolean isServed(SimulatedNode node) {
-    return node.hasLease() && !node.isLeaving();
+    return node.hasLease() && node.hasFoundEveryActive() && !node.isLeaving();
   }
 
   /** Every thread overwrites a field, which even a full store allows. */

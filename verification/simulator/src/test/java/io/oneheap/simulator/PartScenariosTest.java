@@ -167,6 +167,24 @@ class PartScenariosTest extends StripesStory {
     heapHas(one.neighbour(), 1);
   }
 
+  @Test
+  void aPartThatMeetsTheNextHoldersChangeReportsTheExpiryAndNoConflict() {
+    var writer = ran(a.thread().lock(one.lock()).write(one.neighbour()));
+    Faults.Fault cut = sim.faults.cutOff(a, 0);
+    sim.world.runFor(1800 * MILLISECOND);
+    Faults.Fault late = holdMessagesFrom(a, 1);
+    waits(writer.unlock(one.lock()));
+    succeeds(b.thread().increment(one.neighbour()));
+    aWhile();
+
+    late.heal();
+    until("refused", a, 1);
+    aWhile();
+    cut.heal();
+
+    fails(writer, LeaseExpiredException.class);
+  }
+
   @Test // L-ridemulti
   void aLockStaysOnItsNodeThroughAnAbortedAttempt() {
     var writer = writerOfBoth(a);

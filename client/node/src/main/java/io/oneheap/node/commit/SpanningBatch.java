@@ -79,7 +79,9 @@ final class SpanningBatch {
   }
 
   void onRefusal(SentPart part, Refusal reason) {
-    if (!batch.isSettled()) {
+    // A lock may have expired on another stripe and passed on. Then that is what to report.
+    boolean mayHaveLostLock = failure == Failures.EXPIRED || !all.maySend(stripes);
+    if (!batch.isSettled() && !(reason == Refusal.CONFLICT && mayHaveLostLock)) {
       failure = results.explain(batch, part.share, reason);
     }
   }

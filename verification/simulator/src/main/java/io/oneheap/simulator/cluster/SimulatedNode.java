@@ -61,6 +61,7 @@ public final class SimulatedNode {
   // For each stripe.
   private final @Nullable Wire[] checkedInOn;
   private final int[] incarnations;
+  private final long[] views;
 
   private int dials;
   private boolean leaving;
@@ -72,6 +73,7 @@ public final class SimulatedNode {
     this.cacheBytes = cacheBytes;
     this.process = new FakeProcess(cluster.world, host, cluster.setup.drift());
     this.checkedInOn = new Wire[cluster.stripes.size()];
+    this.views = new long[cluster.stripes.size()];
     this.incarnations = new int[cluster.stripes.size()];
     List<Address> seeds = cluster.topology.servers(cluster.drawStripe().index);
     Network network = cluster.network.of(process);
@@ -224,6 +226,12 @@ public final class SimulatedNode {
     return receivedAtNanos.getOrDefault(id, Long.MIN_VALUE) > afterNanos;
   }
 
+  /** Until this is so, a lease from an earlier view may still lapse. */
+  public boolean hasFoundEveryActive() {
+    return cluster.stripes.stream()
+        .allMatch(stripe -> views[stripe.index] == stripe.active().status().view());
+  }
+
   public int dials() {
     return dials;
   }
@@ -249,7 +257,8 @@ public final class SimulatedNode {
     switch (message.kind()) {
       case "checkIn" -> {
         checkedInOn[wire.stripe] = wire;
-        cluster.excuses.sawView(wire.stripe, ((CheckIn) message.arguments().get(0)).view());
+        views[wire.stripe] = ((CheckIn) message.arguments().get(0)).view();
+        cluster.excuses.sawView(wire.stripe, views[wire.stripe]);
         forgetGrants(wire.stripe);
       }
       case "claim" -> grants.put(message.id(), (Mode) message.arguments().get(1));
