@@ -172,6 +172,50 @@ class StripeMomentScenariosTest extends StripesStory {
   }
 
   @Test
+  void aMomentThatOpenedWithoutALeaseWaitsForAnOldVersion() {
+    var reader = ran(b.thread().read(one.field()).read(one.neighbour()));
+    Faults.Fault cut = lapseOnStripeOneAfterABatch();
+    waits(reader.call(() -> reader.read(one.field()).sleep(PAUSE_NANOS).read(one.neighbour())));
+    succeeds(writerOfBoth(a).unlock(one.lock()));
+    sim.world.runFor(2 * PAUSE_NANOS);
+
+    waits(reader);
+    cut.heal();
+
+    sees(reader, one.neighbour(), 1);
+  }
+
+  @Test
+  void aMomentThatOpenedWithoutALeaseWaitsForAScan() {
+    Faults.Fault cut = lapseOnStripeOneAfterABatch();
+    SimulatedThread reader = b.thread();
+    reader.call(() -> reader.read(one.field()).sleep(PAUSE_NANOS).scan(0, 3).read(one.neighbour()));
+    waits(reader);
+    succeeds(writerOfBoth(a).unlock(one.lock()));
+    sim.world.runFor(2 * PAUSE_NANOS);
+
+    waits(reader);
+    cut.heal();
+
+    sees(reader, one.neighbour(), 1);
+  }
+
+  @Test
+  void aMomentThatOpenedWithoutALeaseShowsWhatWritersHadPassedOn() {
+    Faults.Fault cut = sim.faults.cutOff(b, 1);
+    for (int i = 0; i < 10; i++) {
+      succeeds(a.thread().increment(two.detail()));
+    }
+    sim.world.runFor(4 * SECOND);
+    var reader = beginCall(b, one.detail(), two.detail());
+    succeeds(a.thread().increment(one.detail()).increment(two.detail()));
+
+    cut.heal();
+
+    sees(reader, two.detail(), 10);
+  }
+
+  @Test
   void aMomentThatIsPinnedJustHighEnoughReadsOn() {
     var reader = ran(b.thread().read(two.detail()).read(one.detail()));
     Faults.Fault late = holdMessagesTo(b, 1);
@@ -217,6 +261,14 @@ class StripeMomentScenariosTest extends StripesStory {
     late.heal();
 
     sees(reader, one.list(), 20);
+  }
+
+  /** Cuts b off from stripe 1, saves a batch on both stripes, and lets b's lease there lapse. */
+  private Faults.Fault lapseOnStripeOneAfterABatch() {
+    Faults.Fault cut = sim.faults.cutOff(b, 1);
+    succeeds(writerOfBoth(a).unlock(one.lock()));
+    sim.await("the lapse", () -> !b.hasLease());
+    return cut;
   }
 
   /** Returns a thread in a call, between its two reads. */

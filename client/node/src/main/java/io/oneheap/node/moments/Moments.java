@@ -120,7 +120,6 @@ public final class Moments {
     Membership owner = memberships.of(handle.id());
     if (view.isInMoment() && isTooNew(view, handle)) {
       Moment moment = pin(strand);
-      moment.lost |= !view.isRecentOn(owner.bit());
       if (moment.lost || moment.younger.contains(handle)) {
         throw giveUp(moment);
       }
@@ -323,8 +322,7 @@ public final class Moments {
     if (moveOn(strand) && view.awaitedStamp != 0 && view.awaitedStamp <= view.shown.lowest()) {
       view.pin(); // The object changes faster than the other stripes can catch up with it.
     }
-    boolean mayBeOld = view.isPinned && view.isRecentOn(memberships.of(handle.id()).bit());
-    Slots past = mayBeOld ? past(strand, handle) : null;
+    Slots past = view.isPinned ? past(strand, handle) : null;
     if (past == null) {
       return null;
     }

@@ -92,7 +92,6 @@ public final class Scans {
       scan = new Scan(++requests, strand, map.id(), afterBucket, limit);
       if (view.isInMoment()) {
         scan.moment = moments.moveOn(strand) ? null : moments.pin(strand);
-        requireRecent(scan);
         scan.asksOnlyForStamps = scan.moment == null && memberships.count() > 1;
       }
       byStrand.put(strand, scan);
@@ -104,7 +103,6 @@ public final class Scans {
         scan.asksOnlyForStamps = false;
         moments.moveOn(strand);
         scan.moment = moments.pin(strand);
-        requireRecent(scan);
         send(scan);
       }
     } else if (scan.page != null) {
@@ -118,16 +116,6 @@ public final class Scans {
       }
     }
     return scan.page;
-  }
-
-  private void requireRecent(Scan scan) {
-    Viewpoint view = scan.strand.viewpoint();
-    view.leasesChecked(memberships.everyStripe());
-    Moment moment = scan.moment;
-    if (moment != null && !view.isRecentOn(memberships.everyStripe())) {
-      moment.lost = true;
-      throw moments.giveUp(moment);
-    }
   }
 
   public void stopWaiting(Strand strand) {

@@ -41,7 +41,7 @@ public final class Viewpoint {
 
   private long floor;
 
-  /** The set of the stripes whose leases were good when the moment opened, or in this section. */
+  /** The set of the stripes whose leases were found good in this moment or section. */
   long leased;
 
   public boolean inSnapshot;
@@ -321,14 +321,7 @@ public final class Viewpoint {
 
   /** Notes that these stripes' leases are good now. */
   public void leasesChecked(long stripes) {
-    if (stamp >= memberships.stamps.renewed()) {
-      leased |= stripes;
-    }
-  }
-
-  /** Returns whether these stripes' versions as of the moment are sure to be recent. */
-  public boolean isRecentOn(long stripes) {
-    return (leased & stripes) == stripes;
+    leased |= stripes;
   }
 
   /**
@@ -406,7 +399,7 @@ public final class Viewpoint {
     } else if (isBlank()) {
       reads.catchUp();
     }
-    return isRecentOn(owner.bit()) ? owner.timeline.through() : NOT_OPEN;
+    return (leased & owner.bit()) != 0 ? owner.timeline.through() : NOT_OPEN;
   }
 
   /** The release of a lock checks its stripe's lease, and so vouches for what was read there. */

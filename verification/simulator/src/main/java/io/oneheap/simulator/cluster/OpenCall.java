@@ -22,9 +22,6 @@ final class OpenCall {
   private boolean hasRead;
   private boolean atNewObject;
 
-  /** The moment cannot show old versions from a stripe whose lease had lapsed when it opened. */
-  private boolean mayLackALease;
-
   OpenCall(SimulatedCluster cluster, SimulatedNode node, Viewpoint view) {
     this.cluster = cluster;
     this.node = node;
@@ -53,7 +50,6 @@ final class OpenCall {
     mayRenew();
     sinceNanos = cluster.world.nowNanos();
     hasRead = false;
-    mayLackALease = false;
   }
 
   /** Call this when a read has returned. The result is what else its moment has shown. */
@@ -65,13 +61,12 @@ final class OpenCall {
   /** Notes a read that may yet fail. The thread may know of a new object from outside the heap. */
   void reading(LockedCell cell) {
     atNewObject = cluster.layout.isNew(cell);
-    mayLackALease |= !node.core.hasLease() && node.core.hasAnyLease();
   }
 
   /** Returns whether the failure is the end of the moment, with a cause. */
   boolean excuses(HeapException failure) {
     String message = String.valueOf(failure.getMessage());
-    return (message.contains("is lost") && (reads.mayBeLost() || mayLackALease))
+    return (message.contains("is lost") && reads.mayBeLost())
         || (message.contains("created after its moment") && atNewObject)
         || (message.contains("for over") && cluster.world.nowNanos() - sinceNanos > YOUNG_NANOS);
   }
