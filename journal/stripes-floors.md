@@ -64,4 +64,21 @@ four. It allocates nothing.
 - A part is folded in at a stamp that is not the stream's. That put the ring of recent changes out of order, its search stopped
   early, and a moment moved on over a change.
 - Pinning can raise a moment's stamp so far that the copy suits after all. The read then waited for a stamp that had already come.
-- A moment that opened while one stripe's lease had lapsed cannot tell how old that stripe's past versions are. It is lost if it needs one.
+- A moment that opened while one stripe's lease had lapsed cannot tell how old that stripe's past versions are. See below.
+
+## A moment that opens without a lease
+
+At first such a moment was lost when it needed an old version from that stripe, and the simulator's checker excused that. Chaos on four
+stripes then showed a call that threw 4.3 s into a cut, long before the timeout. Any failover longer than a lease could do the same.
+
+| Option | Verdict |
+|---|---|
+| Open no moment until every lease is good | One stripe that is down stalls every call, against `spared` |
+| Start a new moment when the stripe is back | Tears the call |
+| Have the cut-off side jump its stamps ahead | The other side must do the same, so only clocks with time in them work |
+| Have servers date their past, and lose only a moment that is really too old | Still throws after some failovers, and a restarted server has no dates |
+| **Wait for the lease, and read the version at the moment's stamp** | Chosen |
+
+That version is always part of one state, with all that the thread has seen. It is recent too, provided that the absent stripe's stamps have
+reached the others, which every node's renewals see to. They do not if the writer and all its readers are dead or cut off from those others. `recent` now says so.
+The checker's test of `recent` is unchanged and its excuse for the loss is gone: 1,500 seeds on two to four stripes pass.
