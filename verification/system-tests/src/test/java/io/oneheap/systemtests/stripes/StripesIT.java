@@ -46,6 +46,9 @@ class StripesIT {
   /** On a node: a task has come as far as the test wants. */
   private static volatile boolean arrived;
 
+  /** On a node: kept from one task to the next. */
+  private static Counter counter;
+
   static final class Cell {
     final Lock lock = new ReentrantLock();
     int value;
@@ -129,14 +132,14 @@ class StripesIT {
     alice.run(heap -> map(heap, "whole").putAll(numbers(KEYS)));
     bob.run(heap -> assertThat(new HashMap<>(map(heap, "whole"))).isEqualTo(numbers(KEYS)));
 
-    // Only the test orders the two, so Bob's node has not heard of the change.
+    for (TestNode node : List.of(alice, bob)) {
+      node.run(
+          heap -> counter = Homes.on(heap, 0, "counter", () -> new Counter(map(heap, "whole"))));
+    }
+    // No lock passes between the two, so Bob's node has not heard of the change.
     for (int key : IntStream.range(KEYS, KEYS + 20).toArray()) {
-      alice.run(heap -> map(heap, "whole").put(key, key));
-      bob.run(
-          heap ->
-              assertThat(
-                      Homes.on(heap, 0, "counter", () -> new Counter(map(heap, "whole"))).count())
-                  .isEqualTo(key + 1));
+      alice.run(heap -> counter.map.put(key, key));
+      bob.run(heap -> assertThat(counter.count()).isEqualTo(key + 1));
     }
 
     bob.run(heap -> map(heap, "whole").clear());
