@@ -112,7 +112,7 @@
       <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|monitors)" regex="true"/>
     </subpackage>
     <subpackage name="fields">
-      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|arrays|fields)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|arrays|monitors|fields)" regex="true"/>
     </subpackage>
     <subpackage name="atomics">
       <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|fields|shipping|atomics)" regex="true"/>
@@ -122,7 +122,7 @@
     </subpackage>
     <!-- contents < lists, maps < values, early < buckets < collections -->
     <subpackage name="collections">
-      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|monitors|shipping|collections)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|arrays|monitors|fields|shipping|collections)" regex="true"/>
       <subpackage name="contents">
         <allow pkg="io\.oneheap\.runtime\.collections\.(contents)" regex="true"/>
         <disallow pkg="io.oneheap.runtime.collections"/>

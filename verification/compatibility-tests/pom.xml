@@ -9,7 +9,7 @@
   </parent>
 
   <artifactId>oneheap-compatibility-tests</artifactId>
-  <description>One small application, run with other compilers, containers and agents.</description>
+  <description>Other people's libraries, compilers, containers and agents.</description>
 
   <properties>
     <!-- The JDK of the servers and nodes that tests start. -->
@@ -57,6 +57,22 @@
       <groupId>io.oneheap</groupId>
       <artifactId>oneheap-cluster</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>io.oneheap</groupId>
+      <artifactId>oneheap-junit</artifactId>
+      <version>${project.version}</version>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.quartz-scheduler</groupId>
+      <artifactId>quartz</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>com.google.guava</groupId>
+      <artifactId>guava-testlib</artifactId>
       <scope>test</scope>
     </dependency>
     <!-- Tests run this jar, so it must be packaged first. -->

@@ -78,6 +78,10 @@ final class Accessors {
     int number = ancestors.stream().mapToInt(each -> each.sharedFields().size()).sum();
     AnnotationVisitor woven = node.visitAnnotation(Type.getDescriptor(Woven.class), true);
     woven.visit("firstNumber", number);
+    AnnotationVisitor local = woven.visitArray("localFields");
+    outline.fields().stream()
+        .filter(field -> !outline.exceptions().getOrDefault(field.name, true))
+        .forEach(field -> local.visit(null, field.name));
     AnnotationVisitor names = woven.visitArray("fields");
     for (FieldNode field : outline.sharedFields()) {
       names.visit(null, field.name);

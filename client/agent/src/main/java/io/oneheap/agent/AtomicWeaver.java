@@ -64,7 +64,7 @@ final class AtomicWeaver {
         generate(
             writeSerialData,
             code -> {
-              Bridge.FOR_SERIALIZATION.load().accept(code);
+              Bridge.WITH_REAL_FIELDS.load().accept(code);
               code.loadArg(0);
               code.invokeInterface(FUNCTION, APPLY);
               code.storeArg(0);
@@ -122,7 +122,7 @@ final class AtomicWeaver {
         });
   }
 
-  private static void store(GeneratorAdapter code, int index, Type type, Runnable load) {
+  static void store(GeneratorAdapter code, int index, Type type, Runnable load) {
     code.dup();
     code.push(index);
     load.run();

@@ -25,9 +25,12 @@ import org.objectweb.asm.tree.FieldInsnNode;
 enum Bridge {
   DIVERTS(Predicate.class),
   CALL(Function.class),
-  FOR_SERIALIZATION(Function.class),
+  WITH_REAL_FIELDS(Function.class),
   ARRAY_TO_READ(Function.class),
   REFUSE(BiConsumer.class),
+  LIST_OF_SHARED_ARRAY(Function.class),
+  HAS_SHARED_STATE(Predicate.class),
+  CALL_ON_COPY(Function.class),
   BACKING(Function.class),
   READABLE(Function.class),
   REQUIRE_PLAIN(BiConsumer.class),

@@ -14,7 +14,11 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
+import org.objectweb.asm.Label;
 import org.objectweb.asm.Type;
+import org.objectweb.asm.commons.GeneratorAdapter;
+import org.objectweb.asm.commons.Method;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -29,7 +33,7 @@ import org.objectweb.asm.tree.VarInsnNode;
 /**
  * Guards the JDK's <i>keepers</i>: classes that hold on to an array, which may be shared later.
  * Each time that one takes a shared array from its field, a method that only reads gets a copy of
- * the contents, and any other throws.
+ * the contents, and any other throws. Only {@code Arrays.asList} can write to it.
  */
 final class KeeperWeaver {
   private static final String LIST = "java/util/Arrays$ArrayList";
@@ -94,7 +98,28 @@ final class KeeperWeaver {
           method.instructions.insert(call, refusal("java/nio/ByteBuffer"));
         }
       }
+      if (mayWrite && node.name.equals(LIST)) {
+        method.instructions.insert(AtomicWeaver.generate(method, code -> forward(code, method)));
+      }
     }
+  }
+
+  /** Hands a write on the list of a shared array to a list that can make it. */
+  private static void forward(GeneratorAdapter code, MethodNode method) {
+    Type list = Type.getType(List.class);
+    Label unshared = code.newLabel();
+    Bridge.LIST_OF_SHARED_ARRAY.load().accept(code);
+    code.loadThis();
+    code.getField(Type.getObjectType(LIST), "a", Type.getType(Object[].class));
+    code.invokeInterface(Type.getType(Function.class), Method.getMethod("Object apply(Object)"));
+    code.dup();
+    code.ifNull(unshared);
+    code.checkCast(list);
+    code.loadArgs();
+    code.invokeInterface(list, new Method(method.name, method.desc));
+    code.returnValue();
+    code.mark(unshared);
+    code.pop();
   }
 
   /**

@@ -5,9 +5,12 @@ import static org.objectweb.asm.Opcodes.SIPUSH;
 
 import io.oneheap.HeapSetupException;
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.atomics.AtomicHooks;
+import io.oneheap.runtime.fields.DivertedCalls;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.sharing.ArrayMirror;
+import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.SharedSorts;
 import io.oneheap.runtime.sharing.Unwoven;
 import io.oneheap.runtime.spi.Rewriter;
@@ -145,6 +148,24 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
   }
 
   @Override
+  public synchronized void divertState(List<Class<?>> classes, boolean onlyWriters) {
+    for (Class<?> type : classes) {
+      try {
+        if (!changed.contains(type)) {
+          connectBridge();
+          StateWeaver.connect();
+          change(
+              List.of(type),
+              classFile -> rewrite(classFile, node -> StateWeaver.weave(node, onlyWriters)));
+          awaitOldCalls(type);
+        }
+      } catch (Throwable e) {
+        throw cannot(type, e, "Keep its data in a class of your own");
+      }
+    }
+  }
+
+  @Override
   public synchronized void watchPeers(Class<?> collection) {
     try {
       PeerWeaver.connect();
@@ -220,16 +241,25 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     Predicate<Object> diverts = AtomicHooks::diverts;
     Function<@Nullable Object, @Nullable Object> readable = ArrayMirror::readable;
     BiConsumer<@Nullable Object, String> refuse = Unwoven::refuseArray;
+    Function<@Nullable Object, @Nullable Object> realFields =
+        object ->
+            object == null ? null : DivertedCalls.readable(AtomicHooks.forSerialization(object));
+    Function<Object[], @Nullable Object> list =
+        array -> Identities.findArray(array) == null ? null : ArrayCalls.viewOf(array);
     // Loading a class may itself use an atomic or a keeper. So all that they ask is linked first.
     for (Object unshared : List.of(this, new byte[0])) {
       refuse.accept(unshared, "");
-      if (diverts.test(unshared) || readable.apply(unshared) != unshared) {
+      if (diverts.test(unshared)
+          || readable.apply(unshared) != unshared
+          || realFields.apply(unshared) != unshared
+          || list.apply(new Object[0]) != null) {
         throw new IllegalStateException("A new object is never shared");
       }
     }
     Bridge.DIVERTS.set(diverts);
     Bridge.CALL.set((Function<@Nullable Object[], @Nullable Object>) AtomicHooks::call);
-    Bridge.FOR_SERIALIZATION.set((Function<Object, Object>) AtomicHooks::forSerialization);
+    Bridge.WITH_REAL_FIELDS.set(realFields);
+    Bridge.LIST_OF_SHARED_ARRAY.set(list);
     Bridge.ARRAY_TO_READ.set(readable);
     Bridge.REFUSE.set(refuse);
     JdkCallWeaver.connect();

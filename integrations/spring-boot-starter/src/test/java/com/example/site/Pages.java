@@ -135,6 +135,7 @@ class Pages {
   static class Stay implements Serializable {
     private final Date from = new Date(0);
     private final TimeZone zone = TimeZone.getTimeZone("Europe/Paris");
+    private final StringBuilder notes = new StringBuilder();
     private transient int reads;
     private int nights;
   }
@@ -146,6 +147,7 @@ class Pages {
       session.setAttribute("stay", new Stay());
     }
     Stay stay = (Stay) session.getAttribute("stay");
+    stay.notes.append('.');
     stay.from.setTime(stay.from.getTime() + 5);
     return "%d %s %d %d"
         .formatted(stay.from.getTime(), stay.zone.getID(), ++stay.nights, ++stay.reads);

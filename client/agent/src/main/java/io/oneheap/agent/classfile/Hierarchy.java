@@ -235,7 +235,12 @@ public final class Hierarchy {
     // Finding them looks at other classes, which may lead back to this one.
     parsing.put(name, outline);
     try {
-      return outline.sharing(Transients.sharedIn(outline, classFile, this));
+      Map<String, Boolean> shared = new HashMap<>();
+      Transients.sharedIn(outline, classFile, this).forEach(field -> shared.put(field, true));
+      if (outline.shareable()) {
+        shared.putAll(ListedFields.in(outline, loader));
+      }
+      return outline.sharing(Map.copyOf(shared));
     } finally {
       parsing.remove(name);
     }

@@ -8,7 +8,6 @@ import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
@@ -19,7 +18,7 @@ import org.objectweb.asm.tree.FieldNode;
  * What a class declares, read from its class file so that nothing is loaded.
  *
  * @param methods access flags, by name and descriptor
- * @param sharedTransients see {@link Transients}
+ * @param exceptions whether a field is shared, where {@link Transients} or {@link ListedFields} say
  */
 public record Outline(
     String name,
@@ -30,7 +29,7 @@ public record Outline(
     List<FieldNode> fields,
     Map<String, Integer> methods,
     long checksum,
-    Set<String> sharedTransients) {
+    Map<String, Boolean> exceptions) {
 
   public static Outline of(byte[] classFile, Reach reach) {
     ClassNode node = new ClassNode();
@@ -45,12 +44,12 @@ public record Outline(
         node.methods.stream()
             .collect(Collectors.toMap(each -> each.name + each.desc, each -> each.access)),
         Checksum.of(classFile),
-        Set.of());
+        Map.of());
   }
 
-  Outline sharing(Set<String> transients) {
+  Outline sharing(Map<String, Boolean> decided) {
     return new Outline(
-        name, superName, interfaces, reach, access, fields, methods, checksum, transients);
+        name, superName, interfaces, reach, access, fields, methods, checksum, decided);
   }
 
   /** Tells whether this is an interface such as Collection, Map or a library's Multimap. */
@@ -85,8 +84,8 @@ public record Outline(
 
   public boolean isShared(FieldNode field) {
     return shareable()
-        && ((field.access & (ACC_STATIC | ACC_TRANSIENT)) == 0
-            || sharedTransients.contains(field.name));
+        && (field.access & ACC_STATIC) == 0
+        && exceptions.getOrDefault(field.name, (field.access & ACC_TRANSIENT) == 0);
   }
 
   public @Nullable FieldNode field(String fieldName, String descriptor) {

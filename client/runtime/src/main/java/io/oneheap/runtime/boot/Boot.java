@@ -27,6 +27,7 @@ import io.oneheap.runtime.types.JdkValues;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.KotlinValues;
 import io.oneheap.runtime.types.LambdaKind;
+import io.oneheap.runtime.types.Loggers;
 import io.oneheap.settings.Configuration;
 import io.oneheap.settings.Setting;
 import java.lang.invoke.MethodHandles.Lookup;
@@ -55,6 +56,7 @@ public final class Boot {
         new JdkValues(),
         Constants.KIND,
         new KotlinValues(),
+        new Loggers(),
         new CoordinationCatalog(),
         new CollectionCatalog(),
         new AtomicCatalog(),

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.collections;
 
 import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.values.ArrayAsList;
 import io.oneheap.runtime.collections.values.CollectionValue;
 import io.oneheap.runtime.collections.values.Immutable;
 import io.oneheap.runtime.collections.values.Ordering;
@@ -19,7 +20,9 @@ import org.jspecify.annotations.Nullable;
 /** The collections that can be shared, and what to do about those that cannot. */
 public final class CollectionCatalog implements Catalog {
   private static final List<CollectionValue> VALUES =
-      Stream.of(Immutable.ALL, ReadOnlyView.ALL).<CollectionValue>flatMap(List::stream).toList();
+      Stream.of(Immutable.ALL, ReadOnlyView.ALL, List.of(ArrayAsList.KIND))
+          .<CollectionValue>flatMap(List::stream)
+          .toList();
 
   @Override
   public @Nullable Kind kindOf(Class<?> type) {

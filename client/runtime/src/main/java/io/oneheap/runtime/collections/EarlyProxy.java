@@ -20,6 +20,8 @@ import java.util.Set;
 import java.util.Spliterator;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentNavigableMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -69,7 +71,7 @@ final class EarlyProxy implements InvocationHandler {
       return plain; // The JDK's method got it from another of the shell's.
     }
     Object view = plain;
-    if (shell instanceof TreeMap<?, ?> map && plain instanceof NavigableSet) {
+    if (shell instanceof NavigableMap<?, ?> map && plain instanceof NavigableSet) {
       // This set would ask the shell for ranges, and cast the proxies. A range's keys do not.
       EarlyProxy reversed = (EarlyProxy) Proxy.getInvocationHandler(map.descendingMap());
       view = ((NavigableMap<?, ?>) reversed.plain).descendingMap().navigableKeySet();
@@ -82,7 +84,10 @@ final class EarlyProxy implements InvocationHandler {
     boolean entries = ofEntries || call.getName().endsWith("ntrySet");
     Class<?> type = call.getReturnType();
     if (plain instanceof NavigableMap) {
-      type = NavigableMap.class;
+      type =
+          plain instanceof ConcurrentNavigableMap
+              ? ConcurrentNavigableMap.class
+              : NavigableMap.class;
     } else if (plain instanceof NavigableSet) {
       type = NavigableSet.class;
     }
@@ -135,7 +140,9 @@ final class EarlyProxy implements InvocationHandler {
 
   private Object serialForm(Object proxy) {
     if (proxy instanceof NavigableMap<?, ?> map) {
-      return new TreeMap<>(map);
+      return map instanceof ConcurrentNavigableMap
+          ? new ConcurrentSkipListMap<>(map)
+          : new TreeMap<>(map);
     }
     return proxy instanceof NavigableSet<?> set ? new TreeSet<>(set) : plain;
   }

@@ -9,6 +9,7 @@ import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.PlainContents;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.lists.LockingList;
+import io.oneheap.runtime.collections.lists.LockingSet;
 import io.oneheap.runtime.collections.lists.SlotDeque;
 import io.oneheap.runtime.collections.lists.SlotHeap;
 import io.oneheap.runtime.collections.lists.SlotList;
@@ -16,6 +17,8 @@ import io.oneheap.runtime.collections.maps.AccessedMap;
 import io.oneheap.runtime.collections.maps.EnumSlotMap;
 import io.oneheap.runtime.collections.maps.HashedMap;
 import io.oneheap.runtime.collections.maps.LinkedSet;
+import io.oneheap.runtime.collections.maps.LockingSortedKeys;
+import io.oneheap.runtime.collections.maps.LockingSortedMap;
 import io.oneheap.runtime.collections.maps.SharedSet;
 import io.oneheap.runtime.collections.maps.SortedKeys;
 import io.oneheap.runtime.collections.maps.SortedSlotMap;
@@ -55,6 +58,8 @@ record Storage(
   static final Storage DEQUE = sequence(SlotDeque.class, slots -> new SlotDeque<>(slots, false));
   static final Storage LOCKING_LIST = sequence(LockingList.class, LockingList::new);
 
+  static final Storage LOCKING_SET = sequence(LockingSet.class, LockingSet::new);
+
   static final Storage HASHED =
       new Storage(
           HashedMap.class,
@@ -74,6 +79,9 @@ record Storage(
           SortedSlotMap.class,
           SortedSlotMap::new,
           sorted -> PlainContents.headed(comparator(sorted), PlainContents.pairs(sorted)));
+
+  static final Storage LOCKING_SORTED =
+      new Storage(LockingSortedMap.class, LockingSortedMap::new, SORTED.values);
 
   static final Storage BY_CONSTANT =
       new Storage(
@@ -100,6 +108,8 @@ record Storage(
       BUCKETS.keys(SharedSet.class, map -> new SharedSet<>(cast(map)));
   static final Storage SORTED_SET =
       SORTED.keys(SortedKeys.class, map -> new SortedKeys<>(cast(map), true));
+  static final Storage LOCKING_SORTED_SET =
+      LOCKING_SORTED.keys(LockingSortedKeys.class, map -> new LockingSortedKeys<>(cast(map), true));
 
   private static Storage sequence(Class<? extends Backing> type, Function<Contents, Backing> back) {
     return new Storage(type, back, PlainContents::elements);

@@ -29,7 +29,10 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -58,6 +61,9 @@ public final class Substitute implements Kind, Backing.Factory {
           new Substitute(LinkedList.class, Storage.LINKED_LIST),
           new Substitute(ArrayDeque.class, Storage.DEQUE),
           new Substitute(CopyOnWriteArrayList.class, Storage.LOCKING_LIST),
+          new Substitute(CopyOnWriteArraySet.class, Storage.LOCKING_SET),
+          new Substitute(ConcurrentSkipListMap.class, Storage.LOCKING_SORTED),
+          new Substitute(ConcurrentSkipListSet.class, Storage.LOCKING_SORTED_SET),
           new Substitute(TreeMap.class, Storage.SORTED),
           new Substitute(TreeSet.class, Storage.SORTED_SET));
 
@@ -111,7 +117,7 @@ public final class Substitute implements Kind, Backing.Factory {
 
   /** Returns whether threads may use a plain one with no lock, and so race with its sharing. */
   boolean isConcurrent() {
-    return hasPendingEntries() || plainType == CopyOnWriteArrayList.class;
+    return hasPendingEntries() || plainType.getPackageName().equals("java.util.concurrent");
   }
 
   /** Returns a new, empty and unshared collection. */

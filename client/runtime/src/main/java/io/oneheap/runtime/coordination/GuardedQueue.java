@@ -19,6 +19,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.concurrent.DelayQueue;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   private @Nullable Handle handle;
 
   GuardedQueue(Object substitute, Gauge gauge, Queue<E> elements, int capacity, boolean fair) {
-    super(gauge, elements, capacity, fair);
+    super(gauge, elements, capacity, fair, substitute instanceof DelayQueue);
     this.substitute = substitute;
     this.fair = fair;
   }
@@ -87,10 +88,10 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
     requireOther(target);
     Integer drained =
         change(
-            () -> limit > 0 && !elements.isEmpty(),
+            () -> limit > 0 && hasHeadToTake(),
             () -> {
-              int count = Math.min(limit, elements.size());
-              for (int i = 0; i < count; i++) {
+              int count = 0;
+              for (; count < limit && hasHeadToTake(); count++) {
                 target.add(elements.element());
                 TaskHooks.take(elements.remove());
               }
@@ -184,6 +185,9 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public @Nullable Object[] oneheapParts() {
+    if (delays) {
+      gauge.read(() -> new ArrayList<>(elements)).forEach(Delays::requireCommonClock);
+    }
     // The gauge is first, so any change to the elements after they are read moves its number.
     return new @Nullable Object[] {gauge, stored(), capacity, fair, comparator()};
   }

@@ -20,15 +20,31 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
   final Gauge gauge;
   final Queue<E> elements;
   final int capacity;
+
+  /** Whether this is a {@code DelayQueue}, whose head can be taken only once it is due. */
+  final boolean delays;
+
   private final WaitingLine takers;
   private final WaitingLine putters;
 
-  QueueEnds(Gauge gauge, Queue<E> elements, int capacity, boolean fair) {
+  QueueEnds(Gauge gauge, Queue<E> elements, int capacity, boolean fair, boolean delays) {
+    this.delays = delays;
     this.gauge = gauge;
     this.elements = elements;
     this.capacity = capacity;
-    takers = new WaitingLine(gauge, fair);
+    takers =
+        new WaitingLine(
+            gauge,
+            fair,
+            () ->
+                delays
+                    ? Delays.nanosUntil(gauge.<@Nullable E>read(elements::peek))
+                    : Waiters.FOREVER);
     putters = new WaitingLine(gauge, fair);
+  }
+
+  final boolean hasHeadToTake() {
+    return delays ? Delays.nanosUntil(elements.peek()) <= 0 : !elements.isEmpty();
   }
 
   /** Returns the result of {@code change}, or null if it was not {@code possible}. */
@@ -52,6 +68,8 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
   final void handOver(E element) {
     if (gauge.oneheapHandle() == null) {
       TaskHooks.handOver(this, element);
+    } else if (delays) {
+      Delays.requireCommonClock(element);
     }
   }
 
@@ -110,7 +128,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E pollFirst() {
-    return taken(change(() -> !elements.isEmpty(), elements::remove));
+    return taken(change(this::hasHeadToTake, elements::remove));
   }
 
   @Override

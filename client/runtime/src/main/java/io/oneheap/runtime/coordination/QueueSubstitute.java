@@ -10,12 +10,14 @@ import static org.objectweb.asm.commons.Method.getMethod;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.collections.Substitute;
+import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.lists.BinaryHeap;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -26,6 +28,8 @@ import java.util.SortedSet;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.DelayQueue;
+import java.util.concurrent.Delayed;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.PriorityBlockingQueue;
@@ -52,6 +56,7 @@ final class QueueSubstitute {
           new QueueSubstitute(
               PriorityBlockingQueue.class,
               like -> new PriorityBlockingQueue<>(1, like.comparator())),
+          new QueueSubstitute(DelayQueue.class, like -> Contents.cast(new DelayQueue<>())),
           new QueueSubstitute(ConcurrentLinkedQueue.class, like -> new ConcurrentLinkedQueue<>()),
           new QueueSubstitute(ConcurrentLinkedDeque.class, like -> new ConcurrentLinkedDeque<>()));
 
@@ -106,7 +111,8 @@ final class QueueSubstitute {
   /** Takes a JDK constructor's arguments, or an array of parts from the heap. */
   @SuppressWarnings("unchecked")
   static GuardedQueue<Object> construct(Object substitute, Object[] arguments) {
-    boolean prioritized = substitute instanceof PriorityBlockingQueue;
+    boolean delays = substitute instanceof DelayQueue;
+    boolean prioritized = delays || substitute instanceof PriorityBlockingQueue;
     if (arguments.length == 1 && arguments[0] instanceof Object[] parts) {
       Queue<Object> elements =
           prioritized
@@ -128,7 +134,7 @@ final class QueueSubstitute {
         order = (Comparator<?>) argument;
       } else {
         initial = (Collection<?>) argument;
-        order = orderOf(initial);
+        order = delays ? null : orderOf(initial);
       }
     }
     Queue<Object> elements =
@@ -205,20 +211,30 @@ final class QueueSubstitute {
           && method.getDeclaringClass() != Object.class
           && !method.getName().equals("reversed")
           && written.add(getMethod(method))) {
-        writeForward(out, self, getMethod(method), isKnown(method));
+        writeForward(out, self, getMethod(method), targetOf(method));
       }
     }
-    writeForward(out, self, getMethod("Object writeReplace()"), true);
+    org.objectweb.asm.commons.Method writeReplace = getMethod("Object writeReplace()");
+    writeForward(out, self, writeReplace, writeReplace);
     return out.toByteArray();
   }
 
-  private static boolean isKnown(Method method) {
+  /** Returns the method of {@link GuardedQueue} that does the work, if there is one. */
+  private static org.objectweb.asm.commons.@Nullable Method targetOf(Method method) {
+    Class<?>[] parameters =
+        Arrays.stream(method.getParameterTypes())
+            .map(QueueSubstitute::erase)
+            .toArray(Class<?>[]::new);
     try {
-      Method ours = GuardedQueue.class.getMethod(method.getName(), method.getParameterTypes());
-      return ours.getReturnType() == method.getReturnType();
+      Method ours = GuardedQueue.class.getMethod(method.getName(), parameters);
+      return ours.getReturnType() == erase(method.getReturnType()) ? getMethod(ours) : null;
     } catch (NoSuchMethodException absent) {
-      return false;
+      return null;
     }
+  }
+
+  private static Class<?> erase(Class<?> type) {
+    return type == Delayed.class ? Object.class : type;
   }
 
   private void writeConstructor(
@@ -243,13 +259,19 @@ final class QueueSubstitute {
   }
 
   private void writeForward(
-      ClassWriter out, Type self, org.objectweb.asm.commons.Method method, boolean known) {
+      ClassWriter out,
+      Type self,
+      org.objectweb.asm.commons.Method method,
+      org.objectweb.asm.commons.@Nullable Method target) {
     GeneratorAdapter code = new GeneratorAdapter(ACC_PUBLIC, method, null, null, out);
-    if (known) {
+    if (target != null) {
       code.loadThis();
       code.getField(self, FIELD, CORE);
       code.loadArgs();
-      code.invokeVirtual(CORE, method);
+      code.invokeVirtual(CORE, target);
+      if (!target.getReturnType().equals(method.getReturnType())) {
+        code.checkCast(method.getReturnType());
+      }
       code.returnValue();
     } else {
       code.push(plainType.getSimpleName() + "." + method.getName());

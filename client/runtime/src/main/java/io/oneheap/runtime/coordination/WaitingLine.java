@@ -3,6 +3,7 @@ package io.oneheap.runtime.coordination;
 import io.oneheap.runtime.monitors.Waiters;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,15 @@ final class WaitingLine {
   private final Gauge gauge;
   private final ReentrantLock front;
 
+  /** How long the first may wait before it tries again although nothing has changed. */
+  private final LongSupplier patienceNanos;
+
   WaitingLine(Gauge gauge, boolean fair) {
+    this(gauge, fair, () -> Waiters.FOREVER);
+  }
+
+  WaitingLine(Gauge gauge, boolean fair, LongSupplier patienceNanos) {
+    this.patienceNanos = patienceNanos;
     this.gauge = gauge;
     this.front = new ReentrantLock(fair);
   }
@@ -55,7 +64,7 @@ final class WaitingLine {
         if (version == null || leftNanos <= 0) {
           return null;
         }
-        gauge.awaitChange(version, leftNanos);
+        gauge.awaitChange(version, Math.min(leftNanos, Math.max(1, patienceNanos.getAsLong())));
       }
     } finally {
       front.unlock();

@@ -12,6 +12,7 @@ import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.EnumHashes;
 import io.oneheap.runtime.types.Kinds;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Handle;
 import org.objectweb.asm.Type;
@@ -56,12 +58,29 @@ public final class Hashes {
    * is taken to be hashed by its elements.
    */
   static @Nullable Class<?> varyingPartOf(@Nullable Object value) {
-    return Shared.isSlotValue(value)
-        ? null
-        : varyingPartOf(value, Collections.newSetFromMap(new IdentityHashMap<>(4)));
+    return Shared.isSlotValue(value) ? null : varyingPartOf(value, newSet(), type -> {});
   }
 
-  private static @Nullable Class<?> varyingPartOf(@Nullable Object value, Set<Object> seen) {
+  /**
+   * Tells whether every node gets the same {@code hashCode} for a key.
+   *
+   * @throws io.oneheap.UnshareableException if an earlier version of its class hashed otherwise
+   */
+  public static boolean isSameOnAllNodes(Object key) {
+    List<Class<?>> classes = new ArrayList<>();
+    if (varyingPartOf(key, newSet(), classes::add) != null) {
+      return false;
+    }
+    classes.forEach(HashRecipes::requireUnchanged);
+    return true;
+  }
+
+  private static Set<Object> newSet() {
+    return Collections.newSetFromMap(new IdentityHashMap<>(4));
+  }
+
+  private static @Nullable Class<?> varyingPartOf(
+      @Nullable Object value, Set<Object> seen, Consumer<Class<?>> hashed) {
     if (value == null || Shared.isSlotValue(value) || !seen.add(value)) {
       return null;
     } else if (value instanceof Enum<?> constant) {
@@ -69,8 +88,9 @@ public final class Hashes {
     } else if (!value.getClass().isArray() && BASES.get(value.getClass()).identity()) {
       return value.getClass();
     }
+    hashed.accept(value.getClass());
     for (Object part : hashedPartsOf(value)) {
-      Class<?> varying = varyingPartOf(part, seen);
+      Class<?> varying = varyingPartOf(part, seen, hashed);
       if (varying != null) {
         return varying;
       }

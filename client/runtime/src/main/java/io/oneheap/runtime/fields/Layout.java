@@ -8,25 +8,22 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.TypeTableFormat;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
-import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.jvm.Renames;
 import io.oneheap.runtime.sharing.Constants;
+import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.KindWithFields;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.Woven;
+import io.oneheap.runtime.types.JdkState;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.TypeTable;
 import io.oneheap.runtime.types.WovenFields;
-import java.lang.invoke.VarHandle;
 import java.lang.reflect.Array;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
-import java.util.AbstractList;
-import java.util.AbstractMap;
-import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashSet;
@@ -34,29 +31,18 @@ import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A woven class's shared fields, inherited ones first. A field's index here is the <i>number</i>
- * that its accessors pass, and the type table gives its slot.
- *
- * <p>Libraries build map entries on {@link SimpleImmutableEntry}. Its two fields come last, and the
- * real ones stay filled, since the JDK reads them. They never change.
+ * A class's shared fields, inherited ones first. A field's index here is the <i>number</i> that its
+ * accessors pass, and the type table gives its slot. The parts of its {@link JdkState} come last. A
+ * JDK class such as {@code Date} has only those.
  */
 public final class Layout implements KindWithFields {
-  /** The fields of these cache views, or count changes for this node's iterators. */
-  static final Set<Class<?>> JDK_BASES =
-      Set.of(AbstractMap.class, AbstractList.class, SimpleImmutableEntry.class);
-
-  private static final class EntryFields {
-    static final List<String> NAMES = List.of("key", "value");
-    static final List<VarHandle> HANDLES =
-        NAMES.stream().map(name -> PrivateFields.find(SimpleImmutableEntry.class, name)).toList();
-  }
-
   private final Class<?> javaClass;
   private final Field[] fields;
-  private final int wovenFields;
+  private final JdkState jdkState;
   private final boolean isContainer;
   private final boolean isImmutable;
   private final String[] labels;
@@ -69,7 +55,8 @@ public final class Layout implements KindWithFields {
   private volatile boolean used;
   private volatile boolean writersWarned;
 
-  Layout(Class<?> javaClass) {
+  Layout(Class<?> javaClass, JdkState jdkState) {
+    this.jdkState = jdkState;
     this.javaClass = javaClass;
     List<Field> all = new ArrayList<>();
     boolean allFinal = true;
@@ -79,25 +66,22 @@ public final class Layout implements KindWithFields {
     }
     isImmutable = allFinal;
     all.forEach(field -> field.setAccessible(true));
-    wovenFields = all.size();
     isContainer = WovenFields.isContainer(javaClass);
-    if (SimpleImmutableEntry.class.isAssignableFrom(javaClass)) {
-      Arrays.stream(SimpleImmutableEntry.class.getDeclaredFields())
-          .filter(field -> EntryFields.NAMES.contains(field.getName()))
-          .forEach(all::add);
-    }
     fields = all.toArray(Field[]::new);
-    labels = all.stream().map(field -> name() + "." + field.getName()).toArray(String[]::new);
-    slots = new int[fields.length];
+    labels =
+        Stream.concat(
+                all.stream().map(Field::getName), jdkState.parts.stream().map(JdkState.Part::name))
+            .map(field -> name() + "." + field)
+            .toArray(String[]::new);
+    slots = new int[labels.length];
     referenceOffsets =
         all.stream()
-            .limit(wovenFields)
             .filter(field -> !field.getType().isPrimitive())
             .mapToLong(JdkInternals::offsetOf)
             .toArray();
   }
 
-  /** Returns the layout of a shared instance of a woven class. */
+  /** Returns the layout of a shared instance. */
   static Layout of(Handle handle) {
     return (Layout) Kinds.kindOf(handle.type());
   }
@@ -121,17 +105,22 @@ public final class Layout implements KindWithFields {
   public int register() {
     if (type == 0) {
       Renames renames = Installation.get().renames();
-      Set<String> taken = new HashSet<>();
-      List<TypeTableFormat.Field> wanted = new ArrayList<>();
+      List<JdkState.Part> all = new ArrayList<>();
       for (Field field : fields) {
         Class<?> declarer = field.getDeclaringClass();
-        Woven woven = declarer.getAnnotation(Woven.class);
-        List<String> siblings = woven == null ? EntryFields.NAMES : List.of(woven.fields());
+        List<String> siblings = List.of(declarer.getAnnotation(Woven.class).fields());
         String name = requireNonNull(renames.ofMembers(declarer, siblings).get(field.getName()));
-        String prefix = taken.add(name) ? "" : renames.ofType(declarer.getName()) + ".";
+        all.add(new JdkState.Part(declarer, name, field.getType()));
+      }
+      all.addAll(jdkState.parts);
+      Set<String> taken = new HashSet<>();
+      List<TypeTableFormat.Field> wanted = new ArrayList<>();
+      for (JdkState.Part part : all) {
+        String prefix =
+            taken.add(part.name()) ? "" : renames.ofType(part.declarer().getName()) + ".";
         wanted.add(
             new TypeTableFormat.Field(
-                prefix + name, renames.ofType(field.getType().getTypeName())));
+                prefix + part.name(), renames.ofType(part.type().getTypeName())));
       }
       TypeTable.Registration known =
           JoinedHeap.get().types().register(renames.ofType(name()), wanted);
@@ -147,9 +136,36 @@ public final class Layout implements KindWithFields {
     return slots[number];
   }
 
+  /** Returns -1 unless a shared field has this name. */
+  int slotNamed(String name) {
+    int number = List.of(labels).lastIndexOf(name() + "." + name);
+    return number < 0 ? number : slots[number];
+  }
+
   /** Returns the slot of each field, in an array that nobody may change. */
   public int[] slots() {
     return slots;
+  }
+
+  public JdkState jdkState() {
+    return jdkState;
+  }
+
+  int slotOfJdkPart(int part) {
+    return slots[fields.length + part];
+  }
+
+  @Nullable Object[] jdkParts(Slots version) {
+    @Nullable Object[] parts = new Object[jdkState.parts.size()];
+    Arrays.setAll(parts, part -> Shared.load(version, slotOfJdkPart(part)));
+    return parts;
+  }
+
+  @Override
+  public boolean isDerived(int number) {
+    Class<?> part =
+        number < fields.length ? null : jdkState.parts.get(number - fields.length).type();
+    return part == String.class || part == List.class;
   }
 
   boolean isVolatile(int number) {
@@ -202,12 +218,18 @@ public final class Layout implements KindWithFields {
 
   @Override
   public @Nullable Object[] contents(Object instance) {
+    jdkState.requireShareable(instance);
     startUsing();
     if (!writersWarned) {
       warnWriters();
       writersWarned = true;
     }
-    return realValues(instance);
+    @Nullable Object[] values = realValues(instance);
+    if (jdkState == JdkState.NONE) {
+      return values;
+    }
+    @Nullable Object[] parts = DivertedCalls.bypass(() -> jdkState.read(instance));
+    return Stream.concat(Arrays.stream(values), Arrays.stream(parts)).toArray();
   }
 
   /** Has this class's setters look for a race with sharing from now on. */
@@ -224,6 +246,7 @@ public final class Layout implements KindWithFields {
     Thread.getAllStackTraces();
   }
 
+  /** Returns what the real fields hold, apart from the JDK's. */
   public @Nullable Object[] realValues(Object instance) {
     @Nullable Object[] values = new Object[fields.length];
     Arrays.setAll(values, number -> realValue(instance, number));
@@ -254,7 +277,7 @@ public final class Layout implements KindWithFields {
 
   @Override
   public String step(int index) {
-    return "." + fields[index].getName();
+    return labels[index].substring(name().length());
   }
 
   @Override
@@ -276,16 +299,12 @@ public final class Layout implements KindWithFields {
 
   @Override
   public Object newShell(Slots version) {
-    Object shell = newInstance();
+    Object shell =
+        jdkState.isFrozen && jdkState != JdkState.NONE
+            ? jdkState.create(javaClass, jdkParts(version))
+            : newInstance();
     startUsing(); // After the class's initialiser has run, since it may make a VarHandle.
-    fillEntry(shell, version);
     return shell;
-  }
-
-  private void fillEntry(Object instance, Slots version) {
-    for (int number = wovenFields; number < fields.length; number++) {
-      JdkInternals.set(instance, fields[number], value(version, number));
-    }
   }
 
   /** Makes an unshared instance with no constructor. */
@@ -295,11 +314,11 @@ public final class Layout implements KindWithFields {
 
   /** Makes an instance unshared, with the values of one version in its real fields. */
   void detach(Object instance, Slots version) {
-    for (int number = 0; number < wovenFields; number++) {
+    for (int number = 0; number < fields.length; number++) {
       set(fields[number], instance, value(version, number));
     }
-    fillEntry(instance, version);
     ((Shareable) instance).oneheapHandle(null);
+    jdkState.fill(instance, jdkParts(version));
   }
 
   /** Makes an unshared instance with the values of one version. */
@@ -325,12 +344,9 @@ public final class Layout implements KindWithFields {
 
   /** Copies the fields that stay on this node, which a class's own {@code writeObject} may read. */
   private void copyLocalFields(Object from, Object to) {
-    for (Class<?> each = javaClass;
-        each != null && !JDK_BASES.contains(each);
-        each = each.getSuperclass()) {
+    for (Class<?> each = javaClass; !JdkState.isJdk(each); each = each.getSuperclass()) {
       for (Field field : each.getDeclaredFields()) {
-        if (Modifier.isTransient(field.getModifiers())
-            && WovenFields.numberOf(field) < 0
+        if (WovenFields.numberOf(field) < 0
             && !field.isSynthetic()
             && !Modifier.isStatic(field.getModifiers())) {
           field.setAccessible(true);
@@ -341,11 +357,7 @@ public final class Layout implements KindWithFields {
   }
 
   @Nullable Object realValue(Object instance, int number) {
-    return number < wovenFields
-        ? get(fields[number], instance)
-        : EntryFields.HANDLES
-            .get(EntryFields.NAMES.indexOf(fields[number].getName()))
-            .get(instance);
+    return get(fields[number], instance);
   }
 
   private static @Nullable Object get(Field field, Object instance) {
@@ -368,6 +380,10 @@ public final class Layout implements KindWithFields {
   private void startUsing() {
     if (!used) {
       Constants.note(javaClass);
+      if (!jdkState.classesToDivert().isEmpty()) {
+        Identities.expectJdkState();
+        Installation.get().rewriter().divertState(jdkState.classesToDivert(), jdkState.isFrozen);
+      }
       Lookups.unlessReachedDirectly(fields, () -> used = true);
     }
   }

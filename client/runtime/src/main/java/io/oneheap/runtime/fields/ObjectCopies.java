@@ -4,6 +4,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.sharing.ArrayMirror;
 import io.oneheap.runtime.sharing.Elements;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.Kinds;
 import java.lang.reflect.Array;
 import java.util.Objects;
@@ -30,7 +31,7 @@ public final class ObjectCopies {
 
   /** Returns what serialization should write for an object: a copy, if it is shared. */
   public static @Nullable Object forSerialization(@Nullable Object object) {
-    if (object == null || !(Kinds.of(object.getClass()) instanceof Layout layout)) {
+    if (!(object instanceof Shareable) || !(Kinds.of(object.getClass()) instanceof Layout layout)) {
       ArrayMirror.show(object);
       return object;
     }

@@ -42,6 +42,7 @@ public final class JdkInternals {
               MethodHandles.privateLookupIn(Thread.class, INSIDER)
                   .findGetter(Thread.class, "tid", long.class));
 
+  private static final Map<Class<?>, MethodHandle> GETS = new ConcurrentHashMap<>();
   private static final Map<Class<?>, MethodHandle> PUTS = new ConcurrentHashMap<>();
 
   /** The class through which the JDK defines every hidden class. */
@@ -173,11 +174,25 @@ public final class JdkInternals {
     }
   }
 
-  private static MethodHandle put(Class<?> primitive) {
-    String name = primitive.getName();
-    return unsafe(
-        "put" + name.substring(0, 1).toUpperCase(Locale.ROOT) + name.substring(1),
-        methodType(void.class, Object.class, long.class, primitive));
+  /** Reads any instance field, also one that its module hides. */
+  public static @Nullable Object get(Object instance, Field field) {
+    Object owner = field.getDeclaringClass().cast(instance);
+    Class<?> type = field.getType().isPrimitive() ? field.getType() : Object.class;
+    return JdkInternals.<@Nullable Object>call(
+        () -> GETS.computeIfAbsent(type, JdkInternals::get).invoke(owner, offsetOf(field)));
+  }
+
+  private static MethodHandle get(Class<?> type) {
+    return unsafe("get" + suffixOf(type), methodType(type, Object.class, long.class));
+  }
+
+  private static MethodHandle put(Class<?> type) {
+    return unsafe("put" + suffixOf(type), methodType(void.class, Object.class, long.class, type));
+  }
+
+  private static String suffixOf(Class<?> type) {
+    String name = type.isPrimitive() ? type.getName() : "reference";
+    return name.substring(0, 1).toUpperCase(Locale.ROOT) + name.substring(1);
   }
 
   /** Ordinary shutdown hooks run all at once. This one runs when they have ended. */

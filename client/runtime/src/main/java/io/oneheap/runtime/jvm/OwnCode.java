@@ -33,15 +33,18 @@ public record OwnCode(List<ClassNode> classes) {
   public static OwnCode of(Class<?> type) {
     List<ClassNode> classes = new ArrayList<>();
     for (Class<?> each = type; each.getClassLoader() != null; each = each.getSuperclass()) {
-      try (InputStream in = each.getResourceAsStream("/" + Type.getInternalName(each) + ".class")) {
-        if (in != null) {
-          classes.add(parse(in.readAllBytes()));
-        }
-      } catch (IOException e) {
-        throw new UncheckedIOException("cannot read the class file of " + each.getName(), e);
-      }
+      classes.addAll(ofOne(each).classes);
     }
     return new OwnCode(classes);
+  }
+
+  /** Reads only the class itself, which may be the JDK's. */
+  public static OwnCode ofOne(Class<?> type) {
+    try (InputStream in = type.getResourceAsStream("/" + Type.getInternalName(type) + ".class")) {
+      return new OwnCode(in == null ? List.of() : List.of(parse(in.readAllBytes())));
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read the class file of " + type.getName(), e);
+    }
   }
 
   public static ClassNode parse(byte[] classFile) {

@@ -14,8 +14,12 @@ public final class PrivateFields {
   private PrivateFields() {}
 
   public static VarHandle find(Class<?> owner, String name) {
+    return handleOf(field(owner, name));
+  }
+
+  public static Field field(Class<?> owner, String name) {
     try {
-      return handleOf(owner.getDeclaredField(name));
+      return owner.getDeclaredField(name);
     } catch (NoSuchFieldException e) {
       throw new LinkageError("Java " + Runtime.version() + " has changed " + owner.getName(), e);
     }

@@ -40,7 +40,7 @@ public final class ArrayMirror {
   }
 
   /** Precedes a return from the runtime, as from a collection. */
-  static @Nullable Object handingOut(@Nullable Object value) {
+  public static @Nullable Object handingOut(@Nullable Object value) {
     if (value != null && value.getClass().isArray()) {
       showUnlessCallerIsWoven(value, 0);
     }

@@ -7,10 +7,14 @@ import io.oneheap.node.threads.Node;
 import java.lang.ref.Reference;
 import java.lang.ref.ReferenceQueue;
 import java.lang.ref.WeakReference;
+import java.util.AbstractMap.SimpleEntry;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Calendar;
+import java.util.Date;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.TimeZone;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -22,8 +26,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The handles of shared arrays, atomics, enum and bit sets and plain objects, which have no field
- * to hold one.
+ * The handles of shared arrays, atomics, dates and the JDK's other objects, which have no field to
+ * hold one.
  *
  * <p>This table holds an instance weakly and its handle strongly. If the handle held the instance
  * too, neither could ever be collected. So it holds an {@link Anchor}, which is strong only while
@@ -47,6 +51,7 @@ public final class Identities {
   private static int usedPlaces;
 
   private static volatile boolean anyPlainObjects;
+  private static volatile boolean anyJdkState;
 
   /** One shared instance. */
   public static final class Entry extends WeakReference<Object> implements InstanceEntry {
@@ -160,8 +165,24 @@ public final class Identities {
             && (type == Object.class
                 || isAtomic(type)
                 || object instanceof EnumSet
-                || type == BitSet.class);
+                || type == BitSet.class
+                || hasJdkState(object));
     return possible ? lookUp(object) : null;
+  }
+
+  /** Precedes the first shared instance of a class with a {@code JdkState}. */
+  public static void expectJdkState() {
+    anyJdkState = true;
+  }
+
+  /** Tells quickly whether an object could be such an instance. */
+  public static boolean hasJdkState(Object object) {
+    return anyJdkState
+        && (object instanceof Date
+            || object instanceof Calendar
+            || object instanceof TimeZone
+            || object instanceof Throwable
+            || object instanceof SimpleEntry);
   }
 
   /** Tells quickly whether a class is one of the atomics that can be shared. */

@@ -11,6 +11,7 @@ import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.Kinds;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -135,7 +136,8 @@ public final class Sharing {
   private static boolean contentsDiffer(Member member) {
     @Nullable Object[] now = member.kind.contents(member.instance);
     for (int i = 0; i < now.length; i++) {
-      if (!Shared.isSame(now[i], member.contents[i])) {
+      if (!Shared.isSame(now[i], member.contents[i])
+          && !(member.kind.isDerived(i) && Objects.equals(now[i], member.contents[i]))) {
         return true;
       }
     }

@@ -46,7 +46,8 @@ final class Identity {
   /** Tells whether an object is a value of which there can be several equal instances. */
   static boolean isLostInCopying(Object value) {
     return Shared.isSlotValue(value)
-        || (!(value instanceof Enum) && Kinds.of(value.getClass()) instanceof ValueKind);
+        || (!(value instanceof Enum || value instanceof Class)
+            && Kinds.of(value.getClass()) instanceof ValueKind);
   }
 
   /** Tells whether a value is a {@code Set.of} or {@code Map.of}, which each JVM shuffles. */

@@ -15,6 +15,7 @@ import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Kind;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.ValueKind;
+import io.oneheap.runtime.types.JdkState;
 import io.oneheap.runtime.types.Kinds;
 import java.lang.reflect.Array;
 import java.util.ArrayList;
@@ -181,7 +182,9 @@ final class Parcel {
   }
 
   private boolean canCopy(Object value, Layout layout) {
-    if (constantsRead != null) {
+    if (layout.jdkState() != JdkState.NONE) {
+      return false;
+    } else if (constantsRead != null) {
       return !layout.isContainer(); // A container may rest on hashes.
     }
     return value instanceof Record || (layout.isImmutable() && !onlyRecords);

@@ -8,6 +8,7 @@ import io.oneheap.runtime.fields.ReflectiveAccess;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.PrivateFields;
+import io.oneheap.runtime.sharing.Shared;
 import java.lang.invoke.VarHandle;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -63,6 +64,8 @@ final class Thrown {
       throws Parcel.CannotSend {
     if (depth > MAX_CAUSES || thrown.getSuppressed().length > 0) {
       throw cannotSend(thrown, "has suppressed exceptions, or too many causes");
+    } else if (Shared.handleOf(thrown) != null) {
+      throw cannotSend(thrown, "is shared");
     }
     List<@Nullable Object> fields = new ArrayList<>();
     for (Field field : fieldsOf(thrown.getClass())) {

@@ -28,6 +28,11 @@ public interface Kind {
     return false;
   }
 
+  /** Tells whether one of the contents is a value that is made anew for each call. */
+  default boolean isDerived(int index) {
+    return false;
+  }
+
   /** Returns the step of a path that leads to one of the contents, such as {@code [3]}. */
   default String step(int index) {
     return "[" + index + "]";

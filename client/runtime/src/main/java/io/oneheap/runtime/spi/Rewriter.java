@@ -1,5 +1,7 @@
 package io.oneheap.runtime.spi;
 
+import java.util.List;
+
 /**
  * The agent's means to change classes that are loaded. Each method may be called again, is
  * thread-safe, and throws {@link io.oneheap.UnshareableException} if it fails. Not for programs.
@@ -13,6 +15,9 @@ public interface Rewriter {
 
   /** Diverts the shared instances of one of the JDK's atomic classes to the runtime. */
   void divert(Class<?> atomic);
+
+  /** Does the same for classes that hold a {@code JdkState}: for all methods, or only writers. */
+  void divertState(List<Class<?>> classes, boolean onlyWriters);
 
   /** Keeps one of the JDK's collection classes from the private state of shared instances. */
   void watchPeers(Class<?> collection);

@@ -12,6 +12,9 @@ public @interface Woven {
   String GETTER_PREFIX = "oneheap$get$";
   String SETTER_PREFIX = "oneheap$set$";
 
+  /** The resource that lists fields as local or shared, whatever their modifiers say. */
+  String FIELDS_FILE = "META-INF/oneheap-fields.properties";
+
   /** Holds the handle of a shared instance, and until then its {@code Maker} or null. */
   String STATE_FIELD = "oneheap$state";
 
@@ -23,4 +26,7 @@ public @interface Woven {
 
   /** Returns the shared fields that the class declares, in the order of their numbers. */
   String[] fields();
+
+  /** Returns the fields that stay on their node although they are not transient. */
+  String[] localFields() default {};
 }

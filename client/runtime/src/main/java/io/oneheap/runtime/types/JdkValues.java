@@ -23,6 +23,7 @@ import java.time.YearMonth;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
+import java.util.AbstractMap.SimpleImmutableEntry;
 import java.util.Calendar;
 import java.util.Currency;
 import java.util.Date;
@@ -78,6 +79,20 @@ public final class JdkValues implements Catalog {
         YearMonth.class,
         month -> month.atDay(1).toEpochDay(),
         day -> YearMonth.from(LocalDate.ofEpochDay((Long) requireNonNull(day))));
+    add(Class.class, CodeValues::nameOf, CodeValues::classNamed);
+    addParts(StackTraceElement.class, CodeValues::partsOf, CodeValues::frameOf);
+    addParts(
+        SimpleImmutableEntry.class,
+        JdkValues::partsOfEntry,
+        parts -> new SimpleImmutableEntry<>(parts[0], parts[1]));
+    addParts(
+        Map.entry(1, 1).getClass(),
+        JdkValues::partsOfEntry,
+        parts -> Map.entry(requireNonNull(parts[0]), requireNonNull(parts[1])));
+  }
+
+  private static @Nullable Object[] partsOfEntry(Map.Entry<?, ?> entry) {
+    return new @Nullable Object[] {entry.getKey(), entry.getValue()};
   }
 
   @Override
@@ -93,7 +108,7 @@ public final class JdkValues implements Catalog {
   @Override
   public @Nullable String remedyFor(Class<?> type) {
     if (Date.class.isAssignableFrom(type) || Calendar.class.isAssignableFrom(type)) {
-      return "It can change in ways that OneHeap cannot track. Store a java.time.Instant instead.";
+      return "It can change in ways that OneHeap cannot track. Store a java.time.Instant, a plain Date or a GregorianCalendar instead.";
     } else if (type == StringBuilder.class || type == StringBuffer.class) {
       return "It can change in ways that OneHeap cannot track. Store a String instead.";
     } else if (type.getPackageName().equals("java.util.concurrent.locks")) {
@@ -158,11 +173,21 @@ public final class JdkValues implements Catalog {
       Class<T> type,
       Function<T, @Nullable Object> toPart,
       Function<@Nullable Object, Object> make) {
-    kinds.put(type.getName(), new OnePart<>(type, toPart, make));
+    addParts(
+        type, value -> new @Nullable Object[] {toPart.apply(value)}, parts -> make.apply(parts[0]));
   }
 
-  private record OnePart<T>(
-      Class<T> type, Function<T, @Nullable Object> toPart, Function<@Nullable Object, Object> maker)
+  private <T> void addParts(
+      Class<T> type,
+      Function<T, @Nullable Object[]> toParts,
+      Function<@Nullable Object[], Object> make) {
+    kinds.put(type.getName(), new Parts<>(type, toParts, make));
+  }
+
+  private record Parts<T>(
+      Class<T> type,
+      Function<T, @Nullable Object[]> toParts,
+      Function<@Nullable Object[], Object> maker)
       implements ValueKind {
     @Override
     public String name() {
@@ -171,12 +196,12 @@ public final class JdkValues implements Catalog {
 
     @Override
     public @Nullable Object[] parts(Object value) {
-      return new @Nullable Object[] {toPart.apply(type.cast(value))};
+      return toParts.apply(type.cast(value));
     }
 
     @Override
     public Object make(@Nullable Object[] parts) {
-      return maker.apply(parts[0]);
+      return maker.apply(parts);
     }
   }
 }

@@ -6,6 +6,7 @@ import io.oneheap.runtime.spi.Catalog;
 import io.oneheap.runtime.spi.Kind;
 import io.oneheap.runtime.spi.KindWithFields;
 import io.oneheap.runtime.spi.ValueKind;
+import io.oneheap.runtime.spi.Woven;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +22,11 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Kinds {
   private static final List<Catalog> CATALOGS = Installation.get().catalogs();
+
+  private static final String KEEP_LOCAL =
+      " mark the field transient so that it stays on this node. A library's field can be listed as local in "
+          + Woven.FIELDS_FILE
+          + ".";
 
   private static final Map<String, Integer> TYPES_BY_NAME = new ConcurrentHashMap<>();
   private static final Map<Integer, Object> KINDS_BY_TYPE = new ConcurrentHashMap<>();
@@ -64,8 +70,11 @@ public final class Kinds {
 
   public static void register(RegisteredValue<?> value) {
     Class<?> type = value.type();
+    // An earlier release had no kind for Class, so heaps may hold registered ones.
     String flaw =
-        KINDS.get(type) instanceof Refusal ? remedyFor(type) : "It can be shared already.";
+        KINDS.get(type) instanceof Refusal || type == Class.class
+            ? remedyFor(type)
+            : "It can be shared already.";
     if (flaw != null) {
       throw new IllegalArgumentException(
           "Cannot register " + type.getName() + " as a value. " + flaw);
@@ -182,8 +191,8 @@ public final class Kinds {
       return "A lambda can be shared only if it is a Comparator, a Function, a BiFunction, an operator or their kin,"
           + " in the agent's packages. Use a named class or an enum, or mark the field transient.";
     } else if (isJdk(type)) {
-      return "OneHeap does not track this JDK class. If it is immutable, call Heap.registerValue. If not, keep its data in a class of your own, or mark"
-          + " the field transient so that it stays on this node.";
+      return "OneHeap does not track this JDK class. If it is immutable, call Heap.registerValue. If not, keep its data in a class of your own, or"
+          + KEEP_LOCAL;
     } else if (isNamed(type)) {
       return "It was loaded before the agent started. List OneHeap's -javaagent before the others.";
     } else if (type.getPackageName().isEmpty()) {
@@ -191,8 +200,8 @@ public final class Kinds {
     }
     return "It is outside the agent's packages. Add "
         + type.getPackageName()
-        + " to the agent's packages= option, or mark the field transient so that it stays on this"
-        + " node.";
+        + " to the agent's packages= option, or"
+        + KEEP_LOCAL;
   }
 
   private static boolean isJdk(Class<?> type) {

@@ -26,7 +26,6 @@ import java.nio.file.Path;
 import java.time.DayOfWeek;
 import java.time.Duration;
 import java.time.LocalDate;
-import java.util.Date;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -115,13 +114,13 @@ class RuntimeTest {
   @Test
   void aRefusedGraphSharesNothingAndNamesThePath() {
     Map<String, Object> inner = newMap();
-    inner.put("when", new Date(0));
+    inner.put("when", new StringBuilder());
     Map<String, Object> outer = newMap();
     outer.put("inner", inner);
 
     assertThatThrownBy(() -> heap.root("refused", () -> outer))
         .isInstanceOf(UnshareableException.class)
-        .hasMessageContainingAll("root \"refused\"[value][value]", "java.time.Instant");
+        .hasMessageContainingAll("root \"refused\"[value][value]", "Store a String");
     assertThat(Shared.handleOf(outer)).isNull();
     assertThat(Shared.handleOf(inner)).isNull();
   }

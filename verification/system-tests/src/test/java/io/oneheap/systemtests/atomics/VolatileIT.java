@@ -9,7 +9,6 @@ import io.oneheap.UnshareableException;
 import io.oneheap.junit.Pending;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
-import java.util.Date;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicIntegerFieldUpdater;
 import java.util.concurrent.atomic.AtomicReferenceFieldUpdater;
@@ -207,7 +206,7 @@ class VolatileIT extends ThreeNodes {
     alice.run(
         heap -> {
           Every every = heap.root("refused", Every::new);
-          assertThatThrownBy(() -> every.any = new Date())
+          assertThatThrownBy(() -> every.any = new StringBuilder())
               .isInstanceOf(UnshareableException.class)
               .hasMessageContaining("Every.any");
           assertThatThrownBy(() -> heap.snapshot(() -> every.number = 2))

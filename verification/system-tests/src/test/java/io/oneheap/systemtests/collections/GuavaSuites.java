@@ -28,6 +28,7 @@ import com.google.common.collect.testing.testers.CollectionAddTester;
 import com.google.common.collect.testing.testers.CollectionSpliteratorTester;
 import com.google.common.collect.testing.testers.ListListIteratorTester;
 import com.google.common.collect.testing.testers.ListSubListTester;
+import com.google.common.collect.testing.testers.MapEntrySetTester;
 import java.lang.reflect.Array;
 import java.lang.reflect.Method;
 import java.util.ArrayList;
@@ -73,6 +74,14 @@ final class GuavaSuites {
           CollectionSpliteratorTester.getSpliteratorNotImmutableCollectionAllowsAddMethod(),
           CollectionSpliteratorTester.getSpliteratorNotImmutableCollectionAllowsRemoveMethod());
 
+  /** The JDK's ConcurrentSkipListMap fails these too. */
+  private static final List<Method> ENTRIES_ARE_COPIES =
+      List.of(
+          MapEntrySetTester.getSetValueMethod(),
+          Helpers.getMethod(MapEntrySetTester.class, "testIteratorSetValueAndRemove"),
+          MapEntrySetTester.getSetValueWithNullValuesAbsentMethod(),
+          MapEntrySetTester.getSetValueWithNullValuesPresentMethod());
+
   private final Species species;
   private final Consumer<Object> whenFilled;
 
@@ -104,6 +113,15 @@ final class GuavaSuites {
       features.addAll(COPY_ON_WRITE);
       return features;
     }
+    if (species == Species.COPY_ON_WRITE_SET) {
+      features.addAll(
+          List.of(
+              CollectionFeature.SUPPORTS_ADD,
+              CollectionFeature.SUPPORTS_REMOVE,
+              CollectionFeature.ALLOWS_NULL_VALUES,
+              CollectionFeature.KNOWN_ORDER));
+      return features;
+    }
     features.add(CollectionFeature.SUPPORTS_ITERATOR_REMOVE);
     features.add(isMap ? MapFeature.GENERAL_PURPOSE : CollectionFeature.GENERAL_PURPOSE);
     if (species.create() instanceof List) {
@@ -113,11 +131,15 @@ final class GuavaSuites {
       features.add(isMap ? MapFeature.RESTRICTS_KEYS : CollectionFeature.RESTRICTS_ELEMENTS);
     }
     if (species.isOrdered()
+        && !species.isSkipList()
         && species != Species.PRIORITY_QUEUE
         && species != Species.ACCESS_ORDERED_MAP) {
       features.add(CollectionFeature.KNOWN_ORDER);
     }
-    if (!species.isConcurrent() && !species.isOfConstants() && species != Species.ARRAY_DEQUE) {
+    if (!species.isConcurrent()
+        && !species.isSkipList()
+        && !species.isOfConstants()
+        && species != Species.ARRAY_DEQUE) {
       features.add(MapFeature.FAILS_FAST_ON_CONCURRENT_MODIFICATION);
       features.add(CollectionFeature.FAILS_FAST_ON_CONCURRENT_MODIFICATION);
     }
@@ -125,7 +147,7 @@ final class GuavaSuites {
       features.add(isMap ? MapFeature.ALLOWS_NULL_KEYS : CollectionFeature.ALLOWS_NULL_VALUES);
       features.add(MapFeature.ALLOWS_ANY_NULL_QUERIES);
     }
-    if (isMap && !species.isConcurrent()) {
+    if (isMap && !species.isConcurrent() && !species.isSkipList()) {
       features.add(MapFeature.ALLOWS_NULL_VALUES);
     }
     return features;
@@ -137,7 +159,13 @@ final class GuavaSuites {
           ListTestSuiteBuilder.using(new Lists()).suppressing(ITERATES_A_SNAPSHOT);
       case ARRAY_LIST, LINKED_LIST, SYNCHRONIZED_LIST -> ListTestSuiteBuilder.using(new Lists());
       case ARRAY_DEQUE, PRIORITY_QUEUE -> QueueTestSuiteBuilder.using(new Queues());
-      case HASH_SET, LINKED_HASH_SET, KEY_SET -> SetTestSuiteBuilder.using(new Sets());
+      case COPY_ON_WRITE_SET ->
+          SetTestSuiteBuilder.using(new Sets()).suppressing(ITERATES_A_SNAPSHOT);
+      // The suites for ranges would wait for the disks too long. SkipListRangesIT has those.
+      case SKIP_LIST_MAP ->
+          ConcurrentMapTestSuiteBuilder.using(new Maps()).suppressing(ENTRIES_ARE_COPIES);
+      case HASH_SET, LINKED_HASH_SET, KEY_SET, SKIP_LIST_SET ->
+          SetTestSuiteBuilder.using(new Sets());
       case TREE_SET, SYNCHRONIZED_TREE_SET -> NavigableSetTestSuiteBuilder.using(new SortedSets());
       case ENUM_SET, LARGE_ENUM_SET -> SetTestSuiteBuilder.using(new EnumSets());
       case ENUM_MAP -> MapTestSuiteBuilder.using(new EnumMaps());

@@ -16,7 +16,6 @@ import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
 import java.time.Month;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Collections;
@@ -66,7 +65,7 @@ class OneNodeIT {
 
     @Override
     public int hashCode() {
-      return name.length();
+      return name.length() + getClass().hashCode();
     }
   }
 
@@ -273,7 +272,7 @@ class OneNodeIT {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.EXCLUDE,
-      names = {"COPY_ON_WRITE_LIST", "BIT_SET", "ENUM_SET", "LARGE_ENUM_SET"})
+      names = {"COPY_ON_WRITE_LIST", "COPY_ON_WRITE_SET", "BIT_SET", "ENUM_SET", "LARGE_ENUM_SET"})
   void iteratorsFromBeforeSharingThrow(Species species) {
     node.run(
         heap -> {
@@ -352,7 +351,13 @@ class OneNodeIT {
   @ParameterizedTest
   @EnumSource(
       mode = EnumSource.Mode.MATCH_NONE,
-      names = {"KEY_SET", "CONCURRENT_HASH_MAP", "COPY_ON_WRITE_LIST", "SYNCHRONIZED_.*"})
+      names = {
+        "KEY_SET",
+        "CONCURRENT_HASH_MAP",
+        "COPY_ON_WRITE_.*",
+        "SKIP_LIST_.*",
+        "SYNCHRONIZED_.*"
+      })
   void writeWithNoLockThrows(Species species) {
     node.run(
         heap -> {
@@ -426,7 +431,6 @@ class OneNodeIT {
         heap -> {
           assertRefused(() -> share(heap, Lists.newArrayList(1)), "new ArrayList<>(it)");
           assertRefused(() -> share(heap, new Stops()), "Stops");
-          assertRefused(() -> share(heap, Arrays.asList(1)), "Store a copy");
           assertRefused(() -> share(heap, new HashMap<>().keySet()), "Store a copy");
           assertRefused(
               () -> share(heap, Collections.unmodifiableList(Lists.newArrayList(1))),

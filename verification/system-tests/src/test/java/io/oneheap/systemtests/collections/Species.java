@@ -18,7 +18,10 @@ import java.util.PriorityQueue;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.Supplier;
 
 /** Each collection that can be shared. On a node these make substitutes, and here the JDK's own. */
@@ -35,6 +38,9 @@ enum Species {
   TREE_MAP(TreeMap::new),
   CONCURRENT_HASH_MAP(ConcurrentHashMap::new),
   COPY_ON_WRITE_LIST(CopyOnWriteArrayList::new),
+  COPY_ON_WRITE_SET(CopyOnWriteArraySet::new),
+  SKIP_LIST_MAP(ConcurrentSkipListMap::new),
+  SKIP_LIST_SET(ConcurrentSkipListSet::new),
   PRIORITY_QUEUE(PriorityQueue::new),
   ENUM_SET(() -> EnumSet.noneOf(Month.class)),
   LARGE_ENUM_SET(() -> EnumSet.noneOf(Character.UnicodeScript.class)),
@@ -91,11 +97,19 @@ enum Species {
 
   /** Tells whether a write waits to be saved even while the thread holds some other lock. */
   boolean savesEachWrite() {
-    return isConcurrent() || this == COPY_ON_WRITE_LIST || name().startsWith("SYNCHRONIZED");
+    return isConcurrent() || hasOwnLock() || name().startsWith("SYNCHRONIZED");
+  }
+
+  boolean hasOwnLock() {
+    return name().startsWith("COPY_ON_WRITE") || isSkipList();
+  }
+
+  boolean isSkipList() {
+    return name().startsWith("SKIP_LIST");
   }
 
   boolean isSorted() {
-    return name().contains("TREE") || this == PRIORITY_QUEUE;
+    return isSkipList() || name().contains("TREE") || this == PRIORITY_QUEUE;
   }
 
   boolean isOrdered() {

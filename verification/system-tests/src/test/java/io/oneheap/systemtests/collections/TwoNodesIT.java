@@ -79,9 +79,7 @@ class TwoNodesIT {
     long seed = Long.getLong("seed", 1);
     Random random = new Random(seed);
     Object model = species.create();
-    for (int turn = 0;
-        turn < (species.isConcurrent() || species == Species.COPY_ON_WRITE_LIST ? 12 : 60);
-        turn++) {
+    for (int turn = 0; turn < (species.isConcurrent() || species.hasOwnLock() ? 12 : 60); turn++) {
       long turnSeed = random.nextLong();
       int calls = 1 + random.nextInt(50);
       List<String> outcomes =

@@ -10,7 +10,6 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.unwoven.Library;
 import io.oneheap.unwoven.Neighbour;
-import java.util.Date;
 import org.junit.jupiter.api.Test;
 
 class ErrorsIT extends TwoNodes {
@@ -84,7 +83,7 @@ class ErrorsIT extends TwoNodes {
             box -> {
               assertRefused(box, new Neighbour(), "Add io.oneheap.unwoven to");
               assertRefused(box, new Heir(), "Neighbour.own", "not woven");
-              assertRefused(box, new Date(), "java.time.Instant");
+              assertRefused(box, new StringBuilder(), "Store a String");
               assertRefused(box, (Runnable) () -> {}, "named class");
               assertRefused(box, new long[5 << 20], "Split the array");
             });

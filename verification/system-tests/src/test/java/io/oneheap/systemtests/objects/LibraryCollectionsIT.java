@@ -126,6 +126,7 @@ class LibraryCollectionsIT {
         multimap("ArrayListMultimap", () -> ArrayListMultimap.create()),
         multimap("HashMultimap", () -> HashMultimap.create()),
         multimap("LinkedHashMultimap", () -> LinkedHashMultimap.create()),
+        multimap("LinkedListMultimap", () -> LinkedListMultimap.create()),
         multimap("TreeMultimap", () -> TreeMultimap.create()),
         collection("HashMultiset", () -> HashMultiset.create()),
         collection("TreeMultiset", () -> TreeMultiset.create()),
@@ -184,14 +185,6 @@ class LibraryCollectionsIT {
               });
       assertThat(shared).isEqualTo(sample.describe(plain));
     }
-  }
-
-  @Test
-  void oneThatKeepsItsContentsInTheJdksFieldsIsRefused() {
-    Maker<?> linked = () -> LinkedListMultimap.create(ImmutableListMultimap.of(1, 2));
-    assertThatThrownBy(() -> alice.run(heap -> heap.root("linked", linked)))
-        .isInstanceOf(UnshareableException.class)
-        .hasMessageContainingAll("LinkedListMultimap.head", "SimpleEntry.key", "not woven");
   }
 
   @Test

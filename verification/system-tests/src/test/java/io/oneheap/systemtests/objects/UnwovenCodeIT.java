@@ -75,7 +75,7 @@ class UnwovenCodeIT extends TwoNodes {
   }
 
   @Test
-  void writersFromBeforeTheSharingThrow() {
+  void writersFromBeforeTheSharingFollowOrThrow() {
     share(Box::new)
         .locked(
             alice,
@@ -85,19 +85,16 @@ class UnwovenCodeIT extends TwoNodes {
               ByteBuffer buffer = ByteBuffer.allocate(8).putInt(7);
               IntBuffer view = buffer.asIntBuffer();
               box.value = new Object[] {names, buffer.array()};
-              List<Runnable> uses =
-                  List.of(
-                      () -> list.set(0, "c"),
-                      () -> list.sort(null),
-                      () -> view.put(0, 1),
-                      () -> new CRC32().update(buffer));
+              List<Runnable> uses = List.of(() -> view.put(0, 1), () -> new CRC32().update(buffer));
               for (Runnable use : uses) {
                 assertThatThrownBy(use::run)
                     .isInstanceOf(UnshareableException.class)
                     .hasMessageContainingAll("wrapped it before", "clone()");
               }
+              list.set(0, "c");
+              list.sort(null);
               assertThat(Library.describe(box::get))
-                  .isEqualTo("[[b, a], [0, 0, 0, 7, 0, 0, 0, 0]]");
+                  .isEqualTo("[[a, c], [0, 0, 0, 7, 0, 0, 0, 0]]");
             });
   }
 

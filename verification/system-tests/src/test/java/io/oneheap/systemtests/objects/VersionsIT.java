@@ -16,7 +16,6 @@ import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Date;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.stream.Stream;
@@ -121,6 +120,30 @@ class VersionsIT extends TwoNodes {
             assertThatThrownBy(() -> use(box))
                 .isInstanceOf(UnshareableException.class)
                 .hasMessageContaining("CHILD before ADULT"));
+  }
+
+  @Test
+  void aKeyWhoseHashCodeChangedThrowsRatherThanMissItsEntry() throws Exception {
+    String body =
+        """
+        implements java.util.function.IntSupplier {
+          static class Key {
+            int id = 5;
+            public boolean equals(Object other) { return ((Key) other).id == id; }
+            public int hashCode() { return %s; }
+          }
+          java.util.Map<Key, Integer> seen = new java.util.concurrent.ConcurrentHashMap<>();
+          public int getAsInt() { return seen.merge(new Key(), 1, Integer::sum); }
+        }
+        """;
+    deploy(alice, "Keyed", body.formatted("id"));
+    Root<Box> root = share(Box::new);
+    root.locked(alice, box -> box.value = deployed.getConstructor().newInstance());
+    root.locked(alice, box -> assertThat(use(box) + use(box)).isEqualTo(3));
+    deploy(bob, "Keyed", body.formatted("31 + id"));
+    assertThatThrownBy(() -> root.locked(bob, VersionsIT::use))
+        .isInstanceOf(UnshareableException.class)
+        .hasMessageContaining("Keyed$Key has changed");
   }
 
   @Test
@@ -232,12 +255,14 @@ class VersionsIT extends TwoNodes {
   }
 
   @Test
-  void aMutableDateCannotBeRegistered() {
+  void aMutableClassCannotBeRegistered() {
     assertThatThrownBy(
             () ->
                 alice.run(
-                    heap -> heap.registerValue(Date.class, Date::toString, text -> new Date())))
-        .hasMessageContaining("java.time.Instant");
+                    heap ->
+                        heap.registerValue(
+                            StringBuilder.class, Object::toString, StringBuilder::new)))
+        .hasMessageContaining("Store a String");
   }
 
   @Test

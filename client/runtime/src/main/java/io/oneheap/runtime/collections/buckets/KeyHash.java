@@ -8,10 +8,14 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.collections.maps.SharedMap;
 import io.oneheap.runtime.collections.values.Immutable;
+import io.oneheap.runtime.fields.Hashes;
 import io.oneheap.runtime.sharing.Constants;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.types.Kinds;
 import java.net.URI;
 import java.util.Collection;
+import java.util.Date;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -43,7 +47,15 @@ final class KeyHash {
       return constant == null ? NONE : ofText(constant);
     }
     @Nullable Object[] parts = partsOf(key);
-    return parts == null ? NONE : ofParts(parts, key instanceof Set || key instanceof Map);
+    if (parts == null) {
+      return hashesItself(key) ? ofBits(key.hashCode()) : NONE;
+    }
+    return ofParts(parts, key instanceof Set || key instanceof Map);
+  }
+
+  /** Tells whether a key with an {@code equals} of its own has a {@code hashCode} that will do. */
+  private static boolean hashesItself(Object key) {
+    return (key instanceof Shareable || key instanceof Date) && Hashes.isSameOnAllNodes(key);
   }
 
   private static long ofScalar(@Nullable Object key) {
@@ -56,6 +68,8 @@ final class KeyHash {
       return ofBits(((Number) key).longValue());
     } else if (key instanceof Enum<?> constant) {
       return ofText(Shared.heapNameOf(constant));
+    } else if (key instanceof Class<?> type) {
+      return ofText(Kinds.heapNameOf(type));
     } else if (key instanceof Double || key instanceof Float) {
       return ofBits(Double.doubleToLongBits(((Number) key).doubleValue()));
     } else if (key instanceof Character character) {
@@ -74,12 +88,16 @@ final class KeyHash {
       return;
     }
     @Nullable Object[] parts = partsOf(key);
-    if (parts == null || isMutableCollection(key) || Equality.of(key.getClass()).isIdentity()) {
+    if (parts == null && hashesItself(key)) {
+      return;
+    } else if (parts == null
+        || isMutableCollection(key)
+        || Equality.of(key.getClass()).isIdentity()) {
       throw new UnshareableException(
           key.getClass().getName()
-              + " cannot be, or be part of, a shared ConcurrentHashMap's key: it has its own"
-              + " equals, so other nodes could not tell where its entry is. Use a string, box,"
-              + " enum, List.of or record with the default equals, or a HashMap under a lock.");
+              + " cannot be, or be part of, a shared ConcurrentHashMap's key: its hash could differ"
+              + " between nodes. Use a string, box, enum, List.of or record, a class of your own"
+              + " that hashes only such parts, or a HashMap under a lock.");
     }
     for (Object part : parts) {
       requireStable(part);
@@ -97,6 +115,10 @@ final class KeyHash {
       return ((Collection<?>) key).toArray();
     } else if (key instanceof Map<?, ?> map) {
       return SharedMap.pairs(map);
+    } else if (key instanceof Map.Entry<?, ?> entry) {
+      return new @Nullable Object[] {entry.getKey(), entry.getValue()};
+    } else if (key instanceof StackTraceElement frame) {
+      return new Object[] {frame.getClassName(), frame.getLineNumber()};
     } else if (key instanceof URI uri) {
       // Equal URIs may differ in case, and in how they write a port.
       String rest =

@@ -8,10 +8,13 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.Rewrites;
 import io.oneheap.node.threads.StackRoom;
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A shared collection's slots, as the current thread reads and writes them. */
@@ -79,7 +82,25 @@ public final class Contents {
 
   /** Returns contents, for reading only, that stay as they are now. */
   public Contents oneVersion() {
-    return new Contents(handle, name, read());
+    return at(read());
+  }
+
+  public Contents at(Slots version) {
+    return new Contents(handle, name, version);
+  }
+
+  /** Returns the latest version of a collection that has a lock of its own. */
+  public Slots readGuarded() {
+    return node().lookUps.readGuarded(node().strand(), handle);
+  }
+
+  public <T extends @Nullable Object> T changeGuarded(Supplier<T> change) {
+    return guarded(Mode.WRITE, change);
+  }
+
+  /** Runs a call under that lock, which is not the collection's monitor. */
+  public <T extends @Nullable Object> T guarded(Mode mode, Supplier<T> call) {
+    return Unwinding.locked(node(), node().strand(), node().guardOf(handle), mode, call);
   }
 
   @SuppressWarnings("TypeParameterUnusedInFormals")

@@ -2,6 +2,7 @@ package io.oneheap.runtime.collections.early;
 
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
+import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.sharing.Maker;
@@ -20,7 +21,9 @@ import java.util.Objects;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -74,7 +77,8 @@ public final class Early {
   /** Returns the name of the method here that guards the result of a JDK method, if one does. */
   public static @Nullable String guardFor(Method call) {
     Class<?> result = call.getReturnType();
-    if (call.getDeclaringClass() == CopyOnWriteArrayList.class) {
+    if (call.getDeclaringClass() == CopyOnWriteArrayList.class
+        || call.getDeclaringClass() == CopyOnWriteArraySet.class) {
       return null; // Its iterators keep the array that they began with.
     } else if (result == Iterator.class) {
       return "iterator";
@@ -123,6 +127,9 @@ public final class Early {
 
   /** A sorted map gets its keys from its own {@code navigableKeySet}, so they have a guard. */
   public static <K> Set<K> keySet(Set<K> plain, Shell shell) {
+    if (shell instanceof ConcurrentSkipListMap<?, ?> map) {
+      return Contents.cast(map.navigableKeySet());
+    }
     return shell instanceof TreeMap
         ? plain
         : new EarlyView.OfSet<>(plain, shell, ((Map<?, ?>) shell)::keySet);

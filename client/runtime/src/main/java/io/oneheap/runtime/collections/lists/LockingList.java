@@ -1,16 +1,12 @@
 package io.oneheap.runtime.collections.lists;
 
-import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.ReflectiveCalls;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
-import io.oneheap.runtime.monitors.Unwinding;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -64,21 +60,13 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
     return new LockingList<>(range, !backwards);
   }
 
-  private <T extends @Nullable Object> T locked(Mode mode, Supplier<T> call) {
-    Node node = contents().node();
-    Strand strand = node.strand();
-    Handle lock = node.guardOf(contents().handle());
-    return Unwinding.locked(node, strand, lock, mode, call);
-  }
-
   private List<E> now() {
-    Node node = contents().node();
-    Slots version = node.lookUps.readGuarded(node.strand(), contents().handle());
+    Slots version = contents().readGuarded();
     return Collections.unmodifiableList(directed(range.elementsOf(version)));
   }
 
   private <T extends @Nullable Object> T change(Supplier<T> call) {
-    return locked(Mode.WRITE, call);
+    return contents().changeGuarded(call);
   }
 
   private void apply(Runnable call) {
@@ -100,11 +88,11 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
   }
 
   public E getFirst() {
-    return locked(Mode.READ, backwards ? range::getLast : range::getFirst);
+    return contents().guarded(Mode.READ, backwards ? range::getLast : range::getFirst);
   }
 
   public E getLast() {
-    return locked(Mode.READ, backwards ? range::getFirst : range::getLast);
+    return contents().guarded(Mode.READ, backwards ? range::getFirst : range::getLast);
   }
 
   @Override
@@ -145,15 +133,16 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
 
   @Override
   public List<E> subList(int from, int to) {
-    return locked(
-        Mode.READ,
-        () -> {
-          int size = range.size();
-          Objects.checkFromToIndex(from, to, size);
-          return new LockingList<>(
-              backwards ? range.subList(size - to, size - from) : range.subList(from, to),
-              backwards);
-        });
+    return contents()
+        .guarded(
+            Mode.READ,
+            () -> {
+              int size = range.size();
+              Objects.checkFromToIndex(from, to, size);
+              return new LockingList<>(
+                  backwards ? range.subList(size - to, size - from) : range.subList(from, to),
+                  backwards);
+            });
   }
 
   @Override

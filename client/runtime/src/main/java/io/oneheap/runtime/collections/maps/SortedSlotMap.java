@@ -47,6 +47,10 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
     return new SortedSlotMap<>(contents.oneVersion(), range, descending);
   }
 
+  SortedSlotMap<K, V> at(Slots version) {
+    return new SortedSlotMap<>(contents.at(version), range, descending);
+  }
+
   @Override
   int characteristics() {
     return Spliterator.ORDERED;

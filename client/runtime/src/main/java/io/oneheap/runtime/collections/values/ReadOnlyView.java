@@ -59,7 +59,9 @@ record ReadOnlyView(Class<?> type, Function<Object, Object> wrap) implements Col
   @Override
   public @Nullable Object[] parts(Object view) {
     Object wrapped = (view instanceof Map ? Wrapped.MAP : Wrapped.COLLECTION).get(view);
-    if (!(wrapped instanceof Shareable || wrapped instanceof EnumSet)) {
+    if (!(wrapped instanceof Shareable
+        || wrapped instanceof EnumSet
+        || ArrayAsList.KIND.covers(wrapped.getClass()))) {
       throw new UnshareableException(
           "An unmodifiable view can be shared only if it wraps a whole collection that woven code"
               + " created with `new`. Store a copy, as List.copyOf makes.");

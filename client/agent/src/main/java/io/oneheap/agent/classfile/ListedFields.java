@@ -1,0 +1,83 @@
+package io.oneheap.agent.classfile;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+
+import io.oneheap.runtime.spi.Woven;
+import java.io.IOException;
+import java.io.InputStreamReader;
+import java.io.Reader;
+import java.io.UncheckedIOException;
+import java.net.URL;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Properties;
+import java.util.WeakHashMap;
+
+/**
+ * The fields that {@link Woven#FIELDS_FILE} lists as local or shared, for classes whose source
+ * cannot be changed. The agent's own list comes first, so an application can overrule it.
+ */
+final class ListedFields {
+  private static final Map<ClassLoader, ListedFields> BY_LOADER =
+      Collections.synchronizedMap(new WeakHashMap<>());
+
+  /** Whether a field is shared, by its class's internal name and then by its own. */
+  private final Map<String, Map<String, Boolean>> known = new HashMap<>();
+
+  private final Map<String, Map<String, Boolean>> listed = new HashMap<>();
+
+  private ListedFields(ClassLoader loader) {
+    try {
+      read(Objects.requireNonNull(getClass().getResource("known-fields.properties")), known);
+      for (URL file : Collections.list(loader.getResources(Woven.FIELDS_FILE))) {
+        read(file, listed);
+      }
+    } catch (IOException e) {
+      throw new UncheckedIOException("cannot read " + Woven.FIELDS_FILE, e);
+    }
+  }
+
+  /** Returns whether each of a class's listed fields is shared. */
+  static Map<String, Boolean> in(Outline outline, ClassLoader loader) {
+    // Not computeIfAbsent: a loader's search may take locks that another weaving thread holds.
+    ListedFields all = BY_LOADER.get(loader);
+    if (all == null) {
+      all = new ListedFields(loader);
+      BY_LOADER.put(loader, all);
+    }
+    Map<String, Boolean> listed = all.listed.getOrDefault(outline.name(), Map.of());
+    for (String name : listed.keySet()) {
+      if ("java/lang/Record".equals(outline.superName())
+          || outline.fields().stream()
+              .noneMatch(field -> field.name.equals(name) && (field.access & ACC_STATIC) == 0)) {
+        throw flaw(outline.name().replace('/', '.') + "#" + name + " is no class's instance field");
+      }
+    }
+    Map<String, Boolean> fields = new HashMap<>(all.known.getOrDefault(outline.name(), Map.of()));
+    fields.putAll(listed);
+    return fields;
+  }
+
+  private static void read(URL file, Map<String, Map<String, Boolean>> into) throws IOException {
+    Properties lines = new Properties();
+    try (Reader in = new InputStreamReader(file.openStream(), UTF_8)) {
+      lines.load(in);
+    }
+    for (String key : lines.stringPropertyNames()) {
+      String value = lines.getProperty(key).strip();
+      int mark = key.indexOf('#');
+      if (mark < 0 || !(value.equals("local") || value.equals("shared"))) {
+        throw flaw("the line for " + key + " must read Class#field = local, or = shared");
+      }
+      into.computeIfAbsent(key.substring(0, mark).replace('.', '/'), any -> new HashMap<>())
+          .put(key.substring(mark + 1), value.equals("shared"));
+    }
+  }
+
+  private static IllegalArgumentException flaw(String flaw) {
+    return new IllegalArgumentException("Correct " + Woven.FIELDS_FILE + ": " + flaw + ".");
+  }
+}

@@ -1,0 +1,87 @@
+package io.oneheap.runtime.fields;
+
+import static org.objectweb.asm.Opcodes.I2S;
+import static org.objectweb.asm.Opcodes.IADD;
+import static org.objectweb.asm.Opcodes.ICONST_M1;
+import static org.objectweb.asm.Opcodes.LCONST_1;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.protocol.TypeTableFormat;
+import io.oneheap.runtime.jvm.OwnCode;
+import io.oneheap.runtime.types.JoinedHeap;
+import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.StableHash;
+import java.util.Arrays;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.objectweb.asm.Handle;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.IntInsnNode;
+import org.objectweb.asm.tree.InvokeDynamicInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+
+/**
+ * Keeps in the type table how each class of keys works out its {@code hashCode}. A later version
+ * that hashed otherwise would miss the stored entries, so it is told instead.
+ */
+final class HashRecipes {
+  private static final ClassValue<Boolean> CHECKED =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          if (Kinds.of(type) instanceof Layout layout) {
+            register(type, layout);
+          }
+          return true;
+        }
+      };
+
+  private HashRecipes() {}
+
+  static void requireUnchanged(Class<?> type) {
+    CHECKED.get(type);
+  }
+
+  private static void register(Class<?> type, Layout layout) {
+    layout.register();
+    String recipe =
+        OwnCode.of(type)
+            .stepsFrom(OwnCode::isHashCode)
+            .map(step -> describe(step, layout))
+            .filter(text -> !text.isEmpty())
+            .collect(Collectors.joining(" "));
+    TypeTableFormat.Field field =
+        new TypeTableFormat.Field("recipe", Long.toHexString(StableHash.ofText(recipe)));
+    try {
+      JoinedHeap.get().types().register("hashCode of " + Kinds.heapNameOf(type), List.of(field));
+    } catch (UnshareableException e) {
+      throw new UnshareableException(
+          ("The hashCode of %s has changed since a shared ConcurrentHashMap first had it in a key,"
+                  + " so this node would miss the entries. Restore it, or use a new class.")
+              .formatted(type.getName()));
+    }
+  }
+
+  /** Leaves out what a compiler or a renaming may change: jumps, variables and its own names. */
+  private static String describe(AbstractInsnNode step, Layout layout) {
+    int opcode = step.getOpcode();
+    if (step instanceof FieldInsnNode field) {
+      return "#" + layout.slotNamed(field.name);
+    } else if (step instanceof InvokeDynamicInsnNode ofRecord) {
+      return Arrays.stream(ofRecord.bsmArgs)
+          .filter(Handle.class::isInstance)
+          .map(getter -> "#" + layout.slotNamed(((Handle) getter).getName()))
+          .collect(Collectors.joining());
+    } else if (step instanceof MethodInsnNode call) {
+      return call.owner.startsWith("java/") ? call.name : "";
+    } else if (step instanceof LdcInsnNode constant) {
+      return String.valueOf(constant.cst);
+    } else if (step instanceof IntInsnNode constant) {
+      return String.valueOf(constant.operand);
+    }
+    boolean isArithmetic = opcode >= IADD && opcode <= I2S;
+    return isArithmetic || (opcode >= ICONST_M1 && opcode <= LCONST_1) ? "op" + opcode : "";
+  }
+}

@@ -1,0 +1,252 @@
+package io.oneheap.compatibility;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.quartz.CronScheduleBuilder.cronSchedule;
+import static org.quartz.JobBuilder.newJob;
+import static org.quartz.SimpleScheduleBuilder.simpleSchedule;
+import static org.quartz.TriggerBuilder.newTrigger;
+
+import com.google.common.collect.ArrayListMultimap;
+import com.google.common.collect.HashMultimap;
+import com.google.common.collect.ImmutableList;
+import com.google.common.collect.ImmutableMap;
+import com.google.common.collect.ImmutableSet;
+import com.google.common.collect.LinkedHashMultimap;
+import com.google.common.collect.LinkedListMultimap;
+import com.google.common.collect.Multimap;
+import com.google.common.collect.TreeMultimap;
+import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
+import io.oneheap.cluster.Jvm;
+import io.oneheap.junit.HeapCluster;
+import io.oneheap.junit.TestNode;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
+import org.apache.commons.logging.LogFactory;
+import org.apache.logging.log4j.LogManager;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.quartz.Job;
+import org.quartz.JobExecutionContext;
+import org.quartz.Scheduler;
+import org.quartz.SchedulerException;
+import org.quartz.impl.DirectSchedulerFactory;
+import org.quartz.simpl.RAMJobStore;
+import org.quartz.simpl.SimpleThreadPool;
+import org.slf4j.LoggerFactory;
+
+/** Libraries as Maven Central has them, on two nodes, one of which is killed as it works. */
+class LibrariesIT {
+  private static final int TRIGGERS = 8;
+
+  @RegisterExtension
+  static final HeapCluster CLUSTER =
+      new HeapCluster("io.oneheap.compatibility,org.quartz,com.google.common.collect") {
+        @Override
+        protected Jvm childJvm() {
+          return smallJvm().withJavaHome(Path.of(System.getProperty("child.java.home")));
+        }
+      };
+
+  private static void await(BooleanSupplier condition) {
+    assertThat(Await.within(Duration.ofMinutes(2), condition)).isTrue();
+  }
+
+  /** Notes each firing outside the heap, in its node's file. */
+  public static final class Note implements Job {
+    private static volatile Path file;
+
+    @Override
+    public void execute(JobExecutionContext context) {
+      String firing =
+          context.getTrigger().getKey().getName() + "@" + context.getScheduledFireTime().getTime();
+      try {
+        Files.writeString(file, firing + "\n", StandardOpenOption.APPEND);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+  }
+
+  private static Scheduler startScheduler(Heap heap, String file) throws SchedulerException {
+    Note.file = Path.of(file);
+    RAMJobStore store = heap.root("jobs", RAMJobStore::new);
+    DirectSchedulerFactory factory = DirectSchedulerFactory.getInstance();
+    SimpleThreadPool threads = new SimpleThreadPool(2, Thread.NORM_PRIORITY);
+    factory.createScheduler("jobs", file, threads, store, null, 0, 1000, -1);
+    Scheduler scheduler = factory.getScheduler("jobs");
+    scheduler.start();
+    return scheduler;
+  }
+
+  private static List<String> firingsIn(Path file) {
+    try {
+      return Files.readAllLines(file);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static long triggersIn(List<String> firings, String prefix) {
+    return firings.stream()
+        .filter(firing -> firing.startsWith(prefix))
+        .map(firing -> firing.substring(0, firing.indexOf('@')))
+        .distinct()
+        .count();
+  }
+
+  @Test
+  void quartzFiresNoTriggerTwice(@TempDir Path directory) throws IOException {
+    List<TestNode> nodes = CLUSTER.nodes(2);
+    Path first = Files.createFile(directory.resolve("first"));
+    Path second = Files.createFile(directory.resolve("second"));
+    String firstName = first.toString();
+    String secondName = second.toString();
+    nodes
+        .get(0)
+        .run(
+            heap -> {
+              Scheduler scheduler = startScheduler(heap, firstName);
+              for (int i = 0; i < TRIGGERS; i++) {
+                scheduler.scheduleJob(
+                    newJob(Note.class).usingJobData("number", i).build(),
+                    newTrigger()
+                        .withIdentity("simple" + i)
+                        .withSchedule(
+                            simpleSchedule().withIntervalInMilliseconds(300).repeatForever())
+                        .build());
+              }
+              for (int i = 0; i < 2; i++) {
+                scheduler.scheduleJob(
+                    newJob(Note.class).build(),
+                    newTrigger()
+                        .withIdentity("cron" + i)
+                        .withSchedule(cronSchedule("* * * * * ?"))
+                        .build());
+              }
+            });
+    nodes.get(1).run(heap -> startScheduler(heap, secondName));
+    await(() -> firingsIn(second).size() >= 2 * TRIGGERS);
+    int whileAlone = firingsIn(first).size();
+    await(() -> firingsIn(first).size() >= whileAlone + 2 * TRIGGERS);
+
+    nodes.get(0).process().kill();
+    int before = firingsIn(second).size();
+    // A RAMJobStore never takes back the one trigger that a dead scheduler had acquired.
+    await(
+        () -> {
+          List<String> all = firingsIn(second);
+          List<String> since = all.subList(before, all.size());
+          return since.size() >= 4 * TRIGGERS
+              && triggersIn(since, "") >= TRIGGERS + 1
+              && triggersIn(since, "cron") >= 1;
+        });
+    nodes.get(1).process().kill();
+
+    List<String> firings = new ArrayList<>(firingsIn(first));
+    firings.addAll(firingsIn(second));
+    assertThat(firings).doesNotHaveDuplicates();
+  }
+
+  /** Guava's collections, which all hold the numbers below {@link #count}. */
+  static final class Numbers {
+    final List<Multimap<Integer, Integer>> byDigit =
+        List.of(
+            ArrayListMultimap.create(),
+            LinkedListMultimap.create(),
+            HashMultimap.create(),
+            LinkedHashMultimap.create(),
+            TreeMultimap.create());
+    List<Integer> list = ImmutableList.of();
+    Set<Integer> set = ImmutableSet.of();
+    Map<String, Integer> byText = ImmutableMap.of();
+    int count;
+
+    synchronized int add() {
+      int next = count++;
+      byDigit.forEach(each -> each.put(next % 10, next));
+      list = ImmutableList.<Integer>builder().addAll(list).add(next).build();
+      set = ImmutableSet.copyOf(list);
+      byText = ImmutableMap.<String, Integer>builder().putAll(byText).put("" + next, next).build();
+      return count;
+    }
+
+    synchronized void assertAsInOneJvm() {
+      Numbers plain = new Numbers();
+      while (plain.count < count) {
+        plain.add();
+      }
+      assertThat(List.of(byDigit, list, set, byText))
+          .isEqualTo(List.of(plain.byDigit, plain.list, plain.set, plain.byText));
+      for (int number = 0; number < count; number++) {
+        assertThat(set.contains(number)).isTrue();
+        assertThat(byText.get("" + number)).isEqualTo(number);
+      }
+    }
+  }
+
+  private static Numbers numbers(Heap heap) {
+    return heap.root("numbers", Numbers::new);
+  }
+
+  @Test
+  void guavasCollectionsStayWhole() {
+    TestNode victim = CLUSTER.node();
+    TestNode survivor = CLUSTER.node();
+    victim.run(heap -> numbers(heap).add());
+    survivor.run(heap -> numbers(heap).add());
+    victim.start(
+        heap -> {
+          while (true) {
+            numbers(heap).add();
+            Thread.sleep(5);
+          }
+        });
+    // Both write until the victim has had many turns.
+    survivor.run(
+        heap -> {
+          for (int own = 2; numbers(heap).add() - own++ < 10; ) {
+            Thread.sleep(20);
+          }
+        });
+    victim.process().kill();
+    survivor.run(
+        heap -> {
+          numbers(heap).add();
+          numbers(heap).assertAsInOneJvm();
+        });
+    CLUSTER.node().run(heap -> numbers(heap).assertAsInOneJvm());
+  }
+
+  private static List<Object> loggers() {
+    return List.of(
+        LoggerFactory.getLogger("a"),
+        LogManager.getLogger("b"),
+        LogFactory.getLog("c"),
+        System.getLogger("d"));
+  }
+
+  @Test
+  void eachNodeGetsItsOwnLoggers() {
+    CLUSTER.node().run(heap -> heap.root("loggers", LibrariesIT::loggers));
+    CLUSTER
+        .node()
+        .run(
+            heap -> {
+              List<Object> found = heap.root("loggers", List::of);
+              assertThat(found.subList(0, 2)).isEqualTo(loggers().subList(0, 2));
+              assertThat(found.get(2)).hasSameClassAs(loggers().get(2));
+              assertThat(((System.Logger) found.get(3)).getName()).isEqualTo("d");
+            });
+  }
+}
