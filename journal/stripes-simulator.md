@@ -33,6 +33,7 @@ one stripe could not have failed them:
 | Node | A call that was set aside behind a refused batch kept that batch's objects pinned for good. This needs only one stripe | `DRAINS`, 1 of 1,000 |
 | Node | A thread with an unknown outcome went on reading by the lock-free path, and its call's moment was then restarted half way | `MOMENT_IS_ONE_STATE`, 1 of 12,000 |
 | Node | A section whose lock had expired on one stripe was told of a conflict on another, which the lock's next holder had caused | `NO_FAILURE_WITHOUT_CAUSE`, 1 of 12,000 |
+| Node | A holder let go of a shipped section's inner lock once its last run was saved. An older batch under that lock, on another stripe, was still unsaved, and the next holder overwrote it | `ONE_WRITER`, 1 of 64,000 |
 | Stripe | An expired caller was told so just ahead of its run's answer. It threw, yet the call took effect | `CALLED_ONCE`, 1 of 3,000 |
 | Stripe | A new active was polled about garbage before it could reach the leader, and collection stopped for good | `FREES_GARBAGE`, 14 of 300 |
 | Stripe | A stripe granted locks that it did not own | `ONE_WRITER`, when a simulated node ran before it knew the stripes |

@@ -207,11 +207,9 @@ final class RandomFaults {
 
   /** Kills a node of which one stripe has heard less than the rest. They must settle its parts. */
   private void strand(SimulatedNode node, SimulatedStripe stripe) {
-    Wire wire = node.lastWire(stripe.index);
-    if (wire != null) {
-      wire.toServer.hold(); // For good, since the node dies.
+    if (node.lastWire(stripe.index) != null) {
+      healWithin(10, faults.stall(node, stripe.index, true, false));
     }
-    healWithin(10, faults.cutOff(node, stripe.index));
     later(world.between(0, 4 * World.MILLISECOND), () -> kill(node));
     if (world.oneIn(3)) {
       healLater(cutStripes(stripe));

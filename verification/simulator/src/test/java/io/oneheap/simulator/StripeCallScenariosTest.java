@@ -223,6 +223,31 @@ class StripeCallScenariosTest extends StripesStory {
     assertThat(shipped()).isEqualTo(4);
   }
 
+  @Test
+  void anInnerLockKeepsItsUnsavedBatchThoughALaterRunIsSavedFirst() {
+    heatTheLock();
+    for (int i = 0; i < 2; i++) {
+      pay(sim.transfers.payer(b), 0, OTHER_ACCOUNT);
+    }
+    Faults.Fault late = holdMessagesFrom(b, 1);
+    sim.transfers.payer(b).make(sim.transfers.newTransfer(0, OTHER_ACCOUNT, 0));
+    Runnable save = holdSaves(0);
+    holdMessagesTo(a, 0);
+    sim.transfers.payer(a).make(sim.transfers.newTransfer(0, HOT, 0));
+    aWhile();
+    Transfer undone = sim.transfers.newTransfer(0, HOT, OTHER_ACCOUNT);
+    undone.isSentBack = true;
+    payer.make(undone);
+    aWhile();
+    save.run();
+    aWhile();
+
+    var next = waits(b.thread().lock(OTHER_ACCOUNT).unlock(OTHER_ACCOUNT));
+    late.heal();
+
+    succeeds(next);
+  }
+
   @Test // S-patient
   void aRunThatOneStripeNeverGetsIsDeclined() {
     heatTheLock();

@@ -148,11 +148,14 @@ public final class InnerLocks {
     }
   }
 
-  /** The lock's next holder must not depend on the strand's later runs. */
+  /**
+   * The lock's next holder must not depend on the strand's later runs. It does depend on the
+   * batches that the lock came with, which a run on another stripe may have overtaken.
+   */
   private void exit(Strand strand, Hold hold) {
     Dependencies runs = strand.dependencies;
     strand.viewpoint().raiseFloor(runs.stamp());
-    strand.dependencies = Dependencies.NONE;
+    strand.dependencies = hold.lock.dependencies();
     locks.exit(strand, hold);
     strand.dependencies = runs;
   }

@@ -61,26 +61,28 @@ public final class Cashier extends TillWorker {
   private void serveShipped(Run current, @Nullable Object[] parcel) {
     TransferBody section = new TransferBody(this, current.strand(), transfers);
     @Nullable Object[] marker = {null};
+    boolean isSentBack = TransferBody.PAY.equals(parcel[0]) && transferIn(parcel).isSentBack;
     if (TransferBody.PEEK.equals(parcel[0])) {
       section.peek(
           (Long) Objects.requireNonNull(parcel[1]),
           last -> marker[0] = last.transfer.number < 0 ? null : last.batch.marker);
     } else if (TransferBody.PAY.equals(parcel[0])) {
-      section.pay(
-          transfers.transfer((Integer) Objects.requireNonNull(parcel[1])),
-          (Handle) parcel[2],
-          body -> marker[0] = body.batch.marker);
+      section.pay(transferIn(parcel), (Handle) parcel[2], body -> marker[0] = body.batch.marker);
     } else {
       steps.add(() -> core.set(current.strand(), current.lock(), 0, parcel[0]));
     }
     run(
         () -> {
-          if (tills.isOpen() && world.oneIn(50)) {
+          if (isSentBack || (tills.isOpen() && world.oneIn(50))) {
             current.sendBack("is undone");
           } else {
             current.answer(marker);
           }
         });
+  }
+
+  private Transfers.Transfer transferIn(@Nullable Object[] parcel) {
+    return transfers.transfer((Integer) Objects.requireNonNull(parcel[1]));
   }
 
   /** The answer may hold the only reference to a new object. */

@@ -52,6 +52,9 @@ public final class Transfers {
     /** A script's body does not end until this is cleared. */
     public boolean isHeldUp;
 
+    /** A script has the holder undo the body. */
+    public boolean isSentBack;
+
     Transfer(int number, long wallet, long account, long inner) {
       this.number = number;
       this.wallet = wallet;
