@@ -69,17 +69,16 @@ moves on at a lock or an atomic.
 
 ## Adders, queues and synchronized lists in a call
 
-`free + held.sum() + sold` tore for the same reason. But a call cannot just keep its moment, since `while (queue.isEmpty())` must end.
+`free + held.sum() + sold` tears for the same reason. For an hour a call kept its moment at such a read, until it asked the same thing
+twice. That was wrong: `queue.peek()` could miss an add that had returned, which one JVM never allows and `fresh` rules out.
 
 | Option | Verdict |
 |---|---|
-| Keep the moment if the adder has not changed | Tears whenever one batch changes both |
+| Keep the moment until the call repeats a question | Breaks `fresh` |
 | Give the latest sum, and keep the moment for fields | A call that sees an item in a queue would miss what was written before the `put` |
-| Keep it, and know a waiting loop by its code | The loop has a call in it, so it looks like any other |
-| Keep it for a number of reads | A loop that works for seconds in each round would wait too long |
-| **Keep it until the call repeats a question with no new one in between** | Chosen. A loop over `size` and `get(i)` keeps it, and a poll loses one round |
-
-The lock is still taken, so a call that has read nothing outdated gets the latest answer.
+| Keep the moment if the object has not changed | Still breaks `fresh`, since a synchronized list's lock may guard other fields. And it tears whenever one batch changes both |
+| Keep it if the lock's stamp is not above the moment's | Fresh, but any holder raises that stamp, so a program could rely on nothing |
+| **Start a new moment, as any lock or volatile read does** | Chosen. `heap.snapshot` reads all three in one |
 
 ## Values and arrays
 

@@ -6,7 +6,6 @@ import static org.objectweb.asm.Opcodes.ASTORE;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
-import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 
 import io.oneheap.agent.classfile.Code;
@@ -20,8 +19,6 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
-import org.objectweb.asm.tree.InsnList;
-import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -127,7 +124,7 @@ final class PauseWeaver {
       if (instruction.getOpcode() == MONITORENTER) {
         method.instructions.insertBefore(startOfLocking(instruction), renewal());
       } else if (synchronizes(instruction, hierarchy)) {
-        method.instructions.insertBefore(instruction, renewalBefore(instruction));
+        method.instructions.insertBefore(instruction, renewal());
       }
     }
   }
@@ -176,18 +173,6 @@ final class PauseWeaver {
       }
     }
     return false;
-  }
-
-  /** A shared queue or adder decides for itself. These methods have no arguments. */
-  private static InsnList renewalBefore(AbstractInsnNode instruction) {
-    return instruction instanceof MethodInsnNode call
-            && call.getOpcode() != INVOKESTATIC
-            && call.desc.startsWith("()")
-            && (call.name.equals("peek") || call.owner.endsWith("/LongAdder"))
-        ? Code.listOf(
-            new InsnNode(DUP),
-            Code.hook(CallMoments.class, "renewUnlessShared", Type.VOID_TYPE, Code.OBJECT))
-        : Code.listOf(renewal());
   }
 
   private static MethodInsnNode renewal() {

@@ -34,7 +34,6 @@ public final class Viewpoint {
   private final Reads reads;
   private final Holds holds;
   private final Section section;
-  private final Queries queries = new Queries();
 
   public final ShownStripes shown;
   final OwnWrites ownWrites = new OwnWrites();
@@ -148,18 +147,6 @@ public final class Viewpoint {
     return inRendering;
   }
 
-  /**
-   * Begins one of a call's {@link Queries}, whose locks then keep the moment as a rendering's do.
-   * Returns the flag to clear when it ends, or null if they need not or must not.
-   */
-  public boolean @Nullable [] enterQuery(long id, int query) {
-    if (!inCall[0] || stamp == NOT_OPEN || isFixed() || !queries.add(id, query)) {
-      return null;
-    }
-    queries.isAsking[0] = true;
-    return queries.isAsking;
-  }
-
   private void beginOutermost() {
     if (forkHasLocked) {
       forkHasLocked = false;
@@ -187,7 +174,7 @@ public final class Viewpoint {
 
   /** Returns whether even volatile state is read as of the moment, and so with no lock. */
   public boolean isFixed() {
-    return inSnapshot || ((inRendering[0] || queries.isAsking[0]) && stamp != NOT_OPEN);
+    return inSnapshot || (inRendering[0] && stamp != NOT_OPEN);
   }
 
   /** Returns the version that this thread would read, or null: then ask the node. */
@@ -372,7 +359,6 @@ public final class Viewpoint {
     leased = 0;
     awaitedStamp = 0;
     isPinned = false;
-    queries.clear();
     if (moment != null) {
       moment = null;
     }

@@ -9,7 +9,6 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
-import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.fields.Guard;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;
@@ -65,8 +64,7 @@ final class AdderKind extends AtomicKind<LongAdder> {
         add(adder, (Long) requireNonNull(first));
         yield null;
       }
-      case "sum" ->
-          CallMoments.query(adder, method.hashCode(), () -> DroppedFrames.watch(() -> sum(adder)));
+      case "sum" -> DroppedFrames.watch(() -> sum(adder));
       case "reset", "sumThenReset" -> sumThenReset(adder);
       default -> throw unknown(method);
     };

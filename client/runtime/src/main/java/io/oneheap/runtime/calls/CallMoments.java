@@ -5,7 +5,6 @@ import io.oneheap.node.strand.NotedReads;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.Installation;
-import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
 import io.oneheap.runtime.spi.Shareable;
 import java.util.function.Supplier;
@@ -92,36 +91,6 @@ public final class CallMoments {
           body.run();
           return true;
         });
-  }
-
-  /**
-   * Runs a method of an adder, a queue or a synchronized collection that only reads. Inside a call,
-   * the locks that it takes start no new moment, unless the call keeps asking the same.
-   *
-   * @param object null if it is unshared
-   * @param query a hash of the method and its argument
-   */
-  public static <T extends @Nullable Object> T query(
-      @Nullable Handle object, int query, Supplier<T> body) {
-    Node joined = node;
-    boolean[] cell =
-        joined == null || object == null
-            ? null
-            : joined.strand().viewpoint().enterQuery(object.id(), query);
-    try {
-      return body.get();
-    } finally {
-      if (cell != null) {
-        cell[0] = false;
-      }
-    }
-  }
-
-  /** Precedes a method that is a {@link #query} if its object is shared, and otherwise polls. */
-  public static void renewUnlessShared(@Nullable Object object) {
-    if (Shared.handleOf(object) == null) {
-      renew();
-    }
   }
 
   /** Follows a wait, after which the thread must see what the one it waited for has seen. */

@@ -1,11 +1,9 @@
 package io.oneheap.runtime.collections;
 
 import io.oneheap.node.state.Handle;
-import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.ReflectiveCalls;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.monitors.Monitors;
-import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Shareable;
 import java.io.Serializable;
 import java.lang.reflect.InvocationHandler;
@@ -19,7 +17,6 @@ import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Objects;
 import java.util.RandomAccess;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,19 +24,6 @@ import org.jspecify.annotations.Nullable;
  * would, which the JDK's wrappers cannot, so once shared it excludes other nodes too.
  */
 final class SynchronizedProxy implements InvocationHandler {
-  /** The methods that only read, and run no function of the program's under the lock. */
-  private static final Set<String> QUERIES =
-      Set.of(
-          """
-          size isEmpty contains containsAll containsKey containsValue get getOrDefault getFirst
-          getLast indexOf lastIndexOf toArray toString equals hashCode iterator listIterator
-          spliterator stream parallelStream subList reversed keySet values entrySet comparator
-          first last floor ceiling lower higher firstKey lastKey floorKey ceilingKey lowerKey
-          higherKey firstEntry lastEntry floorEntry ceilingEntry lowerEntry higherEntry subSet
-          headSet tailSet subMap headMap tailMap navigableKeySet descendingKeySet descendingSet
-          descendingMap descendingIterator"""
-              .split("\\s"));
-
   final Object target;
   private final Class<?> type;
 
@@ -84,32 +68,6 @@ final class SynchronizedProxy implements InvocationHandler {
       return System.identityHashCode(proxy);
     }
     Object wrapper = owner == null ? proxy : owner;
-    Handle shared = Shared.handleOf(wrapper);
-    return shared != null && isQuery(name)
-        ? CallMoments.<@Nullable Object>query(
-            shared, hashOf(name, arguments), () -> locked(wrapper, call, arguments))
-        : locked(wrapper, call, arguments);
-  }
-
-  private boolean isQuery(String method) {
-    boolean reorders = target instanceof Shell shell && Blanks.keepsAccessOrder(shell);
-    return QUERIES.contains(method) && !(reorders && method.startsWith("get"));
-  }
-
-  /** It runs no code of the program's. */
-  private static int hashOf(String method, @Nullable Object @Nullable [] arguments) {
-    Object first = arguments == null || arguments.length == 0 ? null : arguments[0];
-    boolean isValue = first instanceof Integer || first instanceof Long || first instanceof String;
-    return 31 * method.hashCode() + (isValue ? Objects.hashCode(first) : sharedHash(first));
-  }
-
-  /** An unshared argument may be made anew in each round of a loop, so it tells nothing. */
-  private static int sharedHash(@Nullable Object argument) {
-    boolean lasts = argument instanceof Enum || Shared.handleOf(argument) != null;
-    return lasts ? System.identityHashCode(argument) : 0;
-  }
-
-  private @Nullable Object locked(Object wrapper, Method call, @Nullable Object[] arguments) {
     Object monitor = Objects.requireNonNull(Monitors.monitorFor(wrapper));
     try {
       synchronized (monitor) {

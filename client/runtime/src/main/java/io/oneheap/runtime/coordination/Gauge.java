@@ -7,7 +7,6 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
-import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Hold;
@@ -64,9 +63,9 @@ final class Gauge implements Assembly {
     return locked(Mode.READ, body);
   }
 
-  /** Does {@link #read} for a method whose answer a call may take from its moment. */
+  /** Does {@link #read}. */
   <T extends @Nullable Object> T query(String method, Supplier<T> body) {
-    return CallMoments.query(attached, method.hashCode(), () -> read(body));
+    return read(body);
   }
 
   /** Returns the result of {@code change}, or null if it was not {@code possible}. */

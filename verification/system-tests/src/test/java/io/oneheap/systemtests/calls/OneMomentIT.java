@@ -167,11 +167,9 @@ class OneMomentIT {
     LOCAL_ATOMIC(shop -> new AtomicInteger().incrementAndGet()),
     SHARED_MONITOR(shop -> shop.unrelated.enter()),
     SHARED_LOCK(shop -> shop.unrelated.pass()),
-    SHARED_ADDER_AGAIN(shop -> twice(() -> assertThat(shop.unrelated.adder.sum()).isZero())),
-    SHARED_SYNCHRONIZED_LIST_AGAIN(
-        shop -> twice(() -> assertThat(shop.unrelated.list.get(0)).isOne())),
-    SHARED_QUEUE_AGAIN(
-        shop -> twice(() -> assertThat(shop.unrelated.queue.toArray()).containsExactly(1))),
+    SHARED_ADDER(shop -> assertThat(shop.unrelated.adder.sum()).isZero()),
+    SHARED_SYNCHRONIZED_LIST(shop -> assertThat(shop.unrelated.list.get(0)).isOne()),
+    SHARED_QUEUE(shop -> assertThat(shop.unrelated.queue.toArray()).containsExactly(1)),
     SHARED_VOLATILE(shop -> assertThat(shop.unrelated.flag).isFalse());
 
     final Action action;
@@ -251,7 +249,7 @@ class OneMomentIT {
 
   @ParameterizedTest
   @EnumSource
-  void aCallReadsAnAdderAQueueOrASynchronizedListInItsMoment(Query query) {
+  void aCallSeesACompletedAddAndAllThatCameBefore(Query query) {
     Read read =
         shop ->
             shop.stock.during(
@@ -259,32 +257,8 @@ class OneMomentIT {
                   String free = shop.stock.free.value + Gap.cross();
                   return free + " " + query.read.of(shop) + " " + shop.stock.sold.value;
                 });
-    assertThat(whileSelling(other, true, read)).containsExactly(100, 0, 0);
-    assertThat(whileSelling(reader, true, read)).containsExactly(100, 0, 0);
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void aCallThatPollsOneOfThoseSeesItChangeAndAllThatCameBefore(Query query) {
-    Read read =
-        shop ->
-            shop.stock.during(
-                () -> {
-                  String free = shop.stock.free.value + Gap.cross();
-                  int rounds = 0;
-                  while (query.read.of(shop).equals("0")) {
-                    assertThat(++rounds).isLessThanOrEqualTo(2);
-                  }
-                  return free + " " + shop.stock.sold.value;
-                });
-    assertThat(whileSelling(other, true, read)).isEqualTo(SOLD_IS_NEW);
-  }
-
-  @ParameterizedTest
-  @EnumSource
-  void aCallThatHasReadNothingOldGetsTheLatestAnswer(Query query) {
-    Read read = shop -> shop.stock.during(() -> Gap.cross() + " " + query.read.of(shop));
-    assertThat(whileSelling(other, true, read)).containsExactly(1);
+    assertThat(whileSelling(other, true, read)).containsExactly(100, 1, 1);
+    assertThat(whileSelling(reader, true, read)).containsExactly(100, 1, 1);
   }
 
   @Test
@@ -542,11 +516,6 @@ class OneMomentIT {
       sum += list.get(i);
     }
     return sum;
-  }
-
-  private static void twice(Runnable action) {
-    action.run();
-    action.run();
   }
 
   private static Gson gson() {
