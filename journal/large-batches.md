@@ -18,7 +18,7 @@ mirrors, so it knows the smallest heap of the three.
 ## What is left
 
 The aim was that no batch stalls other callers for over 100 ms. It is not met. This is the longest small write of another
-thread, with three servers of 1 GB on one machine whose load was near 70. Two runs; the first also took the writer's stack every second.
+thread, with three servers of 1 GB on one machine whose load was 20 to 80. Two runs; the first also took the writer's stack every second.
 
 | The batch | Same node, ms | Another node, ms |
 |---|---|---|
