@@ -18,7 +18,8 @@ stalled callers behind a dead stripe that they did not need. Now only a batch th
 One stripe runs the same steps and polls only itself. It needs no second round and no promise.
 
 A moment from before a cycle can reach another stripe's garbage, which its own stripe cannot see to be
-gone. So a promise also ends such moments, after the usual 5 s.
+gone. So such moments are ended, after the usual 5 s. At first the promise did that. In 1 seed of 64,000 a moment
+was still served on one stripe when another had promised, and read a hidden object. Now all end them a step earlier.
 
 The first commit kept the node's reports in a map by stripe, which the simulator's check on leaks rightly
 could not tell from a leak. It failed 190 of 200 seeds.

@@ -314,6 +314,27 @@ class ShippingScenariosTest extends Story {
     assertThat(unlucky.seen).containsExactly(1, 1);
   }
 
+  @Test
+  void aSectionThatOnlyWaitsLongIsOfferedAgain_andDoesNotQueueForTheLock() {
+    Booker booker = bookerOnThreeStripes();
+    List<SimulatedNode> others = List.of(join("c"), join("d"));
+    Handle session = booker.newSession(besideTheLock(1));
+    Booker hog = new Booker(b);
+    hog.timed(() -> hog.lockAndStep(b.handle(HOT)));
+    long shipped = a.core.statistics().sectionsShipped();
+    booker.takeSeat(session);
+    for (int i = 0; i < 20; i++) { // Other callers keep the lock hot.
+      new Booker(others.get(i % 2)).offer("read", null);
+      sim.world.runFor(500 * MILLISECOND);
+    }
+    hog.timed(() -> hog.release(b.handle(HOT)));
+    sim.await("the seat", booker.steps::isEmpty);
+    aWhile();
+
+    assertThat(booker.seen).containsExactly(1, 1);
+    assertThat(a.core.statistics().sectionsShipped() - shipped).isOne();
+  }
+
   /** Returns a thread whose node has learnt that a seat step needs its session's cart. */
   private Booker bookerOnThreeStripes() {
     begin(Setup.PLAIN.withStripes(3));

@@ -75,6 +75,9 @@ final class CallQueue {
         calls.remove();
         ready.add(call);
         floor = needed;
+      } else if (call.shipment != null && isHopeless(call, nowNanos)) {
+        calls.remove(); // If it were declined, its caller would offer it here again.
+        Replies.sendBack(call, "needs a stripe that the lock's holder cannot reach");
       } else {
         isTurn &= isOverdue(call, nowNanos);
       }
@@ -100,6 +103,13 @@ final class CallQueue {
   void clear() {
     ready.clear();
     unready.clear();
+  }
+
+  private static boolean isHopeless(ServedCall call, long nowNanos) {
+    if (call.unreadySinceNanos == null) {
+      call.unreadySinceNanos = nowNanos;
+    }
+    return nowNanos - call.unreadySinceNanos > STALE_NANOS - PATIENCE_NANOS * 2;
   }
 
   private static boolean isOverdue(ServedCall call, long nowNanos) {

@@ -43,12 +43,12 @@ public final class Offers {
    * the lock at once, it would visit each, and the calls behind them would grow stale and be
    * declined too.
    */
-  private static final int MAX_DECLINES = 8;
+  private static final int MAX_DECLINES = 64;
 
   /**
    * A prompt decline may be the call's own fault, which fails a whole run. A late one only waited.
    */
-  private static final int PROMPT_WEIGHT = 4;
+  private static final int PROMPT_WEIGHT = MAX_DECLINES / 2;
 
   private static final long LATE_NANOS = 500_000_000;
 

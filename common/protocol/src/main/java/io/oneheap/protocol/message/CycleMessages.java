@@ -17,7 +17,7 @@ public interface CycleMessages {
     HELD,
     /** Saved its doubt of everything else. */
     DOUBT,
-    /** Given the moments from before the cycle time to end. */
+    /** Given the moments from before the cycle time to end, and then ended them. */
     WAIT,
     /** Saved its promise to hide what it doubts until it hears the verdict. */
     PROMISE,

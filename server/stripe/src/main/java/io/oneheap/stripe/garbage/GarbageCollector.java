@@ -287,6 +287,11 @@ public final class GarbageCollector {
     if (step == null || !reported || (step == Step.WAIT && pace.awaitsMoments(store.usedBytes()))) {
       marks.restartPass();
       return false;
+    } else if (step == Step.WAIT && !isAlone() && saved.firstMoment() < pace.stampAtStart()) {
+      // Older moments may reach another stripe's garbage, so they end before any stripe hides it.
+      log.append(out -> Records.promise(out, 0, pace.stampAtStart()));
+      afterLog(marks::restartPass);
+      return true;
     } else if (!marks.isSettled()) {
       return marks.advancePass();
     }
@@ -331,7 +336,6 @@ public final class GarbageCollector {
     }
   }
 
-  /** Moments from before the cycle are lost too, since they may reach another stripe's garbage. */
   private void promise() {
     long own = cycle;
     step = null;

@@ -185,7 +185,7 @@ public final class Garden {
 
   /** What another stripe's active still shows must not refer to what is condemned here. */
   private void checkNoneCondemned(SimulatedServer active) {
-    if (!active.isAlive() || !active.status().isActive()) {
+    if (!active.isAlive() || !active.status().isActive() || isDeposed(active)) {
       return;
     }
     for (long from : Stream.concat(BEDS.stream(), plants.stream()).toList()) {
@@ -203,6 +203,11 @@ public final class Garden {
     }
   }
 
+  private static boolean isDeposed(SimulatedServer active) {
+    return active.stripe.servers.stream()
+        .anyMatch(other -> other.isAlive() && other.status().view() > active.status().view());
+  }
+
   private void checkReferences(SimulatedServer server, long from) {
     ObjectStore store = server.store();
     // Another stripe's store can be compared only with one that is as far on.
@@ -213,7 +218,7 @@ public final class Garden {
             Promise.KEEPS_LIVE_OBJECTS.check(
                 to == MAP
                     || (cluster.stripeOf(to) == server.stripe
-                        ? store.stamp(to) > 0
+                        ? store.stamp(to) > 0 || store.isElsewhere(to)
                         : !isSettled || storeOf(to).stamp(to) > 0 || storeOf(to).isElsewhere(to)),
                 "on %s, #%d refers to #%d, which is gone",
                 server,
