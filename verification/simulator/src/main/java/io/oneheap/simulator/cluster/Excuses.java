@@ -77,10 +77,14 @@ public final class Excuses {
     trouble.untilNanos = cluster.world.nowNanos() + ServerSettings.LEASE_NANOS;
   }
 
-  /** A new view troubles a stripe even if no fault led to it. */
-  void sawView(int stripe, long view) {
-    Trouble trouble = stripes.get(stripe);
-    if (view > views[stripe] && views[stripe] > 0) {
+  /**
+   * A new view troubles a stripe even if no fault led to it. So does a node that comes to it late,
+   * since the active waits another lease for one that dies before its welcome.
+   */
+  void checksIn(int stripe, long view, long nodesLastView) {
+    long known = nodesLastView == 0 ? views[stripe] : nodesLastView;
+    if (view > known && known > 0) {
+      Trouble trouble = stripes.get(stripe);
       trouble.untilNanos = Math.max(trouble.untilNanos, cluster.world.nowNanos());
     }
     views[stripe] = Math.max(views[stripe], view);

@@ -257,8 +257,9 @@ public final class SimulatedNode {
     switch (message.kind()) {
       case "checkIn" -> {
         checkedInOn[wire.stripe] = wire;
-        views[wire.stripe] = ((CheckIn) message.arguments().get(0)).view();
-        cluster.excuses.sawView(wire.stripe, views[wire.stripe]);
+        long view = ((CheckIn) message.arguments().get(0)).view();
+        cluster.excuses.checksIn(wire.stripe, view, views[wire.stripe]);
+        views[wire.stripe] = view;
         forgetGrants(wire.stripe);
       }
       case "claim" -> grants.put(message.id(), (Mode) message.arguments().get(1));
