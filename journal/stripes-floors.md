@@ -81,4 +81,5 @@ stripes then showed a call that threw 4.3 s into a cut, long before the timeout.
 
 That version is always part of one state, with all that the thread has seen. It is recent too, provided that the absent stripe's stamps have
 reached the others, which every node's renewals see to. They do not if the writer and all its readers are dead or cut off from those others. `recent` now says so.
-The checker's test of `recent` is unchanged and its excuse for the loss is gone: 1,500 seeds on two to four stripes pass.
+A script shows it: cut two nodes off from stripe 0 and a writer off from stripe 1, wait a lease, and change what a call has read on stripe 1.
+The checker's test of `recent` is unchanged, so it would report that case, and its excuse for the loss is gone. 6,000 seeds on two to four stripes pass.

@@ -63,11 +63,6 @@ final class Gauge implements Assembly {
     return locked(Mode.READ, body);
   }
 
-  /** Does {@link #read}. */
-  <T extends @Nullable Object> T query(String method, Supplier<T> body) {
-    return read(body);
-  }
-
   /** Returns the result of {@code change}, or null if it was not {@code possible}. */
   <T> @Nullable T changeIf(BooleanSupplier possible, Supplier<T> change) {
     // Nodes that keep finding nothing to do can all keep a read grant, and atomically would hold

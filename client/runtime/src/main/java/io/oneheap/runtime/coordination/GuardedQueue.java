@@ -43,7 +43,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public int size() {
-    return gauge.query("size", elements::size);
+    return gauge.read(elements::size);
   }
 
   @Override
@@ -57,7 +57,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public boolean contains(@Nullable Object element) {
-    return element != null && gauge.query("contains", () -> elements.contains(element));
+    return element != null && gauge.read(() -> elements.contains(element));
   }
 
   @Override
@@ -130,7 +130,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   /** As in the JDK, the filter runs with no lock held. */
   @Override
   public boolean removeIf(Predicate<? super E> filter) {
-    Predicate<E> unwanted = anyOf(gauge.read(this::copy).stream().filter(filter).toList());
+    Predicate<E> unwanted = anyOf(now().stream().filter(filter).toList());
     return change(() -> elements.stream().anyMatch(unwanted), () -> elements.removeIf(unwanted))
         != null;
   }
@@ -148,7 +148,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   }
 
   private List<E> now() {
-    return gauge.query("elements", this::copy);
+    return gauge.read(this::copy);
   }
 
   private List<E> copy() {

@@ -148,7 +148,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E peekFirst() {
-    return peeked(gauge.<@Nullable E>query("peekFirst", elements::peek));
+    return peeked(gauge.<@Nullable E>read(elements::peek));
   }
 
   @Override
@@ -207,7 +207,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E peekLast() {
-    return peeked(gauge.<@Nullable E>query("peekLast", () -> deque().peekLast()));
+    return peeked(gauge.<@Nullable E>read(() -> deque().peekLast()));
   }
 
   @Override
