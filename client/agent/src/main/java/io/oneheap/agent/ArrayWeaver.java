@@ -158,7 +158,7 @@ final class ArrayWeaver {
     declarer.ifPresent(owner -> weaveArguments(call, owner, parameters, mayBeArray));
   }
 
-  /** Kotlin's own gives an {@code Arrays.asList}, which cannot be shared. */
+  /** Kotlin's own gives an {@code Arrays.asList}, whose array would be one more shared object. */
   private boolean isKotlinsListOf(MethodInsnNode call) {
     return !hierarchy.isForLibrary()
         && call.name.equals("listOf")

@@ -20,6 +20,8 @@ import com.google.common.collect.Multimap;
 import com.google.common.collect.Table;
 import com.google.common.collect.TreeMultimap;
 import com.google.common.collect.TreeMultiset;
+import com.google.gson.Gson;
+import com.google.gson.reflect.TypeToken;
 import io.oneheap.UnshareableException;
 import io.oneheap.cluster.NodeSpec;
 import io.oneheap.junit.TestNode;
@@ -59,7 +61,7 @@ class LibraryCollectionsIT {
 
   private static final String PACKAGES =
       "io.oneheap.systemtests,io.oneheap.junit,com.google.common.collect,"
-          + "org.apache.commons.collections4,it.unimi.dsi.fastutil";
+          + "org.apache.commons.collections4,it.unimi.dsi.fastutil,com.google.gson.internal";
 
   /** Enough for each table to grow. */
   private static final int PER_NODE = 40;
@@ -145,6 +147,9 @@ class LibraryCollectionsIT {
         collection("CircularFifoQueue", () -> new CircularFifoQueue<>(9)),
         collection("HashBag", () -> new HashBag<>()),
         collection("TreeList", () -> new TreeList<>()),
+        map(
+            "Gson's map",
+            () -> new Gson().fromJson("{}", new TypeToken<Map<String, Integer>>() {})),
         map("HashedMap", () -> new HashedMap<>()),
         map("LinkedMap", () -> new LinkedMap<>()),
         map("LRUMap", () -> new LRUMap<>(50)),
@@ -195,6 +200,16 @@ class LibraryCollectionsIT {
           Multimap<Integer, Integer> map = heap.root("view", () -> null);
           assertThat(map.keySet() + " " + map.values() + " " + map.asMap())
               .isEqualTo("[1] [2] {1=[2]}");
+        });
+  }
+
+  @Test
+  void gsonsMapCanBeReadWithNoLock() {
+    alice.run(heap -> heap.root("json", () -> new Gson().fromJson("{'a':{'b':[1]}}", Map.class)));
+    bob.run(
+        heap -> {
+          Map<?, ?> map = heap.root("json", () -> null);
+          assertThat(map.keySet() + " " + map).isEqualTo("[a] {a={b=[1.0]}}");
         });
   }
 
