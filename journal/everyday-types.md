@@ -40,11 +40,15 @@ logger travels as its name. The first attempt failed because shading renamed the
 | Substitute in every library | Every class with a `new ArrayList` would be parsed at start, and every iterator guarded |
 | **Substitute in the classes of Jackson and Gson that create collections** | Chosen. Other libraries can still be named in `packages=` |
 
+A program that reads one object with Jackson 2 and exits took 1.66 s before and 1.72 s after. Those are
+medians of nine runs on an overloaded machine, which ranged from 1.2 to 4.1 s, so they rule out only a large cost.
+
 ## Keys with their own equals
 
 Such a key is placed by its `hashCode`, once the check that libraries' hash tables already had finds
 no part that differs between JVMs. An edit of `hashCode` would hide the stored entries, so the type table
-keeps a digest of its fields, constants and arithmetic.
+keeps a digest of its fields, constants and arithmetic. That check follows only an object's own fields,
+so a key that hashes by reflection, or hashes an object that one of its parts returns, is refused.
 
 ## Left out
 

@@ -1,8 +1,11 @@
 package io.oneheap.runtime.fields;
 
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.I2S;
 import static org.objectweb.asm.Opcodes.IADD;
 import static org.objectweb.asm.Opcodes.ICONST_M1;
+import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.LCONST_1;
 
 import io.oneheap.UnshareableException;
@@ -13,8 +16,10 @@ import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.StableHash;
 import java.util.Arrays;
 import java.util.List;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.objectweb.asm.Handle;
+import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.IntInsnNode;
@@ -27,11 +32,19 @@ import org.objectweb.asm.tree.MethodInsnNode;
  * that hashed otherwise would miss the stored entries, so it is told instead.
  */
 final class HashRecipes {
+  private static final Pattern STABLE =
+      Pattern.compile(
+          "java\\.(lang\\.(String|Long|Integer|Short|Byte|Character|Boolean|Double|Float)"
+              + "|util\\.UUID|math\\.Big\\w+|time\\.\\w+)");
+
   private static final ClassValue<Boolean> CHECKED =
       new ClassValue<>() {
         @Override
         protected Boolean computeValue(Class<?> type) {
           if (Kinds.of(type) instanceof Layout layout) {
+            if (hashesUnseenParts(type)) {
+              return false;
+            }
             register(type, layout);
           }
           return true;
@@ -40,8 +53,35 @@ final class HashRecipes {
 
   private HashRecipes() {}
 
-  static void requireUnchanged(Class<?> type) {
-    CHECKED.get(type);
+  /** Returns false if what a class hashes cannot be told, and throws if that has changed. */
+  static boolean check(Class<?> type) {
+    return CHECKED.get(type);
+  }
+
+  /** {@link Hashes} follows only an object's own fields, not a part's getter or reflection. */
+  private static boolean hashesUnseenParts(Class<?> type) {
+    OwnCode code = OwnCode.of(type);
+    List<AbstractInsnNode> steps = code.stepsFrom(OwnCode::isHashCode).toList();
+    boolean readsFields = !code.fieldsIn(steps.stream(), GETFIELD).isEmpty();
+    for (AbstractInsnNode step : steps) {
+      if (step instanceof MethodInsnNode call && !code.has(call.owner)) {
+        boolean isGetter = call.desc.startsWith("()") && call.getOpcode() != INVOKESTATIC;
+        if ((!readsFields && call.getOpcode() == INVOKESTATIC)
+            || (isGetter && mayVary(Type.getReturnType(call.desc)))) {
+          return true;
+        }
+      } else if (step instanceof FieldInsnNode field
+          && (!code.has(field.owner) || field.getOpcode() == GETSTATIC)
+          && mayVary(Type.getType(field.desc))
+          && !field.owner.equals("java/util/Locale")) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static boolean mayVary(Type type) {
+    return type.getSort() >= Type.ARRAY && !STABLE.matcher(type.getClassName()).matches();
   }
 
   private static void register(Class<?> type, Layout layout) {

@@ -68,11 +68,8 @@ public final class Hashes {
    */
   public static boolean isSameOnAllNodes(Object key) {
     List<Class<?>> classes = new ArrayList<>();
-    if (varyingPartOf(key, newSet(), classes::add) != null) {
-      return false;
-    }
-    classes.forEach(HashRecipes::requireUnchanged);
-    return true;
+    return varyingPartOf(key, newSet(), classes::add) == null
+        && classes.stream().allMatch(HashRecipes::check);
   }
 
   private static Set<Object> newSet() {

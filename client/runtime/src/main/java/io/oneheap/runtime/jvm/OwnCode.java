@@ -126,7 +126,7 @@ public record OwnCode(List<ClassNode> classes) {
     return classes.stream().flatMap(each -> each.methods.stream());
   }
 
-  private boolean has(String className) {
+  public boolean has(String className) {
     return classes.stream().anyMatch(each -> each.name.equals(className));
   }
 }

@@ -126,23 +126,34 @@ class EverydayTypesIT extends TwoNodes {
     return seen + " " + calendar.hashCode();
   }
 
+  /** Runs on a node, since JDKs differ in how they roll hours. */
+  private static Calendar plainCalendarAfter(int turns) {
+    Calendar plain = unsettledCalendar();
+    assertThat(plain.get(Calendar.DAY_OF_MONTH)).isEqualTo(2);
+    for (int turn = 0; turn < turns; turn++) {
+      randomCalls(plain, turn);
+    }
+    return plain;
+  }
+
   @Test
   void aCalendarThatTwoNodesChangeIsAsInOneJvm() {
-    Calendar plain = unsettledCalendar();
+    int turns = 20;
     Root<Calendar> root = share(EverydayTypesIT::unsettledCalendar);
     // The read settles 31 February as 2 March, for later calls too.
-    assertThat(plain.get(Calendar.DAY_OF_MONTH)).isEqualTo(2);
     root.on(bob, calendar -> assertThat(calendar.get(Calendar.DAY_OF_MONTH)).isEqualTo(2));
-    for (int turn = 0; turn < 20; turn++) {
+    for (int turn = 0; turn < turns; turn++) {
       int seed = turn;
-      String expected = randomCalls(plain, seed);
       root.locked(
           turn % 2 == 0 ? alice : bob,
-          calendar -> assertThat(randomCalls(calendar, seed)).isEqualTo(expected));
+          calendar ->
+              assertThat(randomCalls(calendar, seed))
+                  .isEqualTo(randomCalls(plainCalendarAfter(seed), seed)));
     }
     root.locked(
         alice,
         calendar -> {
+          Calendar plain = plainCalendarAfter(turns);
           assertThat(plain.equals(calendar)).isTrue();
           assertThat(serialized(calendar)).isEqualTo(plain);
           assertRefused(() -> calendar.getTimeZone().setRawOffset(1), "another time zone");
@@ -369,6 +380,28 @@ class EverydayTypesIT extends TwoNodes {
     root.on(alice, map -> keys("york").forEach(key -> map.merge(key, 1, Integer::sum)));
     root.on(bob, map -> keys("YORK").forEach(key -> map.merge(key, 1, Integer::sum)));
     root.on(alice, map -> assertThat(map.values()).containsExactly(2, 2, 2, 2, 2));
+  }
+
+  record ByPart(Box box) {
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof ByPart that && that.box.value.equals(box.value);
+    }
+
+    @Override
+    public int hashCode() {
+      return box.value.hashCode();
+    }
+  }
+
+  @Test
+  void aKeyThatHashesWhatCannotBeCheckedIsRefused() {
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    root.on(
+        alice,
+        map ->
+            assertRefused(
+                () -> map.put(new ByPart(new Box(TimeUnit.DAYS)), 1), "ByPart cannot be"));
   }
 
   record Due(int id, long millis) implements Delayed {
