@@ -1,5 +1,6 @@
 package io.oneheap.node;
 
+import io.oneheap.node.state.NotedUses;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
@@ -44,7 +45,7 @@ public final class FloorStress {
       StripeLink link = new StripeLink(List.of(), stamps, none, () -> 0, random);
       member = new Membership(0, "", link, new Lease(() -> 0, () -> 0), random);
       member.lease.renewed(1);
-      strand = new Strand(() -> {}, new Memberships(List.of(), stamps, (index, seeds) -> member));
+      strand = new Strand(() -> {}, new Memberships(List.of(), stamps, (index, seeds) -> member), new NotedUses());
       strand.viewpoint().raiseFloor(floor);
       change(1);
     }

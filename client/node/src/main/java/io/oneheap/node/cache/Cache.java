@@ -1,5 +1,6 @@
 package io.oneheap.node.cache;
 
+import io.oneheap.node.state.NotedUses;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.RecentVersions;
 import io.oneheap.node.state.SlotSource;
@@ -21,9 +22,8 @@ import org.jspecify.annotations.Nullable;
  * nothing. Probation is short, but grows while most of what it evicts comes back. In the main queue
  * each use buys one more round.
  *
- * <p>The cache hears of a use by <i>watching</i> a handle, which hides its clean version: the next
- * read takes the slow path once, and the fast path needs no bookkeeping. The reads that follow
- * closely belong to the same use, so a handle is watched again only after a short delay. Once more
+ * <p>The cache hears of a use by <i>watching</i> a handle: the next read is noted, and the others
+ * need no bookkeeping. The reads that follow closely belong to the same use, so a handle is watched again only after a short delay. Once more
  * uses would change nothing, it is watched only when its turn for eviction comes.
  */
 public final class Cache {
@@ -52,6 +52,7 @@ public final class Cache {
   private static final int MAX_TRIM_STEPS = 1 << 16;
 
   public final Handles handles;
+  public final NotedUses noted = new NotedUses();
   private final ArrayDeque<Handle> probation = new ArrayDeque<>();
   private final ArrayDeque<Handle> main = new ArrayDeque<>();
   private final EvictionHistory history = new EvictionHistory();
@@ -119,6 +120,11 @@ public final class Cache {
     admit(handle);
     if (handle.watched) {
       handle.watched = false;
+      countUse(handle);
+    }
+  }
+
+  private void countUse(Handle handle) {
       int counted = handle.isBrought ? 0 : 1;
       handle.uses = (byte) Math.min(AdmissionBudget.MANY_USES, handle.uses + counted);
       int before = ticks - handle.usedAtTick <= CLOSE_TICKS ? handle.closeUses : 0;
@@ -130,7 +136,6 @@ public final class Cache {
       if (isShortOfUses(handle) || isEncoded(handle)) {
         inUse.add(handle);
       }
-    }
   }
 
   /** Gives a cached handle a new copy. The caller has raised {@link Handle#since}. */
@@ -147,7 +152,7 @@ public final class Cache {
       }
       decodeIfBusy(handle);
       if (isEncoded(handle) && !isShortOfUses(handle)) {
-        watch(handle); // Its uses count again.
+        handle.watched = true; // Its uses count again.
       }
     }
     reweigh(handle);
@@ -208,6 +213,11 @@ public final class Cache {
 
   /** Evicts down to the capacity. {@code letGo} frees a handle's state, or refuses if in use. */
   public void trim(Predicate<Handle> letGo) {
+    for (Handle used; (used = noted.next()) != null; ) {
+      if (used.isCached()) {
+        countUse(used);
+      }
+    }
     handles.tidy();
     int count = probation.size() + main.size();
     // Small queues are sized as shares of a full cache at the present average weight.
@@ -260,7 +270,7 @@ public final class Cache {
 
   private void startRound(Handle handle) {
     handle.uses = (byte) Math.max(0, Math.min(MAX_ROUNDS, handle.uses) - 1);
-    watch(handle);
+    handle.watched = true;
     addToMain(handle);
   }
 
@@ -327,13 +337,8 @@ public final class Cache {
     Handle handle = inUse.remove();
     inUseAtLastTick = Math.max(0, inUseAtLastTick - 1);
     if (handle.isCached()) {
-      watch(handle);
+      handle.watched = true;
     }
-  }
-
-  private static void watch(Handle handle) {
-    handle.watched = true;
-    handle.close();
   }
 
   private void evict(Handle handle) {

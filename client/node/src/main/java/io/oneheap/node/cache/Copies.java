@@ -293,7 +293,6 @@ public final class Copies {
     boolean same = handle.drafts == 0 && handle.shape() != Slots.COLLECTED && !handle.hasOverlays;
     boolean open =
         same
-            && !handle.watched
             && !memberships.of(handle.id()).lease.isSuspended()
             && handle.hasGoodCopy();
     SlotSource clean = open ? handle.source() : null;

@@ -136,7 +136,7 @@ final class NodeAssembly {
             occupants,
             changes,
             clock);
-    NewObjects newObjects = new NewObjects(memberships, checks, batches, drafting);
+    NewObjects newObjects = new NewObjects(this::newStrand, checks, batches, drafting);
     offers =
         new Offers(
             memberships,
@@ -157,7 +157,7 @@ final class NodeAssembly {
         new RunBatches(
             checks, batches, drafting, taskOrder, dependents, changes, carried, innerLocks);
     SetAsideCalls setAside =
-        new SetAsideCalls(memberships, checks, locks, sections, objects, drafting);
+        new SetAsideCalls(this::newStrand, checks, locks, sections, objects, drafting);
     BroughtCopies brought = new BroughtCopies(cache, copies, this::letGo);
     return new CallExecutors(
         memberships, checks, cache, grants, sections, runs, setAside, brought, needs, clock);
@@ -192,6 +192,10 @@ final class NodeAssembly {
         executors.served(),
         offers.shipped(),
         hotLocks.samples());
+  }
+
+  Strand newStrand(Runnable wake) {
+    return new Strand(wake, memberships, cache.noted);
   }
 
   void tick() {

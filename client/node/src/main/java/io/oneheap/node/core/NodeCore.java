@@ -60,7 +60,7 @@ public final class NodeCore {
   }
 
   public Strand newStrand(Runnable wake) {
-    return new Strand(wake, memberships);
+    return node.newStrand(wake);
   }
 
   public Handle handle(long id) {

@@ -55,10 +55,12 @@ public final class QuietReads {
    */
   public @Nullable Slots readIfQuiet(Strand strand, long lockId, @Nullable Handle object) {
     Handle lock = node.cache.handles.quiet(lockId);
+    if (lock == null || !strand.isUntroubled()) {
+      return null;
+    }
+    node.cache.noted.note(lock);
     // In this order: the copy was the latest while the lock was quiet, and can only get newer.
-    return lock == null || !strand.isUntroubled()
-        ? null
-        : readBehind(strand, lock, object == null ? lock : object);
+    return readBehind(strand, lock, object == null ? lock : object);
   }
 
   /** On one stripe every copy suits a lock's stamp, which is then not worth loading. */

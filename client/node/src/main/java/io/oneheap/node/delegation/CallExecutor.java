@@ -1,9 +1,9 @@
 package io.oneheap.node.delegation;
 
+import java.util.function.Function;
 import io.oneheap.HeapException;
 import io.oneheap.node.commit.EncodedBatch;
 import io.oneheap.node.delegation.SetAsideCalls.Lack;
-import io.oneheap.node.link.Memberships;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Handle;
@@ -54,7 +54,7 @@ final class CallExecutor {
   boolean isReady;
 
   CallExecutor(
-      Memberships memberships,
+      Function<Runnable, Strand> newStrand,
       SectionChecks checks,
       Sections sections,
       RunBatches runs,
@@ -64,8 +64,8 @@ final class CallExecutor {
     this.runs = runs;
     this.sections = sections;
     this.executors = executors;
-    this.strand = new Strand(this::wake, memberships);
-    this.queue = new CallQueue(needs, new Strand(() -> executors.due(this), memberships));
+    this.strand = newStrand.apply(this::wake);
+    this.queue = new CallQueue(needs, newStrand.apply(() -> executors.due(this)));
   }
 
   boolean isIdle() {

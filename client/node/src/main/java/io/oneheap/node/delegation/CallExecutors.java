@@ -1,5 +1,6 @@
 package io.oneheap.node.delegation;
 
+import java.util.function.Function;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
@@ -88,7 +89,8 @@ public final class CallExecutors {
     this.setAside = setAside;
     this.brought = brought;
     this.needs = needs;
-    this.newExecutor = () -> new CallExecutor(memberships, checks, sections, runs, needs, this);
+    Function<Runnable, Strand> newStrand = wake -> new Strand(wake, memberships, cache.noted);
+    this.newExecutor = () -> new CallExecutor(newStrand, checks, sections, runs, needs, this);
     this.clock = clock;
     this.nowNanos = clock.getAsLong();
   }

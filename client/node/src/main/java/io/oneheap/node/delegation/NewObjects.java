@@ -1,9 +1,9 @@
 package io.oneheap.node.delegation;
 
+import java.util.function.Function;
 import io.oneheap.node.commit.Batches;
 import io.oneheap.node.commit.Drafting;
 import io.oneheap.node.commit.EncodedBatch;
-import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
@@ -30,11 +30,11 @@ public final class NewObjects {
   private final Map<Strand, Batch> awaited = new HashMap<>();
 
   public NewObjects(
-      Memberships memberships, SectionChecks checks, Batches batches, Drafting drafting) {
+      Function<Runnable, Strand> newStrand, SectionChecks checks, Batches batches, Drafting drafting) {
     this.checks = checks;
     this.batches = batches;
     this.drafting = drafting;
-    this.creator = new Strand(() -> {}, memberships);
+    this.creator = newStrand.apply(() -> {});
   }
 
   /** Returns their batch, or null if it cannot leave now. */

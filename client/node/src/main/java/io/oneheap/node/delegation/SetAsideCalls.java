@@ -1,9 +1,9 @@
 package io.oneheap.node.delegation;
 
+import java.util.function.Function;
 import io.oneheap.HeapException;
 import io.oneheap.node.commit.Drafting;
 import io.oneheap.node.link.Membership;
-import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.sections.ObjectAccess;
 import io.oneheap.node.sections.Sections;
@@ -31,7 +31,7 @@ public final class SetAsideCalls {
   record Lack(ServedCall call, Handle missing, Mode mode, String cause) {}
 
   private final class Entry {
-    final Strand strand = new Strand(() -> due.add(this), memberships);
+    final Strand strand = newStrand.apply(() -> due.add(this));
     final Lack lack;
     final Runnable resume;
     boolean isWaiting = true;
@@ -43,7 +43,7 @@ public final class SetAsideCalls {
     }
   }
 
-  private final Memberships memberships;
+  private final Function<Runnable, Strand> newStrand;
   private final SectionChecks checks;
   private final Locks locks;
   private final Sections sections;
@@ -53,13 +53,13 @@ public final class SetAsideCalls {
   private final ArrayDeque<Entry> due = new ArrayDeque<>();
 
   public SetAsideCalls(
-      Memberships memberships,
+      Function<Runnable, Strand> newStrand,
       SectionChecks checks,
       Locks locks,
       Sections sections,
       ObjectAccess objects,
       Drafting drafting) {
-    this.memberships = memberships;
+    this.newStrand = newStrand;
     this.checks = checks;
     this.locks = locks;
     this.sections = sections;

@@ -135,7 +135,6 @@ public final class GcReporter {
     }
     boolean unused = handle.watched;
     handle.watched = true;
-    handle.close();
     return unused;
   }
 }

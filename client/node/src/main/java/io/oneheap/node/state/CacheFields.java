@@ -14,9 +14,6 @@ public abstract class CacheFields extends CopyFields {
   /** What the cache counts for this; 0 while it is not in the cache. */
   public volatile long cachedBytes;
 
-  /** Set by the cache and cleared by the next use, which is how the cache hears of one. */
-  public boolean watched;
-
   /** How often the cache has heard of a use, less the times that this has been spared for it. */
   public byte uses;
 

@@ -38,6 +38,9 @@ public abstract class LockFreeFields extends Ref {
    */
   public volatile long since;
 
+  /** Set by the cache, to hear of the next use, and cleared by that. See {@link NotedUses}. */
+  public volatile boolean watched;
+
   /** The object's stripe. It is set before the copy opens. */
   public byte stripe;
 

@@ -46,6 +46,7 @@ public final class NotedReads {
     long id = handle.id();
     boolean suits =
         handle.since <= limit
+            && !handle.watched
             && (stripes >>> handle.stripe & 1) != 0
             && (isVouched || inCall[0] || inRendering[0])
             && (!isListing || isListed(id));

@@ -4,6 +4,7 @@ import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.NotedUses;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.state.Waiter;
 import io.oneheap.protocol.Mode;
@@ -59,9 +60,9 @@ public final class Strand {
 
   private @Nullable Handle bodyLock;
 
-  public Strand(Runnable wake, Memberships memberships) {
+  public Strand(Runnable wake, Memberships memberships, NotedUses uses) {
     this.waiter = new Waiter(wake);
-    this.viewpoint = new Viewpoint(memberships, reads, holds, section);
+    this.viewpoint = new Viewpoint(memberships, uses, reads, holds, section);
   }
 
   public boolean holdsWriteLock() {

@@ -6,6 +6,7 @@ import io.oneheap.node.link.Timeline;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.NotedUses;
 import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
 import org.jspecify.annotations.Nullable;
@@ -21,7 +22,7 @@ import org.jspecify.annotations.Nullable;
  * thread's {@link OwnWrites}.
  *
  * <p>The methods that begin a call or read a copy are for the strand's own thread. They take no
- * lock, send nothing and allocate nothing. The core uses the rest, while that thread is in a call
+ * lock and send nothing. The core uses the rest, while that thread is in a call
  * on it.
  */
 public final class Viewpoint {
@@ -31,6 +32,7 @@ public final class Viewpoint {
   private final boolean[] inCall;
   private final boolean[] inRendering;
   private final Memberships memberships;
+  private final NotedUses uses;
   private final Reads reads;
   private final Holds holds;
   private final Section section;
@@ -71,9 +73,10 @@ public final class Viewpoint {
   /** Whether a fork of this call has taken a lock, and so may have written or seen later state. */
   private volatile boolean forkHasLocked;
 
-  Viewpoint(Memberships memberships, Reads reads, Holds holds, Section section) {
+  Viewpoint(Memberships memberships, NotedUses uses, Reads reads, Holds holds, Section section) {
     inCall = reads.noted.inCall;
     inRendering = reads.noted.inRendering;
+    this.uses = uses;
     this.reads = reads;
     this.memberships = memberships;
     this.shown = new ShownStripes(memberships.count());
@@ -404,6 +407,7 @@ public final class Viewpoint {
     if (suits) {
       reads.noted.shown |= Timeline.bitOf(handle.id());
       reads.add(handle.id());
+      uses.note(handle);
     }
     return suits;
   }

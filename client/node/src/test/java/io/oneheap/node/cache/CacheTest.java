@@ -1,5 +1,6 @@
 package io.oneheap.node.cache;
 
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.node.garbage.JvmCollector;
@@ -30,6 +31,31 @@ class CacheTest {
       assertThat(cache.bytes()).isLessThanOrEqualTo(CAPACITY);
     }
     assertThat(LongStream.rangeClosed(1, 500)).allMatch(id -> cache.peek(id) != null);
+  }
+
+  @Test
+  void usesThatThreadsNoteWithNoLockKeepTheHotSetInPlace() {
+    List<Handle> hot = LongStream.rangeClosed(1, 300).mapToObj(cache::handle).toList();
+    for (long id = 1_000; id < 11_000; id++) {
+      if (id % 50 == 0) {
+        hot.parallelStream().forEach(cache.noted::note);
+      }
+      for (int uses = 0; uses < 3; uses++) {
+        use(id - 30 * uses);
+      }
+    }
+    assertThat(hot).allMatch(Handle::isCached);
+  }
+
+  @Test
+  void aUseThatIsNotedAsItsHandleIsEvictedDoesNotBringItBack() {
+    Handle handle = cache.handle(1);
+    cache.noted.note(handle);
+    cache.pass().advance(10, any -> true);
+    cache.trim(any -> true);
+
+    assertThat(handle.isCached()).isFalse();
+    assertThat(cache.bytes()).isZero();
   }
 
   @Test
