@@ -1,6 +1,5 @@
 package io.oneheap.node;
 
-import io.oneheap.node.state.NotedUses;
 import static org.openjdk.jcstress.annotations.Expect.ACCEPTABLE;
 import static org.openjdk.jcstress.annotations.Expect.FORBIDDEN;
 
@@ -10,6 +9,7 @@ import io.oneheap.node.link.Memberships;
 import io.oneheap.node.link.Stamps;
 import io.oneheap.node.link.StripeLink;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.NotedUses;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.net.Network;
@@ -45,7 +45,11 @@ public final class FloorStress {
       StripeLink link = new StripeLink(List.of(), stamps, none, () -> 0, random);
       member = new Membership(0, "", link, new Lease(() -> 0, () -> 0), random);
       member.lease.renewed(1);
-      strand = new Strand(() -> {}, new Memberships(List.of(), stamps, (index, seeds) -> member), new NotedUses());
+      strand =
+          new Strand(
+              () -> {},
+              new Memberships(List.of(), stamps, (index, seeds) -> member),
+              new NotedUses());
       strand.viewpoint().raiseFloor(floor);
       change(1);
     }

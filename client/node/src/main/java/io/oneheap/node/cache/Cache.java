@@ -1,7 +1,7 @@
 package io.oneheap.node.cache;
 
-import io.oneheap.node.state.NotedUses;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.NotedUses;
 import io.oneheap.node.state.RecentVersions;
 import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
@@ -23,8 +23,9 @@ import org.jspecify.annotations.Nullable;
  * each use buys one more round.
  *
  * <p>The cache hears of a use by <i>watching</i> a handle: the next read is noted, and the others
- * need no bookkeeping. The reads that follow closely belong to the same use, so a handle is watched again only after a short delay. Once more
- * uses would change nothing, it is watched only when its turn for eviction comes.
+ * need no bookkeeping. The reads that follow closely belong to the same use, so a handle is watched
+ * again only after a short delay. Once more uses would change nothing, it is watched only when its
+ * turn for eviction comes.
  */
 public final class Cache {
   /**
@@ -125,17 +126,17 @@ public final class Cache {
   }
 
   private void countUse(Handle handle) {
-      int counted = handle.isBrought ? 0 : 1;
-      handle.uses = (byte) Math.min(AdmissionBudget.MANY_USES, handle.uses + counted);
-      int before = ticks - handle.usedAtTick <= CLOSE_TICKS ? handle.closeUses : 0;
-      handle.closeUses = (byte) Math.min(DECODING_USES, before + counted);
-      handle.usedAtTick = ticks;
-      if (handle.pins == 0) { // A waiter would take a new version for a change.
-        decodeIfBusy(handle);
-      }
-      if (isShortOfUses(handle) || isEncoded(handle)) {
-        inUse.add(handle);
-      }
+    int counted = handle.isBrought ? 0 : 1;
+    handle.uses = (byte) Math.min(AdmissionBudget.MANY_USES, handle.uses + counted);
+    int before = ticks - handle.usedAtTick <= CLOSE_TICKS ? handle.closeUses : 0;
+    handle.closeUses = (byte) Math.min(DECODING_USES, before + counted);
+    handle.usedAtTick = ticks;
+    if (handle.pins == 0) { // A waiter would take a new version for a change.
+      decodeIfBusy(handle);
+    }
+    if (isShortOfUses(handle) || isEncoded(handle)) {
+      inUse.add(handle);
+    }
   }
 
   /** Gives a cached handle a new copy. The caller has raised {@link Handle#since}. */

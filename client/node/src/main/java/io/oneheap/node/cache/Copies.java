@@ -291,10 +291,7 @@ public final class Copies {
   /** Opens or closes the lock-free path. Call it after any change to what a thread would read. */
   public void refresh(Handle handle) {
     boolean same = handle.drafts == 0 && handle.shape() != Slots.COLLECTED && !handle.hasOverlays;
-    boolean open =
-        same
-            && !memberships.of(handle.id()).lease.isSuspended()
-            && handle.hasGoodCopy();
+    boolean open = same && !memberships.of(handle.id()).lease.isSuspended() && handle.hasGoodCopy();
     SlotSource clean = open ? handle.source() : null;
     if (clean == null) {
       handle.close();

@@ -1,6 +1,5 @@
 package io.oneheap.node.delegation;
 
-import java.util.function.Function;
 import io.oneheap.HeapException;
 import io.oneheap.node.commit.EncodedBatch;
 import io.oneheap.node.delegation.SetAsideCalls.Lack;
@@ -14,6 +13,7 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,6 +1,5 @@
 package io.oneheap.node.delegation;
 
-import java.util.function.Function;
 import io.oneheap.node.commit.Batches;
 import io.oneheap.node.commit.Drafting;
 import io.oneheap.node.commit.EncodedBatch;
@@ -13,6 +12,7 @@ import io.oneheap.node.strand.Strand;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,7 +30,10 @@ public final class NewObjects {
   private final Map<Strand, Batch> awaited = new HashMap<>();
 
   public NewObjects(
-      Function<Runnable, Strand> newStrand, SectionChecks checks, Batches batches, Drafting drafting) {
+      Function<Runnable, Strand> newStrand,
+      SectionChecks checks,
+      Batches batches,
+      Drafting drafting) {
     this.checks = checks;
     this.batches = batches;
     this.drafting = drafting;

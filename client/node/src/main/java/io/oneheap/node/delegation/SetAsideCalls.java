@@ -1,6 +1,5 @@
 package io.oneheap.node.delegation;
 
-import java.util.function.Function;
 import io.oneheap.HeapException;
 import io.oneheap.node.commit.Drafting;
 import io.oneheap.node.link.Membership;
@@ -15,6 +14,7 @@ import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Function;
 
 /**
  * The shipped calls that lacked a lock or a copy. Each has a strand of its own wait for that, while

@@ -22,8 +22,7 @@ import org.jspecify.annotations.Nullable;
  * thread's {@link OwnWrites}.
  *
  * <p>The methods that begin a call or read a copy are for the strand's own thread. They take no
- * lock and send nothing. The core uses the rest, while that thread is in a call
- * on it.
+ * lock and send nothing. The core uses the rest, while that thread is in a call on it.
  */
 public final class Viewpoint {
   /** Below every stamp, so no copy suits it. */
@@ -193,7 +192,11 @@ public final class Viewpoint {
     Membership owner = memberships.of(handle.id());
     long through = throughOf(owner);
     SlotSource source = handle.cleanSource();
-    return source != null && shows(handle, owner, through) ? source : null;
+    if (source == null || !shows(handle, owner, through)) {
+      return null;
+    }
+    noteForLaterReads(handle);
+    return source;
   }
 
   /**
@@ -211,10 +214,14 @@ public final class Viewpoint {
     if (values.length == 0 || !shows(handle, owner, through)) {
       return Slots.NO_VALUES;
     }
+    noteForLaterReads(handle);
+    return values;
+  }
+
+  private void noteForLaterReads(Handle handle) {
     // What is noted outlives a call, and then serves its section only if it was at the floor.
     boolean vouched = inSnapshot || (holds.count() > 0 && limit() == floor);
     reads.noted.add(handle, limit(), vouched, reads.isListing());
-    return values;
   }
 
   /** Starts a new moment, and does {@link #clean} in it. It always checks the lease. */

@@ -1,6 +1,5 @@
 package io.oneheap.node.cache;
 
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.node.garbage.JvmCollector;
@@ -9,6 +8,7 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Output;
 import java.util.Arrays;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;

@@ -4,6 +4,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Boxes;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.MutableCopy;
+import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.NotedReads;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
@@ -118,11 +119,16 @@ public final class FieldAccess {
         : SlowRead.firstBox(handle, number);
   }
 
-  /** Does {@link #box} for an object that the thread has not noted. */
+  /** Does {@link #box} for an object that is encoded, or that the thread has not noted. */
   static @Nullable Object firstBox(Handle handle, int number) {
+    NotedReads noted = ThreadReads.current();
+    int slot = slotOf(handle, number);
+    Slots version = handle.clean();
+    if (version != null && slot < version.length() && noted != null && noted.tryToAdd(handle)) {
+      return version.get(slot);
+    }
     Strand strand = Shared.node().strand();
     ThreadReads.use(strand);
-    int slot = slotOf(handle, number);
     @Nullable Object[] values = strand.viewpoint().cleanValues(handle);
     return slot < values.length ? values[slot] : SlowRead.of(handle, number);
   }
