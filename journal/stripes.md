@@ -72,3 +72,20 @@ acquisitions a second.
 | The hottest lock | Zipf 0.99 sends it 82,000 sections a second, nearly each with a part on another stripe | Split the seat map |
 
 So the first wall is upkeep and packets, which more stripes do not divide, and then the failover.
+
+## On 200 nodes, the hottest lock collapsed
+
+The first run on 8 stripes served 40,000 requests a second, half of what one stripe did, and some seat steps took 16 s.
+Counting each offer's fate showed that for 40 s at a time nothing was shipped at all. The hottest lock had a queue of nearly every
+node, each turn took a round of parts, and the calls at the queue's end grew stale after a second and were declined.
+
+| Guess | Change | Closed loop, a second | What was left |
+|---|---|---|---|
+| | None | 39,895 | |
+| Declined callers join the queue, and keep it long | A late decline is offered again, up to 8 times | 154,630 | It recovered only when the load paused. The whole warm-up was stuck |
+| Eight times is too few | Up to 64 | 79,576, at the customer's size | The queue came and went, with no declined caller in it |
+| The nodes that serve calls keep it alive | A node serves all its calls in its turn | 146,175 | Nothing stale after the first 4 s |
+
+The last guess was the cause. On one stripe a node runs all its waiting calls at once, and leaves. Across stripes calls get ready a
+few at a time, so a node ran some, gave the lock up, and queued again for the rest. That made it the queue's end, where all new calls go.
+The simulator has at most four nodes, whose queue is never a second long.

@@ -191,7 +191,9 @@ final class CallExecutor {
 
   private boolean mustYield(Handle target) {
     Lock held = strand.holds.require(target).lock;
-    return hasFailed() || (servedSinceEntry && (held.isRecalled() || held.next() != null));
+    boolean isWanted =
+        held.isRecalled() ? !queue.isDraining(executors.nowNanos()) : held.next() != null;
+    return hasFailed() || (servedSinceEntry && isWanted);
   }
 
   private boolean hasFailed() {
@@ -200,6 +202,7 @@ final class CallExecutor {
 
   private boolean enter(Handle target) {
     servedSinceEntry = false;
+    queue.entered(executors.nowNanos());
     Lock awaited = target.lock;
     if (awaited != null && awaited.next() != null && awaited.next() != strand.waiter) {
       awaited.enqueue(

@@ -20,6 +20,8 @@ final class CallQueue {
 
   private static final long PATIENCE_NANOS = 2 * Ticks.NANOS;
 
+  private static final long DRAIN_NANOS = 200_000_000;
+
   private final CallNeeds needs;
   private final Strand scout;
   private final ArrayDeque<ServedCall> unready = new ArrayDeque<>(2);
@@ -27,6 +29,9 @@ final class CallQueue {
 
   /** The highest floor of the calls that have got ready. */
   private long floor;
+
+  /** When the executor last took its lock. */
+  private long enteredNanos;
 
   /** {@code scout} is woken when a call may have got ready. */
   CallQueue(CallNeeds needs, Strand scout) {
@@ -55,6 +60,18 @@ final class CallQueue {
 
   boolean hasUnready() {
     return !unready.isEmpty();
+  }
+
+  void entered(long nowNanos) {
+    enteredNanos = nowNanos;
+  }
+
+  /**
+   * Returns whether calls are left that should run before the lock goes to another node. They get
+   * ready a few at a time, and a node that queued again for the rest would never leave the queue.
+   */
+  boolean isDraining(long nowNanos) {
+    return needs.spanStripes() && !isEmpty() && nowNanos - enteredNanos < DRAIN_NANOS;
   }
 
   /** Returns whether the only calls are those that have waited long for a stripe. */
@@ -105,11 +122,10 @@ final class CallQueue {
     unready.clear();
   }
 
-  private static boolean isHopeless(ServedCall call, long nowNanos) {
-    if (call.unreadySinceNanos == null) {
-      call.unreadySinceNanos = nowNanos;
-    }
-    return nowNanos - call.unreadySinceNanos > STALE_NANOS - PATIENCE_NANOS * 2;
+  /** Comes just before a call is stale. Time without the lock does not count. */
+  private boolean isHopeless(ServedCall call, long nowNanos) {
+    long waitedNanos = Math.min(nowNanos - call.arrivedNanos, nowNanos - enteredNanos);
+    return waitedNanos > STALE_NANOS - 2 * PATIENCE_NANOS;
   }
 
   private static boolean isOverdue(ServedCall call, long nowNanos) {

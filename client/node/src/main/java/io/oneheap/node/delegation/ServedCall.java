@@ -23,9 +23,6 @@ final class ServedCall {
   final @Nullable Object[] arguments;
   final long arrivedNanos;
 
-  /** When the executor, with the lock in hand, first found that it lacked something. */
-  @Nullable Long unreadySinceNanos;
-
   /** Null for a delegated call. */
   final @Nullable Shipment shipment;
 

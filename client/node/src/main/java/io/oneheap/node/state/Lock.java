@@ -19,6 +19,9 @@ public final class Lock {
   /** ...and starts no further one after this long. */
   private static final long TURN_NANOS = 5_000_000;
 
+  /** It lasts this much longer while calls wait here. Else their node would have to queue again. */
+  private static final long SERVED_TURN_NANOS = 200_000_000;
+
   /** This many of a turn's next threads are kept awake. More only fight over the processors. */
   private static final int AWAKE = 4;
 
@@ -308,7 +311,8 @@ public final class Lock {
   /** Ends the turn if it is over. Returns what to keep if the grant must go back now. */
   public @Nullable Mode dueBack(long nowNanos) {
     Waiter next = next();
-    boolean inTime = !usedSinceGrant || nowNanos - turnEndNanos < 0;
+    boolean inTime =
+        !usedSinceGrant || nowNanos - turnEndNanos < (handle.isServed ? SERVED_TURN_NANOS : 0);
     if (next == null || !granted().covers(next.queuedFor) || !inTime) {
       turnEntries = 0;
     }
