@@ -34,13 +34,18 @@ one stripe could not have failed them:
 | Node | A thread with an unknown outcome went on reading by the lock-free path, and its call's moment was then restarted half way | `MOMENT_IS_ONE_STATE`, 1 of 12,000 |
 | Node | A section whose lock had expired on one stripe was told of a conflict on another, which the lock's next holder had caused | `NO_FAILURE_WITHOUT_CAUSE`, 1 of 12,000 |
 | Node | A holder let go of a shipped section's inner lock once its last run was saved. An older batch under that lock, on another stripe, was still unsaved, and the next holder overwrote it | `ONE_WRITER`, 1 of 64,000 |
+| Node | A copy that one stripe sent before a garbage cycle arrived after the node had reported to another. What it referred to there was freed | `KEEPS_LIVE_OBJECTS`, 1 of 14,000 |
 | Stripe | An expired caller was told so just ahead of its run's answer. It threw, yet the call took effect | `CALLED_ONCE`, 1 of 3,000 |
 | Stripe | A new active was polled about garbage before it could reach the leader, and collection stopped for good | `FREES_GARBAGE`, 14 of 300 |
 | Stripe | A stripe granted locks that it did not own | `ONE_WRITER`, when a simulated node ran before it knew the stripes |
 
-One finding stands. A batch that meets an undecided part is held back with all that its node sends
-next, so an outage of one stripe can stall that node on another. The checker excuses a bystander
-while an active holds anything back.
+Three findings stand, and the checker excuses them:
+
+- A batch that meets an undecided part is held back with all that its node sends next. So an outage of
+  one stripe can stall that node on another.
+- A node that has expired on a stripe cannot rejoin it while one of its parts there is undecided.
+- A lock that was just released counts as in use until the batches that keep it on its node are saved,
+  so another node's attempt on it may fail while no thread is inside.
 
 ## How strong the random runs are
 

@@ -14,7 +14,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Every reference on a node is a handle, whether it is in a copy, an old version, a draft or a
  * batch. So the table of handles is the whole report. A handle that is made later comes from a copy
- * that a stripe sent later, and a stripe keeps whatever it sends.
+ * that a stripe sent after it asked, and a stripe keeps whatever it sends. An earlier copy may name
+ * any stripe's ids. So reports begin once every stripe has asked, and one that asks late hears all.
  */
 final class Reports {
   private static final class Report {
@@ -28,6 +29,7 @@ final class Reports {
     /** The set of stripes whose ids it has told. */
     long told;
 
+    boolean hasBegun;
     boolean hasEnded;
 
     /** Whether its connection has gone. The stripe may or may not ask again. */
@@ -53,10 +55,15 @@ final class Reports {
 
   /** Returns whether this is the first that the node hears of the cycle. */
   boolean start(Membership asker, long cycle, int pieceIds) {
-    boolean isFirst = union(cycle, other -> other.asker.bit()) == 0;
+    boolean isFirst = askers(cycle) == 0;
+    boolean isLate = union(cycle, other -> other.hasBegun ? other.asker.bit() : 0) != 0;
     Report report = new Report(asker, cycle, pieceIds);
     byStripe[asker.stripe] = report;
-    send(report, new IdWalk(handles, memberships, asker.bit()));
+    if (isLate) {
+      send(report, new IdWalk(handles, memberships, memberships.everyStripe()));
+    } else {
+      resumeWaiting();
+    }
     return isFirst;
   }
 
@@ -90,7 +97,14 @@ final class Reports {
   void resumeWaiting() {
     for (int stripe = 0; stripe < memberships.count(); stripe++) {
       Report report = byStripe[stripe];
-      if (report != null && report.walk == null && !report.hasEnded) {
+      if (report == null || report.walk != null || report.hasEnded) {
+        continue;
+      }
+      if (!report.hasBegun) {
+        if ((memberships.leased() & ~askers(report.cycle)) == 0) {
+          send(report, new IdWalk(handles, memberships, report.asker.bit()));
+        }
+      } else {
         long untold = untold(report.cycle);
         long broken = union(report.cycle, other -> other.isBroken ? other.asker.bit() : 0);
         long unreached = untold & (broken | ~memberships.leased());
@@ -99,6 +113,10 @@ final class Reports {
         }
       }
     }
+  }
+
+  private long askers(long cycle) {
+    return union(cycle, report -> report.asker.bit());
   }
 
   private long untold(long cycle) {
@@ -118,6 +136,7 @@ final class Reports {
   private void send(Report report, IdWalk walk) {
     long[] piece = walk.nextPiece(report.pieceIds);
     report.walk = walk;
+    report.hasBegun = true;
     report.hasEnded = !walk.hasMore() && (untold(report.cycle) & ~walk.stripes) == 0;
     report.asker.link.sendUpkeep(stripe -> stripe.holds(report.cycle, piece, !report.hasEnded));
   }

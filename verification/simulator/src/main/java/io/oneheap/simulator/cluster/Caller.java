@@ -192,9 +192,9 @@ public final class Caller {
       Promise.ONE_WRITER.check(!readUnderLostLock, "%s read under a lock that it had lost", name);
       viewpoint.vouched();
       cluster.releases.note(leaving, viewpoint);
+      uses.releaseReturned();
       endSectionIfLast();
     }
-    uses.releaseReturned();
     return true;
   }
 

@@ -41,7 +41,7 @@ final class PeerWire implements Connection, Connection.Listener {
     if (greeted && !ToPeerCodec.isHello(new Input(frame))) {
       for (Wire.Message message : cluster.decoder.toPeer(frame)) {
         cluster.trace.note(name, message.kind(), message.arguments().toArray());
-        if (message.arguments().contains(CycleMessages.Step.PROMISE)) {
+        if (message.arguments().contains(CycleMessages.Step.WAIT)) {
           cluster.trace.add("verdicts prepared", 1);
         }
         cluster.cues.reach(message.kind(), server.host());

@@ -143,14 +143,16 @@ public final class SimulatedServer {
     return isRunning() && status().isInStep();
   }
 
-  /** Returns whether it is an active that keeps a node's batch waiting for an undecided part. */
+  /** Returns whether it is an active that keeps a batch or an expiry for an undecided part. */
   boolean holdsBack() {
     Object view = isAlive() ? Census.peek("active", core()) : null;
     return view != null
-        && !((Map<?, ?>)
-                Census.valueOf(
-                    "held", Census.valueOf("openParts", Census.valueOf("batches", view))))
-            .isEmpty();
+        && (hasAny("held", Census.valueOf("openParts", Census.valueOf("batches", view)))
+            || hasAny("awaitingOutcomes", Census.valueOf("admissions", view)));
+  }
+
+  private static boolean hasAny(String map, Object owner) {
+    return !((Map<?, ?>) Census.valueOf(map, owner)).isEmpty();
   }
 
   /** Returns whether the server runs, and yet does not count as a copy. */

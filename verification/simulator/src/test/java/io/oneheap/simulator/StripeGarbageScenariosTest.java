@@ -1,0 +1,75 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.world.World.MILLISECOND;
+import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.HeapException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.protocol.BucketLayout;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.model.HeapLayout;
+import io.oneheap.simulator.workload.TillWorker;
+import io.oneheap.stripe.settings.GarbageSettings;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** An entry on stripe 0 refers to an object on stripe 1, which a node comes to hold. */
+class StripeGarbageScenariosTest extends StripesStory {
+  private static final long ENTRY = Ids.bucket(400L << 40);
+  private static final long OBJECT = Ids.of(Ids.WELL_KNOWN_SERIALS, 1);
+
+  @Test
+  void aReferenceThatArrivesAfterAnotherStripeHasAskedIsKept() {
+    begin(TWO_STRIPES.withGarbage(new GarbageSettings(32, SECOND, 0, 0, 0)));
+    Keeper writer = new Keeper(a);
+    writer.put(a.core.create(OBJECT, 1, Slots.of(0)));
+    Faults.Fault late = holdMessagesTo(b, 0);
+    List<Slots> held = new ArrayList<>();
+    b.collector.addRoot(held);
+    Keeper reader = new Keeper(b);
+    reader.read(reader.strand, ENTRY, held::add);
+    aWhile();
+    writer.put(null);
+    sim.dismiss(a);
+    until("report", b, 1);
+    sim.world.runFor(200 * MILLISECOND);
+
+    late.heal();
+    until("verdict", sim.active());
+    aWhile();
+
+    assertThat(held.get(0).get(BucketLayout.VALUE)).isSameAs(b.handle(OBJECT));
+    assertThat(stripe(1).active().store().stamp(OBJECT)).as("the object's stamp").isPositive();
+  }
+
+  private final class Keeper extends TillWorker {
+    private final Handle entry;
+    private final Handle map;
+
+    Keeper(SimulatedNode node) {
+      super(sim, node, sim.tills);
+      entry = node.handle(ENTRY);
+      map = node.handle(HeapLayout.ROOT);
+    }
+
+    void put(@Nullable Handle value) {
+      steps.add(() -> core.acquire(strand, entry, Mode.WRITE));
+      steps.add(() -> core.set(strand, entry, BucketLayout.OWNER, map));
+      steps.add(() -> core.set(strand, entry, BucketLayout.VALUE, value));
+      steps.add(() -> core.release(strand, entry));
+      sim.await("a put", steps::isEmpty);
+    }
+
+    @Override
+    public void failed(HeapException failure, long sinceNanos) {
+      throw failure;
+    }
+  }
+}
