@@ -38,7 +38,12 @@ logger travels as its name. The first attempt failed because shading renamed the
 |---|---|
 | Copy at the store | A write through the old reference would be lost |
 | Substitute in every library | Every class with a `new ArrayList` would be parsed at start, and every iterator guarded |
-| **Substitute in the classes of Jackson and Gson that create collections** | Chosen. Other libraries can still be named in `packages=` |
+| Substitute in the classes of Jackson and Gson that create collections | Built (9bbcb167), and taken out. It changed programs that share nothing |
+| **Refuse at the store** | Chosen. The program stores a copy, or names the library in `packages=` |
+
+With substitutes, Jackson's default typing and `@JsonTypeInfo` wrote the substitute's class name, which an allow-list
+of `java.util.` refuses and a JVM without the agent cannot load. Gson passed over an adapter that was registered for
+`ArrayList`. Mending those two would leave every other test of a parsed collection's class.
 
 A program that reads one object with Jackson 2 and exits took 1.66 s before and 1.72 s after. Those are
 medians of nine runs on an overloaded machine, which ranged from 1.2 to 4.1 s, so they rule out only a large cost.

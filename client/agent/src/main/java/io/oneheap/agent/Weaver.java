@@ -48,15 +48,6 @@ final class Weaver {
 
   /** Weaves a class as it loads. Like the other two, it returns null if nothing changes. */
   byte @Nullable [] weave(@Nullable ClassLoader loader, String name, byte[] classFile) {
-    if (loader != null && CollectionMakers.contain(name) && !packages.contain(name)) {
-      byte[] making = CollectionMakers.weave(classFile);
-      return Objects.requireNonNullElse(weaveOrFind(loader, name, making), making);
-    }
-    return weaveOrFind(loader, name, classFile);
-  }
-
-  private byte @Nullable [] weaveOrFind(
-      @Nullable ClassLoader loader, String name, byte[] classFile) {
     long checksum = Checksum.of(classFile);
     Hierarchy library = hierarchy(loader, Reach.LIBRARY, false);
     WovenLibraries.Entry known = loader == null ? null : libraries.find(checksum, library);

@@ -26,12 +26,12 @@ final class Blanks {
 
   private Blanks() {}
 
-  static Class<?> keyTypeOf(Object map) {
+  static Class<?> keyTypeOf(Shell map) {
     return (Class<?>) KEY_TYPE.get(map);
   }
 
-  static boolean keepsAccessOrder(Object map) {
-    return map instanceof LinkedHashMap && (boolean) ACCESS_ORDER.get(map);
+  static boolean keepsAccessOrder(Shell shell) {
+    return shell instanceof LinkedHashMap && (boolean) ACCESS_ORDER.get(shell);
   }
 
   /** Returns a shell for a collection from elsewhere. */
@@ -47,18 +47,14 @@ final class Blanks {
 
   /** Returns an unshared copy in the shell's class, or in the JDK's. Generated code calls this. */
   static Object copy(Shell shell, Class<?> type) {
-    return copy(shell, (Substitute) shell.oneheapSubstitute(), type);
-  }
-
-  static Object copy(Object source, Substitute substitute, Class<?> type) {
-    if (source instanceof EnumMap || keepsAccessOrder(source)) {
+    if (shell instanceof EnumMap || keepsAccessOrder(shell)) {
       Map<Object, Object> copy =
-          source instanceof EnumMap ? enumMap(type, keyTypeOf(source)) : accessOrdered(type);
-      ((Map<?, ?>) source).forEach(copy::put);
+          shell instanceof EnumMap ? enumMap(type, keyTypeOf(shell)) : accessOrdered(type);
+      ((Map<?, ?>) shell).forEach(copy::put);
       return copy;
     }
-    return ReflectiveCalls.construct(
-        ReflectiveCalls.constructor(type, substitute.copySource()), source);
+    Class<?> source = ((Substitute) shell.oneheapSubstitute()).copySource();
+    return ReflectiveCalls.construct(ReflectiveCalls.constructor(type, source), shell);
   }
 
   private static Map<Object, Object> enumMap(Class<?> type, Class<?> keyType) {

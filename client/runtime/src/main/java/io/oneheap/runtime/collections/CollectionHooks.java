@@ -18,7 +18,6 @@ import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collector;
 import java.util.stream.Collectors;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What woven code calls in place of the JDK's static methods that create collections. Each has the
@@ -27,17 +26,6 @@ import org.jspecify.annotations.Nullable;
 @SuppressWarnings("NonApiType") // The JDK's methods return these classes.
 public final class CollectionHooks {
   private CollectionHooks() {}
-
-  /** Follows a library's call of a constructor by reflection. Nothing else has the result yet. */
-  public static @Nullable Object constructed(@Nullable Object made) {
-    Substitute substitute =
-        made instanceof Collection || made instanceof Map
-            ? Substitute.named(made.getClass().getName())
-            : null;
-    return made == null || substitute == null
-        ? made
-        : Blanks.copy(made, substitute, substitute.shellType());
-  }
 
   public static <E> Set<E> newKeySet() {
     return Substitute.CONCURRENT_SET.create();

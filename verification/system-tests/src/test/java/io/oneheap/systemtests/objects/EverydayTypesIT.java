@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.jsontype.BasicPolymorphicTypeValidator;
 import com.google.gson.Gson;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
@@ -289,32 +290,38 @@ class EverydayTypesIT extends TwoNodes {
     public Map<Integer, Object> extras;
   }
 
-  @Test
-  void collectionsThatJacksonAndGsonMadeAreShared() {
+  private static List<Order> parsedOrders() throws IOException {
     String json = "{\"lines\":[\"a\"],\"seats\":[1],\"steps\":[2],\"extras\":{\"3\":[\"x\"]}}";
-    for (int library = 0; library < 3; library++) {
-      int which = library;
-      Root<Box> root = share(Box::new);
-      root.locked(
-          alice,
-          box -> {
-            Order order =
-                switch (which) {
-                  case 0 -> new ObjectMapper().readValue(json, Order.class);
-                  case 1 -> new tools.jackson.databind.ObjectMapper().readValue(json, Order.class);
-                  default -> new Gson().fromJson(json, Order.class);
-                };
-            List<String> lines = order.lines;
-            box.value = order;
-            lines.add("b");
-          });
-      root.locked(bob, box -> box.<Order>get().seats.add(4));
-      root.locked(
-          alice,
-          box ->
-              assertThat(new ObjectMapper().writeValueAsString(box.value))
-                  .isEqualTo(json.replace("\"a\"", "\"a\",\"b\"").replace("[1]", "[1,4]")));
-    }
+    return List.of(
+        new ObjectMapper().readValue(json, Order.class),
+        new tools.jackson.databind.ObjectMapper().readValue(json, Order.class),
+        new Gson().fromJson(json, Order.class));
+  }
+
+  private static String parsedOrdersWithClassNames() throws IOException {
+    return new ObjectMapper()
+        .activateDefaultTyping(BasicPolymorphicTypeValidator.builder().build())
+        .writeValueAsString(parsedOrders().toArray(Order[]::new));
+  }
+
+  @Test
+  void jacksonAndGsonMakeTheSameClassesAsWithoutTheAgent() throws IOException {
+    String plain = parsedOrdersWithClassNames();
+    assertThat(plain).contains("java.util.ArrayList");
+    alice.run(heap -> assertThat(parsedOrdersWithClassNames()).isEqualTo(plain));
+  }
+
+  @Test
+  void aListThatJacksonOrGsonMadeIsRefusedWithItsRemedy() {
+    share(Box::new)
+        .on(
+            alice,
+            box -> {
+              for (Order order : parsedOrders()) {
+                assertRefused(() -> box.set(order.lines), "new ArrayList<>(it)");
+                box.set(new ArrayList<>(order.lines));
+              }
+            });
   }
 
   static final class Squares extends AbstractList<Integer> {
