@@ -190,6 +190,9 @@ public final class Kinds {
     } else if (type.isHidden()) {
       return "A lambda can be shared only if it is a Comparator, a Function, a BiFunction, an operator or their kin,"
           + " in the agent's packages. Use a named class or an enum, or mark the field transient.";
+    } else if (Map.Entry.class.isAssignableFrom(type)
+        && (isJdk(type) || type.getName().startsWith("io.oneheap.runtime."))) {
+      return "It is part of its map. Store a copy: new AbstractMap.SimpleEntry<>(it).";
     } else if (isJdk(type)) {
       return "OneHeap does not track this JDK class. If it is immutable, call Heap.registerValue. If not, keep its data in a class of your own, or"
           + KEEP_LOCAL;

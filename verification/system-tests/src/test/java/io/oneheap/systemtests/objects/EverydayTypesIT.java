@@ -264,6 +264,20 @@ class EverydayTypesIT extends TwoNodes {
     root.locked(alice, box -> assertThat(box.value).hasToString("[[a, c], [a, c], k=2]"));
   }
 
+  @Test
+  void aMapsOwnEntryIsRefusedWithItsRemedy() {
+    share(Box::new)
+        .locked(
+            alice,
+            box -> {
+              Map<String, Integer> map = new HashMap<>(Map.of("k", 1));
+              box.value = map;
+              Map.Entry<String, Integer> entry = map.entrySet().iterator().next();
+              assertRefused(() -> box.set(entry), "SimpleEntry<>(it)");
+              box.set(new SimpleEntry<>(entry));
+            });
+  }
+
   /** The tests' resource lists two of these fields. */
   static final class Listed {
     Thread worker = Thread.currentThread();
