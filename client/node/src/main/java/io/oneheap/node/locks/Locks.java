@@ -113,6 +113,10 @@ public final class Locks {
     PartlySaved.left(memberships, hold);
     if (hold.mode == Mode.WRITE) {
       handOn(strand, hold);
+    } else if (strand.holds.count() == 0 || memberships.count() > 1) {
+      // The next writer must see the batches that other locks have shown this reader.
+      hold.lock.raiseStamp(Mode.READ, strand.dependencies.stamp());
+      strand.dependencies.pinForReader(hold.lock);
     }
     grants.advance(hold.lock);
     grants.shareNewEntry(hold.lock);
@@ -140,6 +144,11 @@ public final class Locks {
       lock.pins--;
       lock.raiseStamp(Mode.WRITE, batch.stamp);
       lock.handedOnAt = changes.now();
+      grants.advance(lock);
+    }
+    for (Lock lock : batch.takePinnedByReaders()) {
+      lock.readerPins--;
+      lock.raiseStamp(Mode.READ, batch.stamp);
       grants.advance(lock);
     }
   }

@@ -54,6 +54,7 @@ public final class Batch {
   public long votedStripes;
 
   private List<Lock> pinned = List.of();
+  private List<Lock> pinnedByReaders = List.of();
   private @Nullable List<Waiter> waiters;
   private final List<Lock> leftLocks = new ArrayList<>(1);
   private boolean settled;
@@ -104,6 +105,22 @@ public final class Batch {
   public List<Lock> takePinned() {
     List<Lock> taken = pinned;
     pinned = List.of();
+    return taken;
+  }
+
+  /** Keeps a lock on this node, and closed to writers, until the batch is settled. */
+  void pinForReader(Lock lock) {
+    if (pinnedByReaders.isEmpty()) {
+      pinnedByReaders = new ArrayList<>(2);
+    }
+    pinnedByReaders.add(lock);
+    lock.readerPins++;
+  }
+
+  /** Like {@link #takePinned}, for the locks that readers have pinned. */
+  public List<Lock> takePinnedByReaders() {
+    List<Lock> taken = pinnedByReaders;
+    pinnedByReaders = List.of();
     return taken;
   }
 

@@ -57,6 +57,18 @@ public final class Dependencies {
     return new Dependencies(size == merged.length ? merged : Arrays.copyOf(merged, size), stamp);
   }
 
+  /** Has a lock's next writer wait for those of these batches that it would not depend on. */
+  public void pinForReader(Lock lock) {
+    Dependencies covered = lock.dependencies();
+    int from = 0;
+    for (Batch batch : batches) {
+      from = covered.skipTo(batch, from);
+      if (!batch.isSettled() && !covered.isAt(from, batch)) {
+        batch.pinForReader(lock);
+      }
+    }
+  }
+
   public boolean contains(Batch batch) {
     return isAt(skipTo(batch, 0), batch);
   }

@@ -60,6 +60,9 @@ public final class Lock {
   /** Counts the batches and calls that it must wait for. It neither leaves nor admits a thread. */
   public int pins;
 
+  /** Counts the batches that its past readers wait for. It neither leaves nor admits a writer. */
+  public int readerPins;
+
   /** Whether the stripe has queued this node for a thread that has yet to ask for the lock. */
   public boolean isExpected;
 
@@ -151,7 +154,11 @@ public final class Lock {
   }
 
   public boolean isInUse() {
-    return isHeld() || pins > 0 || queue != null || requested() != Mode.NONE;
+    return isHeld() || isPinned() || queue != null || requested() != Mode.NONE;
+  }
+
+  private boolean isPinned() {
+    return pins > 0 || readerPins > 0;
   }
 
   public @Nullable Waiter next() {
@@ -220,7 +227,8 @@ public final class Lock {
   }
 
   public boolean mayEnter(Waiter waiter, Mode mode) {
-    if (pins > 0 || !granted().covers(mode) || (mode == Mode.WRITE ? holders != 0 : holders < 0)) {
+    boolean closed = mode == Mode.WRITE ? holders != 0 || isPinned() : holders < 0 || pins > 0;
+    if (closed || !granted().covers(mode)) {
       return false;
     }
     return (queue == null || waiter == next() || bypasses < MAX_BYPASSES)
@@ -316,7 +324,7 @@ public final class Lock {
     if (next == null || !granted().covers(next.queuedFor) || !inTime) {
       turnEntries = 0;
     }
-    return pins == 0 && turnEntries == 0 && (holders == 0 || (holders > 0 && keep() == Mode.READ))
+    return !isPinned() && turnEntries == 0 && (holders == 0 || (holders > 0 && keep() == Mode.READ))
         ? keep()
         : null;
   }
