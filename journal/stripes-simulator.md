@@ -35,6 +35,8 @@ one stripe could not have failed them:
 | Node | A section whose lock had expired on one stripe was told of a conflict on another, which the lock's next holder had caused | `NO_FAILURE_WITHOUT_CAUSE`, 1 of 12,000 |
 | Node | A holder let go of a shipped section's inner lock once its last run was saved. An older batch under that lock, on another stripe, was still unsaved, and the next holder overwrote it | `ONE_WRITER`, 1 of 64,000 |
 | Node | A copy that one stripe sent before a garbage cycle arrived after the node had reported to another. What it referred to there was freed | `KEEPS_LIVE_OBJECTS`, 1 of 14,000 |
+| Node | A reader saw its node's unsaved batch through an inner lock. The batch was saved, but the outer read lock left without its stamp | `ACQUIRER_SEES_EARLIER_RELEASES`, 1 of 504,000 |
+| Node | The same, with the batch still unsaved at the release. It now pins the read lock against writers. Handing it on as a dependency would have made other readers wait for it | `ACQUIRER_SEES_EARLIER_RELEASES`, 4 of 504,000 |
 | Stripe | An expired caller was told so just ahead of its run's answer. It threw, yet the call took effect | `CALLED_ONCE`, 1 of 3,000 |
 | Stripe | A new active was polled about garbage before it could reach the leader, and collection stopped for good | `FREES_GARBAGE`, 14 of 300 |
 | Stripe | A stripe granted locks that it did not own | `ONE_WRITER`, when a simulated node ran before it knew the stripes |
