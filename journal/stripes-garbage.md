@@ -23,3 +23,11 @@ was still served on one stripe when another had promised, and read a hidden obje
 
 The first commit kept the node's reports in a map by stripe, which the simulator's check on leaks rightly
 could not tell from a leak. It failed 190 of 200 seeds.
+
+A sweep of 504,000 seeds found three more causes:
+
+| Seeds | What went wrong | Fix |
+|---|---|---|
+| 3 | A run was decided on the stripe of its new object, and undecided on its lock's for a whole cycle. Only its answer referred to the object, and the roots had only saved answers and a part's changes | An undecided run's answers are roots too |
+| 1 | A batch put an entry in a map that an undecided part was creating on the same stripe. A new object counts as marked and is never followed, so the bucket was condemned | A cycle starts from the buckets of an undecided part's objects too |
+| 6 | A thread took a lock behind an unsaved batch, and released it without waiting. It kept that batch's edits, and so their objects, until its next lock. This was not peculiar to stripes | The end of a section drops them. If it ends inside a moment, they still last until the thread's next lock |

@@ -20,7 +20,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** An entry on stripe 0 refers to an object on stripe 1, which a node comes to hold. */
+/** An entry on stripe 0 refers to an object, which a node comes to hold. */
 class StripeGarbageScenariosTest extends StripesStory {
   private static final long ENTRY = Ids.bucket(400L << 40);
   private static final long OBJECT = Ids.of(Ids.WELL_KNOWN_SERIALS, 1);
@@ -49,6 +49,30 @@ class StripeGarbageScenariosTest extends StripesStory {
     assertThat(stripe(1).active().store().stamp(OBJECT)).as("the object's stamp").isPositive();
   }
 
+  @Test
+  void anIdleThreadDoesNotHoldWhatItReadBehindAnUnsavedBatch() {
+    begin(TWO_STRIPES.withGarbage(new GarbageSettings(32, SECOND, 0, 0, 0)));
+    long local = Ids.of(Ids.WELL_KNOWN_SERIALS, 0);
+    Keeper writer = new Keeper(a);
+    Keeper heir = new Keeper(a);
+    writer.put(null);
+    writer.put(null);
+    Runnable save = holdSaves(0);
+    writer.startPut(a.core.create(local, 1, Slots.of(0)));
+    aWhile();
+    heir.steps.add(() -> a.core.acquire(heir.strand, heir.entry, Mode.WRITE));
+    sim.await("the lock", heir.steps::isEmpty);
+    save.run();
+    sim.await("the put", writer.steps::isEmpty);
+    heir.steps.add(() -> a.core.release(heir.strand, heir.entry));
+    sim.await("the release", heir.steps::isEmpty);
+    assertThat(sim.active().store().stamp(local)).isPositive();
+
+    writer.put(null);
+
+    sim.poll("the object to go", () -> sim.active().store().stamp(local) == 0);
+  }
+
   private final class Keeper extends TillWorker {
     private final Handle entry;
     private final Handle map;
@@ -60,11 +84,15 @@ class StripeGarbageScenariosTest extends StripesStory {
     }
 
     void put(@Nullable Handle value) {
+      startPut(value);
+      sim.await("a put", steps::isEmpty);
+    }
+
+    void startPut(@Nullable Handle value) {
       steps.add(() -> core.acquire(strand, entry, Mode.WRITE));
       steps.add(() -> core.set(strand, entry, BucketLayout.OWNER, map));
       steps.add(() -> core.set(strand, entry, BucketLayout.VALUE, value));
       steps.add(() -> core.release(strand, entry));
-      sim.await("a put", steps::isEmpty);
     }
 
     @Override

@@ -220,6 +220,8 @@ public final class Sections {
       if (strand.dependencies.newestUnsettled() != null) {
         strand.section.owed = strand.dependencies;
         strand.restartMoment();
+      } else if (!strand.inherited.isEmpty() && !strand.viewpoint().isInMoment()) {
+        strand.restartMoment(); // Inherited edits would keep their objects from being collected.
       }
       strand.viewpoint().follow(strand.dependencies);
       strand.dependencies = Dependencies.NONE;

@@ -45,6 +45,10 @@ public final class Inheritance implements Timeline.Inherited {
     }
   }
 
+  public boolean isEmpty() {
+    return changes == null;
+  }
+
   public void clear() {
     changes = null;
   }

@@ -124,7 +124,7 @@ public final class Marking {
     cells.withHeadersWarm(ids, keep);
   }
 
-  /** Takes another stripe's map as live. */
+  /** Takes a map as live that may not be in this store. */
   public void keepBucketsOf(long map) {
     marked++;
     push(map);

@@ -1,10 +1,12 @@
 package io.oneheap.stripe.commit;
 
+import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.store.garbage.Marking;
 import io.oneheap.store.index.MapIndex;
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
@@ -43,6 +45,22 @@ public final class PreparedPart {
   /** Returns whether an incarnation is its writer, or one of the callers that it was made for. */
   public boolean involves(long incarnation) {
     return id.incarnation() == incarnation || part.callers().contains(incarnation);
+  }
+
+  /** Marks what will be live if it commits, though nothing in the store may refer to that yet. */
+  public void keepIn(Marking marking) {
+    marking.keepMentioned(batch.changes());
+    keepAnswersIn(marking);
+    // Later batches may have put entries in a map that it creates.
+    ids.longStream().filter(Ids::isMortal).forEach(marking::keepBucketsOf);
+  }
+
+  /** A run's answer may hold the only reference to an object that another stripe has decided. */
+  void keepAnswersIn(Marking marking) {
+    if (Answers.isRun(batch.changes())) {
+      Answers.read(
+          batch.changes(), (caller, number, parcel) -> Answers.checkParcel(parcel, marking::keep));
+    }
   }
 
   /** Returns whether it may add, change or remove an entry of a map. */

@@ -5,7 +5,6 @@ import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.message.ToNode;
-import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.PartId;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
@@ -19,7 +18,6 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
-import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -76,11 +74,6 @@ public final class SavedParts {
   /** Returns whether an incarnation is the writer of an undecided part, or one of its callers. */
   public boolean involves(long incarnation) {
     return undecided().stream().anyMatch(part -> part.involves(incarnation));
-  }
-
-  /** Reports each id that an undecided part changes or stores. None of them is garbage. */
-  public void forEachMention(LongConsumer to) {
-    undecided().forEach(part -> ObjectStore.forEachMention(part.batch.changes(), to));
   }
 
   public long commitsKept() {

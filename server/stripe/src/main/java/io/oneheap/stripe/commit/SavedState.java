@@ -204,6 +204,7 @@ public final class SavedState implements Records.Visitor {
     parts.prepare(prepared);
     if (isRun) {
       answers.claim(batch);
+      prepared.keepAnswersIn(store.marking());
     }
     if (observer != null) {
       observer.prepared(prepared);

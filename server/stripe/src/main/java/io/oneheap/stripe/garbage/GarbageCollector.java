@@ -267,7 +267,7 @@ public final class GarbageCollector {
     marking.begin(foreign);
     furtherRoots.accept(marking);
     saved.answers().forEachReference(marking::keep);
-    saved.parts().forEachMention(marking::keep);
+    saved.parts().undecided().forEach(part -> part.keepIn(marking));
   }
 
   private boolean mark(ForeignMarks marks) {

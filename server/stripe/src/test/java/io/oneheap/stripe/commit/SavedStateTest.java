@@ -109,7 +109,7 @@ class SavedStateTest {
     apply(state, out -> Records.join(out, -7, "n"));
     apply(state, out -> Records.part(out, batch, part, false));
     List<Object> found = new ArrayList<>();
-    restored(state.snapshot()).parts().forEachMention(found::add);
+    restored(state.snapshot()).parts().undecided().forEach(kept -> found.addAll(kept.ids));
     apply(state, out -> Records.outcome(out, id, 11));
     apply(state, out -> Records.expiry(out, -7));
     state.parts().forEachAbandoned((abandoned, same) -> found.add(abandoned));
