@@ -90,6 +90,11 @@ public final class Clock {
     return Math.min(complete, saved.stampBound());
   }
 
+  /** Returns whether a stamp was shown that a later view of this stripe could have given. */
+  public boolean awaitsCeiling() {
+    return highestShown > saved.stampBound();
+  }
+
   /** Returns the stamp of the last record that was logged with one. */
   public long lastGiven() {
     return lastGiven;

@@ -38,6 +38,9 @@ import org.jspecify.annotations.Nullable;
  * return of the lock is riding behind an unsaved batch, no undecided part names it, and no node
  * that has yet to check in could have the lock.
  *
+ * <p>Nothing is granted while the clock awaits its ceiling. This active may have been replaced, and
+ * a node may have heard from another stripe of a new object whose lock only the successor knows.
+ *
  * <p>A node that returns a lock may stay in the queue as its <i>lender</i>, and one that looks up
  * an object may be queued for it as a <i>guess</i>. No thread waits for those requests, so they
  * must hold up nobody: they take no lock that is in use, and are dropped when anyone else queues.
@@ -70,6 +73,8 @@ public final class LockTable {
    */
   private @Nullable LongSet vouchedFor = new LongOpenHashSet();
 
+  private boolean waitsForCeiling;
+
   public LockTable(
       LongSupplier tokens,
       Clock clock,
@@ -94,6 +99,18 @@ public final class LockTable {
   public void allCheckedIn() {
     vouchedFor = null;
     stamps.raiseAll(clock.highestKnown());
+    serveAll();
+  }
+
+  /** Makes the grants that waited for a ceiling, once that is saved. */
+  public void recordApplied() {
+    if (waitsForCeiling && !clock.awaitsCeiling()) {
+      waitsForCeiling = false;
+      serveAll();
+    }
+  }
+
+  private void serveAll() {
     for (long lock : queues.keySet().toLongArray()) {
       serve(lock);
     }
@@ -372,6 +389,10 @@ public final class LockTable {
   }
 
   private boolean mayGrant(NodeLocks node, long lock, Mode mode) {
+    if (clock.awaitsCeiling()) {
+      waitsForCeiling = true;
+      return false;
+    }
     return !holders.isHeldAgainst(node, lock, mode)
         && !ridingReturns.containsKey(lock)
         && !parts.holdsUp(lock)

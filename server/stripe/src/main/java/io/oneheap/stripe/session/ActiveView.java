@@ -162,6 +162,7 @@ public final class ActiveView implements SavedState.Observer {
 
   public void recordApplied() {
     log.recordApplied();
+    locks.recordApplied();
   }
 
   /** The view has ended. */

@@ -243,8 +243,7 @@ final class NodeMessages implements ToStripe {
 
   @Override
   public void openMoment(long moment) {
-    NodeStream stream = session.stream();
-    active().moments.openSnapshot(stream, moment);
+    session.openSnapshot(moment);
   }
 
   @Override
@@ -255,8 +254,7 @@ final class NodeMessages implements ToStripe {
 
   @Override
   public void closeMoment(long moment) {
-    NodeStream stream = session.stream();
-    active().snapshots.close(stream, moment);
+    session.closeSnapshot(moment);
   }
 
   @Override

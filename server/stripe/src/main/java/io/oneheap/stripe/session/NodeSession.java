@@ -13,6 +13,8 @@ import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.member.Outboxes;
 import io.oneheap.stripe.member.Outboxes.Outbox;
 import io.oneheap.stripe.metrics.ThrottledLog;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.Objects;
 import java.util.function.Consumer;
@@ -53,6 +55,7 @@ public final class NodeSession {
   private final NodeMessages messages = new NodeMessages(this);
   private final ArrayDeque<Input> unread = new ArrayDeque<>();
   private final SilenceTimer sinceFrame = new SilenceTimer();
+  private final LongSet openingSnapshots = new LongOpenHashSet();
   private long reads;
   private long complaintLeftNanos;
   private long unreadBytes;
@@ -226,6 +229,34 @@ public final class NodeSession {
     }
     renewing = true;
     active().log.afterConfirmation(() -> answerRenewal(stream, sentAt));
+  }
+
+  /** Waits for a mirror's word, since an active that was replaced lacks the latest changes. */
+  void openSnapshot(long moment) {
+    NodeStream stream = stream();
+    stream.checkBacklog();
+    openingSnapshots.add(moment);
+    Runnable open =
+        stream.setAside(
+            () -> {
+              if (openingSnapshots.remove(moment)) {
+                active().moments.openSnapshot(stream, moment);
+              }
+            });
+    active()
+        .log
+        .afterConfirmation(
+            () -> {
+              if (phase == Phase.WELCOMED) {
+                open.run();
+              }
+            });
+  }
+
+  void closeSnapshot(long moment) {
+    NodeStream stream = stream();
+    openingSnapshots.remove(moment);
+    active().snapshots.close(stream, moment);
   }
 
   private void answerRenewal(NodeStream stream, long sentAt) {

@@ -117,10 +117,11 @@ public final class Excuses {
       justified = node.incarnation() != incarnation;
     } else {
       long limitNanos = cluster.setup.timeLimitNanos();
-      long waitedNanos = cluster.world.nowNanos() - sinceNanos;
+      long dueNanos = sinceNanos + (long) Math.ceil(limitNanos * (1 - cluster.setup.drift()));
       boolean timedOut =
-          waitedNanos >= limitNanos * (1 - cluster.setup.drift())
-              && cluster.stripes.stream().anyMatch(stripe -> isOut(node, stripe.index, limitNanos));
+          cluster.world.nowNanos() >= dueNanos
+              && cluster.stripes.stream()
+                  .anyMatch(stripe -> wasOut(node, stripe.index, dueNanos, limitNanos));
       justified =
           (failure instanceof HeapUnavailableException
                   || failure instanceof OutcomeUnknownException)
@@ -129,8 +130,9 @@ public final class Excuses {
     Promise.NO_FAILURE_WITHOUT_CAUSE.check(justified, "a thread of %s got %s", node, failure);
   }
 
-  private boolean isOut(SimulatedNode node, int stripe, long forNanos) {
-    return !node.hasLease(stripe)
+  /** The lease may return after the node has given up on a batch, and before the thread hears. */
+  private boolean wasOut(SimulatedNode node, int stripe, long dueNanos, long forNanos) {
+    return node.hasLackedLease(stripe, dueNanos)
         && stripes.get(stripe).nanos + troubleOf(node.host(), stripe).nanos >= forNanos;
   }
 

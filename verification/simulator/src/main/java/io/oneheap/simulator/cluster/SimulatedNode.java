@@ -62,6 +62,7 @@ public final class SimulatedNode {
   private final @Nullable Wire[] checkedInOn;
   private final int[] incarnations;
   private final long[] views;
+  private final long[] lapsedAtNanos;
 
   private int dials;
   private boolean leaving;
@@ -74,6 +75,7 @@ public final class SimulatedNode {
     this.process = new FakeProcess(cluster.world, host, cluster.setup.drift());
     this.checkedInOn = new Wire[cluster.stripes.size()];
     this.views = new long[cluster.stripes.size()];
+    this.lapsedAtNanos = new long[cluster.stripes.size()];
     this.incarnations = new int[cluster.stripes.size()];
     List<Address> seeds = cluster.topology.servers(cluster.drawStripe().index);
     Network network = cluster.network.of(process);
@@ -208,6 +210,11 @@ public final class SimulatedNode {
     return isAlive() && core.hasLease(stripe);
   }
 
+  /** Returns whether the node has been without a stripe's lease at or after a time. */
+  boolean hasLackedLease(int stripe, long sinceNanos) {
+    return !hasLease(stripe) || lapsedAtNanos[stripe] >= sinceNanos;
+  }
+
   /** Returns how often the node has heard that it has expired, from any stripe. */
   public int incarnation() {
     int sum = 0;
@@ -272,6 +279,11 @@ public final class SimulatedNode {
     switch (message.kind()) {
       case "refused" -> storedGarbage |= message.arguments().contains(Refusal.COLLECTED);
       case "grant" -> granted(message.id(), (Mode) message.arguments().get(1));
+      case "renewed" -> {
+        if (!hasLease(wire.stripe)) {
+          lapsedAtNanos[wire.stripe] = cluster.world.nowNanos();
+        }
+      }
       case "copy" -> receivedAtNanos.put(message.id(), cluster.world.nowNanos());
       case "pastCopy" ->
           receivedAtNanos.put((Long) message.arguments().get(1), cluster.world.nowNanos());
