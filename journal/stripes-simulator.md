@@ -39,6 +39,9 @@ one stripe could not have failed them:
 | Node | The same, with the batch still unsaved at the release. It now pins the read lock against writers. Handing it on as a dependency would have made other readers wait for it | `ACQUIRER_SEES_EARLIER_RELEASES`, 4 of 504,000 |
 | Stripe | An expired caller was told so just ahead of its run's answer. It threw, yet the call took effect | `CALLED_ONCE`, 1 of 3,000 |
 | Stripe | A new active was polled about garbage before it could reach the leader, and collection stopped for good | `FREES_GARBAGE`, 14 of 300 |
+| Stripe | A deposed active granted the lock of an object that was created, and claimed, under its successor. The asker had read the id on another stripe. Grants now wait while a shown stamp is above the saved ceiling | `ONE_WRITER`, 2 of 504,000 |
+| Stripe | A deposed active opened a snapshot, which missed a change that its successor had saved. This needs only one stripe. Opening now waits for a mirror, which costs one save | `NO_STALE_SERVICE`, 1 of 504,000 |
+| Checker | A node rightly gave up on a batch during a lapse, and its lease came back 28 µs before the thread threw. The check now asks whether the lease was lapsed at any time since the call's limit passed | `NO_FAILURE_WITHOUT_CAUSE`, 1 of 504,000 |
 | Stripe | A stripe granted locks that it did not own | `ONE_WRITER`, when a simulated node ran before it knew the stripes |
 
 Three findings stand, and the checker excuses them:
