@@ -89,3 +89,17 @@ node, each turn took a round of parts, and the calls at the queue's end grew sta
 The last guess was the cause. On one stripe a node runs all its waiting calls at once, and leaves. Across stripes calls get ready a
 few at a time, so a node ran some, gave the lock up, and queued again for the rest. That made it the queue's end, where all new calls go.
 The simulator has at most four nodes, whose queue is never a second long.
+
+## On real machines
+
+[The manual](../docs/benchmarks.md#on-many-machines) has the figures. Eight stripes gave twice the load of one at the same p99, where the aim was six times.
+
+- Latency rises with load while the servers idle. In one sample under load, the busiest server thread and the tunnel each used a fifth to a third of a core.
+  Yet the median `change`, which is one trip and one save on one stripe, went from 5 ms at 40,000 a second to 19 ms in the closed loop.
+- A request cost 450 to 950 µs of CPU on the nodes there, against about 80 on one machine. A node makes 750 requests a second for 8 stripes,
+  so nearly every message has a packet and a thread's wake-up to itself.
+- So the limit appears to be packets on the nodes' machines, or the network under them. We did not sample those machines under load, so that is an inference.
+  Stripes divide the active's packets, and multiply a node's. Relays, or fewer and larger nodes, would test it.
+- A seat step takes three times as long as a `change`, against 1.5 times on one stripe by the count of trips. It is a tenth of the requests, so it sets p99.
+- At the customer's size, stripes changed their actives with no fault injected. One gave its disk as the reason during loading, and later its links to the
+  nodes. Twice many stripes changed in the same second and changed back 5 s later, which suggests a pause of the network. No cause was established.

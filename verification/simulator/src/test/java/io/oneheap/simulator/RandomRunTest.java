@@ -13,7 +13,7 @@ import picocli.CommandLine;
 
 /** A quick fixed set of seeds, and the tools for a long run. */
 class RandomRunTest {
-  private static final int SEEDS = 200;
+  private static final int SEEDS = 300;
 
   /** Any change to the cores deals the seeds afresh, so a rare trouble may need more of them. */
   private static final int MOST_SEEDS = 600;
@@ -106,7 +106,7 @@ class RandomRunTest {
 
   @Test
   void aSeedReplaysExactlyWhateverTheCollectorDoes() {
-    for (long seed = 0; seed < 6; seed++) {
+    for (long seed = 0; seed < 10; seed++) {
       List<String> first = new ArrayList<>();
       List<String> second = new ArrayList<>();
       var counts = RandomRun.run(seed, stripesFor(seed), first::add);
