@@ -113,7 +113,7 @@ public final class Locks {
     PartlySaved.left(memberships, hold);
     if (hold.mode == Mode.WRITE) {
       handOn(strand, hold);
-    } else if (strand.holds.count() == 0 || memberships.count() > 1) {
+    } else {
       // The next writer must see the batches that other locks have shown this reader.
       hold.lock.raiseStamp(Mode.READ, strand.dependencies.stamp());
       strand.dependencies.pinForReader(hold.lock);
