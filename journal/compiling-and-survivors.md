@@ -66,7 +66,7 @@ A section that runs in place under an outer lock walked the stack each time, for
 ## Results
 
 A 32-core machine, with the settings of [the figures](../docs/benchmarks.md#figures), 50 s of warm-up and 8 s at each rate. The runs were in
-the order before, after, Hazelcast, after. The machine was about half as fast as the idle one there. "After" and Hazelcast had the tenuring option.
+the order before, after, Hazelcast, after. The machine was about half as fast as [an idle one](cost-of-right-answers.md#the-open-loop). "After" and Hazelcast had the tenuring option.
 
 | | fd0291e2, before | bd8cc018, after | Hazelcast |
 |---|---|---|---|
@@ -81,6 +81,35 @@ the order before, after, Hazelcast, after. The machine was about half as fast as
 
 **The goal is missed, and Hazelcast is ahead.** On the small machines `roaming` rose from 12,000 and 14,000 to 17,000 and 18,000 requests a second.
 `hot` and `spill` stayed within their noise, and `spill` kept its hit rate.
+
+## Against the release
+
+Release 54028c1 and b33b1b60 took turns on one machine, in the runs of [the figures](../docs/benchmarks.md#booking-at-a-steady-load).
+The release ran with `--plain --node-option=-XX:MaxTenuringThreshold=1`, so the nodes of both had the same options. Every audit passed.
+
+| Offered | | 54028c1 | b33b1b60 |
+|---|---|---|---|
+| 50,000/s | p50, ms | 1.7; 2.0; 1.4 | 2.3; 2.4; 2.1 |
+| | p99, ms | 54.8; 17.5; 5.9 | 17.0; 16.5; 12.5 |
+| | Node CPU, µs | 135; 153; 119 | 174; 173; 175 |
+| | Server CPU, µs | 60; 60; 59 | 59; 59; 59 |
+| 75,000/s | p50, ms | 2.1; 2.6; 1.8 | 3.5; 3.2; 3.5 |
+| | p99, ms | 63; 104; 54 | 47; 36; 41 |
+| | Node CPU, µs | 122; 130; 112 | 146; 139; 141 |
+| 100,000/s | Served | 99,696; 99,893; 99,874 | 99,496; 99,478; 99,747 |
+| | p50, ms | 2.4; 3.4; 2.3 | 8.8; 7.8; 4.8 |
+| | p99, ms | 126; 144; 107 | 261; 189; 65 |
+| | Node CPU, µs | 104; 109; 97 | 111; 108; 113 |
+| Closed loop | Served | 153,068; 131,881; 158,607 | 98,649; 143,063; 121,477 |
+| | p99, ms | 39; 42; 37 | 25; 22; 19 |
+| | Node CPU, µs | 59; 67; 57 | 95; 73; 77 |
+
+**Part of the loss remains.** By medians the closed loop serves 21% fewer, though the second pair went the other way, and a request costs the nodes
+about 30% more there and at 50,000/s. The p50 is higher in every run. The p99 is lower in every run at 75,000/s and in the closed loop, and
+the ranges overlap at the other rates. 100,000/s is held again, which 35cacc6e could not do.
+
+The processors waited for their host for 1, 7 and 0.5 s in the release's runs. They waited 87, 2 and 2 s in those of b33b1b60, which were two or three
+times as long and included Hazelcast's and those of 2 stripes. The third run of 2 stripes was left out for time.
 
 ## What is left
 

@@ -37,8 +37,16 @@ same kind of machine, in three alternating runs with 10 s at each rate. The warm
 At 50,000/s a request costs the nodes a third more, and the median p99 has more than doubled. 100,000/s is no longer held.
 A request puts about 1,400 bytes on the loopback, where plain code at 02ffdf5 put 1,140 to 1,170 in a closed loop.
 
-On an idle machine, and after 57318509 had changed the cache's admissions, the gap was smaller: see
-[the figures](../docs/benchmarks.md#booking-at-a-steady-load). The two were level at 50,000/s, a request cost the nodes a quarter more, and the
+On an idle machine, and after 57318509 had changed the cache's admissions, the gap was smaller. Two runs of each in turn, with 8 s at each rate:
+
+| p99 in ms at | 25,000/s | 50,000/s | 100,000/s | closed loop, requests/s | node CPU at 50,000/s, µs |
+| --- | --- | --- | --- | --- | --- |
+| OneHeap at `29171618`, plain | 2.4 / 2.5 | 7.8 / 4.4 | 264 / 51 | 174,950 / 207,654 | 112 / 108 |
+| Release `54028c1`, plain | 2.0 / 2.0 | 4.9 / 4.2 | 38 / 86 | 224,552 / 247,200 | 89 / 88 |
+
+A profiler ran on two nodes during the first run's last two phases.
+
+The two commits were level at 50,000/s, a request cost the nodes a quarter more, and the
 closed loop was 16 to 22% lower in each pair. Whether the machine or that commit made the difference is not known.
 
 The cause is not isolated, but there are three leads, each from one run:
