@@ -1,6 +1,7 @@
 package io.oneheap.runtime.shipping;
 
 import io.oneheap.node.strand.CallSite;
+import io.oneheap.node.threads.StackRoom;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.monitors.HotLockAdvice;
 import java.lang.invoke.MethodHandle;
@@ -116,7 +117,11 @@ public final class Site {
   static Site of(Class<?> owner, String twinName) {
     Map<String, Site> sites = BY_TWIN.get(owner);
     Site site = sites.get(twinName);
-    return site != null ? site : sites.computeIfAbsent(twinName, any -> new Site(owner, twinName));
+    if (site != null) {
+      return site;
+    }
+    StackRoom.forWeaving(); // An overflow while linking would come out as an InternalError.
+    return sites.computeIfAbsent(twinName, any -> new Site(owner, twinName));
   }
 
   /** Returns the site that another node has named. It throws if this node lacks it. */
