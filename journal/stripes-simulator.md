@@ -102,3 +102,21 @@ Three are what this design does on purpose, and their stories show that it is sa
 batch in at its votes (L-foldvote), and a part takes its batch's stamp (L-commitstamp), since nothing
 else changes an object while a part is undecided. For the same reason no answer can come between two
 parts (L-followlate).
+
+## The two large sweeps
+
+| Commit | Seeds on 2 to 4 stripes | Failed | Seeds on one | Failed |
+|---|---|---|---|---|
+| `e19447d9` | 504,000 | 20, from the causes above and in [stripes-garbage.md](stripes-garbage.md) | | |
+| `8e6c94fb` | 502,200 | 4 | 37,200 | 2 |
+
+The last six are not fixed.
+
+| Seeds | What happens | Cause |
+|---|---|---|
+| 3538533 | A thread is told that a new object does not exist | From the trace: it got the reference from another thread of its node, so its floor did not cover the creation, and a deposed active answered. Such an answer should wait until `through` reaches the clock |
+| 3339395 | A quiet read succeeds where taking the lock would have waited, just as a suspended node resumes | Not found |
+| 3361971, 3476576 | A call times out with no excuse | Not found |
+| 3009909, 3032160, on one stripe | `tryLock` fails on a lock that no thread holds | Probably a reader's pin, which that commit brought to inner locks on one stripe |
+
+The checker's excuse for a timeout does not check how long the lease had lapsed, so it could miss one that comes too soon.

@@ -103,3 +103,11 @@ The simulator has at most four nodes, whose queue is never a second long.
 - A seat step takes three times as long as a `change`, against 1.5 times on one stripe by the count of trips. It is a tenth of the requests, so it sets p99.
 - At the customer's size, stripes changed their actives with no fault injected. One gave its disk as the reason during loading, and later its links to the
   nodes. Twice many stripes changed in the same second and changed back 5 s later, which suggests a pause of the network. No cause was established.
+
+Those machines drift. To see whether one stripe had become slower, the commits before and after this work ran in turn on one set of
+them, with 200 nodes and 100,000 sessions. They are level, and the second pair shows the drift.
+
+| | p99 in ms at 10,000/s | at 30,000/s | closed loop, a second |
+|---|---|---|---|
+| Before, `9b9753c3` | 11.4 / 13.1 | 29.8 / 40.4 | 120,158 / 72,986 |
+| After, `e19447d9` | 9.5 / 10.6 | 27.0 / 34.6 | 109,384 / 76,581 |
