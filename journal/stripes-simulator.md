@@ -110,11 +110,11 @@ parts (L-followlate).
 | `e19447d9` | 504,000 | 20, from the causes above and in [stripes-garbage.md](stripes-garbage.md) | | |
 | `8e6c94fb` | 502,200 | 4 | 37,200 | 2 |
 
-The last six are not fixed.
+Of the last six, only the first below is fixed.
 
 | Seeds | What happens | Cause |
 |---|---|---|
-| 3538533 | A thread is told that a new object does not exist | From the trace: it got the reference from another thread of its node, so its floor did not cover the creation, and a deposed active answered. Such an answer should wait until `through` reaches the clock |
+| 3538533 | A thread is told that a new object does not exist | It got the reference from another thread of its node, so its floor did not cover the creation, and a deposed active answered. A fetch now waits for the ceiling, as a grant does |
 | 3339395 | A quiet read succeeds where taking the lock would have waited, just as a suspended node resumes | Not found |
 | 3361971, 3476576 | A call times out with no excuse | Not found |
 | 3009909, 3032160, on one stripe | `tryLock` fails on a lock that no thread holds | Probably a reader's pin, which that commit brought to inner locks on one stripe |

@@ -33,6 +33,21 @@ class DeposedActiveScenariosTest extends StripesStory {
     succeeds(taker.unlock(made.lock));
   }
 
+  @Test
+  void itDeniesNoObjectThatItsSuccessorCreated() {
+    var maker = ran(a.thread().increment(two.field()).increment(one.field()));
+    depose(1);
+    LockedCell made = a.newObject(null, 1);
+    succeeds(maker.lock(one.lock()).link(one.link(), made).unlock(one.lock()));
+    ran(b.thread().read(one.link()));
+
+    var other = b.thread(); // Its floor does not cover the creation.
+    waits(other.read(made));
+
+    astray.heal();
+    sees(other, made, 0);
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1, 2})
   void itOpensNoSnapshot(int stripes) {

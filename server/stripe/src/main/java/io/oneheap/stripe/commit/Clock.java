@@ -90,6 +90,10 @@ public final class Clock {
     return Math.min(complete, saved.stampBound());
   }
 
+  public long highestShown() {
+    return highestShown;
+  }
+
   /** Returns whether a stamp was shown that a later view of this stripe could have given. */
   public boolean awaitsCeiling() {
     return highestShown > saved.stampBound();

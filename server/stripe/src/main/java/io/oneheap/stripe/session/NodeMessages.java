@@ -201,8 +201,16 @@ final class NodeMessages implements ToStripe {
 
   @Override
   public void fetch(List<Want> wants) {
-    session.stream().checkBacklog();
-    active().copies.fetch(session.stream(), own().check(wants));
+    NodeStream stream = session.stream();
+    stream.checkBacklog();
+    own().check(wants);
+    ActiveView view = active();
+    if (view.clock.awaitsCeiling()) {
+      // This active may have been replaced, and would deny an object that its successor created.
+      stream.submitAt(view.clock.highestShown(), () -> view.copies.fetch(stream, wants));
+    } else {
+      view.copies.fetch(stream, wants);
+    }
   }
 
   @Override
