@@ -63,3 +63,5 @@ Of the bytes that a node allocated, about 30% were decoded fields, 10% frames, 1
 
 That fewer visits would mean less waiting. With 40% fewer it fell from 11% to 10%. The visits that went were the shortest, and waiting
 probably follows the time for which the mutex is held.
+
+The variant in which the network thread finishes a release is commit `efaa7516`. It was level, and was removed.

@@ -181,11 +181,6 @@ public final class NodeCore {
     return release(strand, handle, true);
   }
 
-  /** See {@link Sections#finishRelease}. Repeating that release then does nothing. */
-  public void finishRelease(Strand strand) {
-    sections.finishRelease(strand);
-  }
-
   private boolean release(Strand strand, Handle handle, boolean mayHaveWritten) {
     return strand.shipped != null
         ? node.innerLocks.release(strand, handle)

@@ -77,10 +77,7 @@ public final class Sections {
 
   /** Leaves a lock, even if it throws. Returns false if the call must be repeated. */
   public boolean release(Strand strand, Handle handle, boolean mayHaveWritten) {
-    strand.section.endsWithResult = false;
-    if (strand.section.takeReleased()) {
-      return true;
-    } else if (!strand.section.awaitingResult) {
+    if (!strand.section.awaitingResult) {
       Hold hold = strand.holds.require(handle);
       if (hold.depth > 1) {
         hold.depth--;
@@ -110,19 +107,7 @@ public final class Sections {
       }
       strand.holds.vouched();
     }
-    strand.section.endsWithResult = !awaitResult(strand);
-    return !strand.section.endsWithResult;
-  }
-
-  /** Finishes a strand's waiting release, if all that it waits for is saved. */
-  public void finishRelease(Strand strand) {
-    if (strand.section.endsWithResult
-        && strand.dependencies.newestUnsettled() == null
-        && strand.dependencies.failure() == null) {
-      strand.section.endsWithResult = false;
-      awaitResult(strand);
-      strand.section.released();
-    }
+    return awaitResult(strand);
   }
 
   /** Publishes as a release does, and keeps the write lock for reading. */

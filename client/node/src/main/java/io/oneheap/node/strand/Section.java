@@ -19,9 +19,6 @@ public final class Section {
   /** Whether the release that is being repeated has only its result to wait for. */
   public boolean awaitingResult;
 
-  /** Whether that result is the last thing that the strand's call waits for. */
-  public boolean endsWithResult;
-
   /** Whether that release published a batch of the strand's own. */
   public boolean published;
 
@@ -31,20 +28,4 @@ public final class Section {
   // The last section that the strand offered and then ran in place, until it leaves that lock.
   public long inPlaceLock;
   public @Nullable CallSite inPlaceSite;
-
-  private volatile boolean isReleased;
-
-  /** Notes that another thread has finished the release. It touches the strand no more. */
-  public void released() {
-    isReleased = true;
-  }
-
-  /** Returns true once after {@link #released}. The strand's thread needs no mutex to ask. */
-  public boolean takeReleased() {
-    boolean released = isReleased;
-    if (released) {
-      isReleased = false;
-    }
-    return released;
-  }
 }

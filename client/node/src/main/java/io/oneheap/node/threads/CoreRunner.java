@@ -1,6 +1,5 @@
 package io.oneheap.node.threads;
 
-import java.util.ArrayDeque;
 import static java.util.Objects.requireNonNullElse;
 
 import io.oneheap.node.core.Environment;
@@ -61,7 +60,6 @@ final class CoreRunner {
 
   // Guarded by the mutex.
   private final List<Thread> woken = new ArrayList<>();
-  private final Queue<Strand> releasing = new ArrayDeque<>();
   private long sentAtNanos = System.nanoTime();
   private boolean flushScheduled;
   private boolean lateFlushScheduled;
@@ -158,15 +156,8 @@ final class CoreRunner {
   Strand newStrand() {
     Thread maker = Thread.currentThread();
     Strand[] strand = new Strand[1];
-    strand[0] = core.newStrand(() -> onWake(strand[0], maker));
+    strand[0] = core.newStrand(() -> woken.add(requireNonNullElse(strand[0].thread, maker)));
     return strand[0];
-  }
-
-  private void onWake(Strand strand, Thread maker) {
-    woken.add(requireNonNullElse(strand.thread, maker));
-    if (strand.section.endsWithResult) {
-      releasing.add(strand);
-    }
   }
 
   <T extends @Nullable Object> T call(Supplier<T> action) {
@@ -202,7 +193,7 @@ final class CoreRunner {
   /** Repeats a call, after each wake-up, until it gives a result. */
   <T> T block(Supplier<@Nullable T> attempt) {
     StackRoom.forCore();
-    return repeat(attempt, () -> false, () -> null);
+    return repeat(attempt, () -> false);
   }
 
   void blockUntil(BooleanSupplier attempt) {
@@ -212,18 +203,15 @@ final class CoreRunner {
   /** Takes a lock. It sleeps only if {@code wokenSoon}, which may spin, saw no wake-up. */
   void blockUntil(BooleanSupplier attempt, BooleanSupplier wokenSoon) {
     StackRoom.forLock();
-    repeat(() -> attempt.getAsBoolean() ? attempt : null, wokenSoon, () -> null);
+    repeat(() -> attempt.getAsBoolean() ? attempt : null, wokenSoon);
   }
 
   /** Leaves a lock, in the room that taking it made sure of. */
-  void leave(Strand strand, BooleanSupplier attempt) {
-    repeat(
-        () -> attempt.getAsBoolean() ? attempt : null,
-        () -> false,
-        () -> strand.section.takeReleased() ? attempt : null);
+  void leave(BooleanSupplier attempt) {
+    repeat(() -> attempt.getAsBoolean() ? attempt : null, () -> false);
   }
 
-  private <T> T repeat(Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon, Supplier<@Nullable T> doneMeanwhile) {
+  private <T> T repeat(Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon) {
     breakdown.refuseCall();
     boolean interrupted = false;
     try {
@@ -235,9 +223,6 @@ final class CoreRunner {
         breakdown.sleep(() -> Carriers.park(this));
         wake();
         interrupted |= TimedCalls.takeInterrupt();
-        if ((result = doneMeanwhile.get()) != null) {
-          break;
-        }
       }
       return result;
     } catch (Throwable e) {
@@ -363,7 +348,6 @@ final class CoreRunner {
       try {
         if (!breakdown.hasHappened()) {
           event.run();
-          finishReleases();
           core.flush();
           passOnWoken();
         }
@@ -376,17 +360,6 @@ final class CoreRunner {
       wake();
     } catch (Throwable e) {
       breakdown.cause(e);
-    }
-  }
-
-  /**
-   * A woken thread often displaces the one that has the mutex, and so had better not need it. Its
-   * strand is safe to change: the thread stays in its release until it has the mutex, or sees the
-   * volatile flag that is set last.
-   */
-  private void finishReleases() {
-    for (Strand strand; (strand = releasing.poll()) != null; ) {
-      core.finishRelease(strand);
     }
   }
 

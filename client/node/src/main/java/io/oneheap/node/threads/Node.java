@@ -351,7 +351,7 @@ public final class Node implements AutoCloseable {
   public void release(Strand strand, Handle handle) {
     try {
       PartlySaved.locate(strand, handle);
-      runner.leave(strand, () -> core.release(strand, handle));
+      runner.leave(() -> core.release(strand, handle));
     } catch (Error e) {
       throw breakDown(e);
     }
@@ -360,7 +360,7 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#downgrade}. */
   public void downgrade(Strand strand, Handle handle) {
     try {
-      runner.leave(strand, () -> core.downgrade(strand, handle));
+      runner.leave(() -> core.downgrade(strand, handle));
     } catch (Error e) {
       throw breakDown(e);
     }
@@ -369,7 +369,7 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#releaseUnchanged}. */
   public void releaseUnchanged(Strand strand, Handle handle) {
     try {
-      runner.leave(strand, () -> core.releaseUnchanged(strand, handle));
+      runner.leave(() -> core.releaseUnchanged(strand, handle));
     } catch (Error e) {
       throw breakDown(e);
     }
