@@ -38,6 +38,7 @@
     <module>verification/stress-tests</module>
     <module>verification/system-tests</module>
     <module>verification/compatibility-tests</module>
+    <module>verification/cases</module>
     <module>benchmarks/bench</module>
     <module>examples/larkspur</module>
     <module>examples/web-shop</module>
@@ -145,6 +146,13 @@
     <dependency>
       <groupId>org.junit.jupiter</groupId>
       <artifactId>junit-jupiter</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <!-- For @ExpectedToFail, which marks the test of a known issue. -->
+      <groupId>org.junit-pioneer</groupId>
+      <artifactId>junit-pioneer</artifactId>
+      <version>2.3.0</version>
       <scope>test</scope>
     </dependency>
     <dependency>
