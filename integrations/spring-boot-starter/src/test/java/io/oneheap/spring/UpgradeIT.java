@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Opens a backup of two sessions that the test site stored with release 54028c1. */
+/** Opens backups of two sessions that the test site stored with releases 54028c1 and 61f5d626. */
 @Timeout(180)
 class UpgradeIT {
   private static final Path BACKUP = Path.of("src/test/resources/first-release-sessions.backup");
@@ -43,6 +43,33 @@ class UpgradeIT {
 
       assertThat(
               Await.within(Duration.ofSeconds(90), () -> node.events("destroyed " + OVERDUE) == 1))
+          .isTrue();
+    }
+  }
+
+  /** The same two kinds of session, from three stripes. The first has a few more attributes. */
+  @Test
+  void sessionsOfTheThirdFormatOpenWhole_andExpire(@TempDir Path directory) throws IOException {
+    String lasting = "92439801-09a0-4d0b-ab90-dc4c59fb15c1";
+    String overdue = "bb32515f-9f32-463b-a0a8-faec6d6ad376";
+    Path backup = Path.of("src/test/resources/third-format-sessions.backup");
+    ClusterSpec spec = SiteNode.SERVERS.withSize(1).withStripes(3);
+    LocalCluster.restore(directory, spec, backup, (done, total) -> {});
+    try (LocalCluster servers = LocalCluster.start(directory, spec);
+        SiteNode node = SiteNode.launch(servers, SiteNode.JVM)) {
+      node.awaitServing();
+      assertThat(node.get("/sessions?name=ada")).isEqualTo("[" + lasting + "]");
+
+      Client user = Client.withSession(lasting);
+      assertThat(user.get(node, "/private/name")).isEqualTo("ada");
+      assertThat(user.get(node, "/increment")).isEqualTo("2");
+      assertThat(user.get(node, "/more?line=1")).isEqualTo("2");
+      assertThat(user.get(node, "/tag?tag=two")).isEqualTo("[one, two]");
+      assertThat(user.get(node, "/get?name=hold")).isEqualTo("Hold[seat=7A]");
+      assertThat(user.get(node, "/stay")).startsWith("10 Europe/Paris 2 ");
+
+      assertThat(
+              Await.within(Duration.ofSeconds(90), () -> node.events("destroyed " + overdue) == 1))
           .isTrue();
     }
   }

@@ -1,0 +1,167 @@
+package io.oneheap.systemtests.upgrade;
+
+import static io.oneheap.systemtests.upgrade.StoredRailway.SEATS;
+import static io.oneheap.systemtests.upgrade.StoredRailway.TOTAL;
+import static io.oneheap.systemtests.upgrade.StoredRailway.seat;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.Heap;
+import io.oneheap.cluster.ClusterSpec;
+import io.oneheap.cluster.Directories;
+import io.oneheap.cluster.LocalCluster;
+import io.oneheap.cluster.NodeSpec;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.systemtests.upgrade.StoredRailway.Account;
+import io.oneheap.systemtests.upgrade.StoredRailway.Fare;
+import io.oneheap.systemtests.upgrade.StoredRailway.Member;
+import io.oneheap.systemtests.upgrade.StoredRailway.Passenger;
+import io.oneheap.systemtests.upgrade.StoredRailway.Seat;
+import java.io.IOException;
+import java.math.BigDecimal;
+import java.nio.file.FileSystem;
+import java.nio.file.FileSystems;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.DayOfWeek;
+import java.time.LocalDate;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Opens the directories and the backup that {@link StoredRailway} describes. */
+class ThirdFormatIT {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster(spec -> spec.withSize(1));
+
+  private static final Path STORED = Path.of("src/test/resources/data-formats");
+  private static final int TRANSFERS_BEFORE_THE_BACKUP = 24;
+  private static final int TRANSFERS_BEFORE_THE_KILL = 112;
+
+  private final ClusterSpec spec = ClusterSpec.defaults().withJvm(TestCluster.jvm());
+
+  @Test
+  void stripesThatWereKilledInMidWriteOpenWholeAndTakeMore(@TempDir Path directory)
+      throws IOException {
+    try (LocalCluster servers = LocalCluster.launch(directory, spec.withStripes(3))) {
+      servers.killAll();
+      servers.servers().forEach(server -> Directories.delete(server.directory()));
+      unzip(STORED.resolve("3.zip"), directory);
+      assertWholeAndTakesMore(servers, TRANSFERS_BEFORE_THE_KILL);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 3})
+  void aBackupOpensWholeAndTakesMore(int stripes, @TempDir Path directory) {
+    ClusterSpec lone = spec.withSize(1).withStripes(stripes);
+    LocalCluster.restore(directory, lone, STORED.resolve("3.backup"), (done, total) -> {});
+    try (LocalCluster servers = LocalCluster.open(directory, lone)) {
+      assertWholeAndTakesMore(servers, TRANSFERS_BEFORE_THE_BACKUP);
+    }
+  }
+
+  private static void assertWholeAndTakesMore(LocalCluster servers, int acknowledged) {
+    TestNode first = start(servers);
+    int transfers =
+        first.call(
+            heap -> {
+              assertRailway(heap, SEATS);
+              assertAccounts(heap, acknowledged);
+              heap.<StoredRailway>root("railway", () -> null).sell(SEATS);
+              return StoredRailway.transfer(StoredRailway.accounts(heap));
+            });
+    first.process().stop();
+
+    servers.killAll();
+    start(servers)
+        .run(
+            heap -> {
+              assertRailway(heap, SEATS + 1);
+              assertAccounts(heap, transfers);
+            });
+  }
+
+  private static void assertAccounts(Heap heap, int acknowledged) {
+    List<Account> accounts = StoredRailway.accounts(heap);
+    synchronized (accounts.get(0)) {
+      int transfers = accounts.get(0).transfers;
+      assertThat(transfers).isGreaterThanOrEqualTo(acknowledged);
+      assertThat(accounts.get(0).balance).isEqualTo(TOTAL - 5 * transfers);
+      for (Account account : accounts.subList(1, accounts.size())) {
+        assertThat(account.transfers).isEqualTo(transfers);
+        assertThat(account.balance).isEqualTo(TOTAL + transfers);
+      }
+    }
+  }
+
+  private static void assertRailway(Heap heap, int seats) {
+    StoredRailway railway = heap.root("railway", () -> null);
+    List<Integer> numbers = IntStream.range(0, seats).boxed().toList();
+    List<Integer> backwards = new ArrayList<>(numbers);
+    Collections.reverse(backwards);
+    numbers.forEach(number -> assertSeat(railway, number));
+
+    assertThat(List.of(railway.bySeat, railway.byTicket, railway.byDay, railway.byPassenger))
+        .allSatisfy(map -> assertThat(map).hasSize(seats));
+    assertThat(List.of(railway.inOrder.values(), railway.sorted, railway.linked, railway.copied))
+        .allSatisfy(each -> assertThat(each).containsExactlyElementsOf(numbers));
+    assertThat(List.of(railway.backwards.values(), railway.stack))
+        .allSatisfy(each -> assertThat(each).containsExactlyElementsOf(backwards));
+    assertThat(railway.queues)
+        .allSatisfy(queue -> assertThat(queue).containsExactlyElementsOf(numbers));
+    assertThat(railway.prices.get(Fare.FLEXIBLE)).isEqualTo(BigDecimal.valueOf(100));
+    assertThat(railway.sold.sum()).isEqualTo(seats);
+    assertThat(railway.lock.tryLock()).isTrue();
+    railway.lock.unlock();
+    assertThat(railway.doors.availablePermits()).isEqualTo(3);
+    assertThat(railway.opened.getTime()).isEqualTo(1234);
+    assertThat(railway.values)
+        .containsExactly(Optional.of(DayOfWeek.MONDAY), Set.of("a"), Map.of("b", 2L), Seat.class);
+    assertThat(railway.plus.applyAsInt(2, 3)).isEqualTo(5);
+    assertThat(railway.discount.getAsInt()).isEqualTo(15);
+  }
+
+  private static void assertSeat(StoredRailway railway, int number) {
+    Passenger passenger = railway.passengers.get(number);
+    assertThat(passenger.name).isEqualTo("p" + number);
+    if (number % 2 == 1) {
+      assertThat(((Member) passenger).points).isEqualTo(number);
+    }
+    assertThat(railway.bySeat.get(seat(number))).isSameAs(passenger);
+    assertThat(railway.byTicket.get(new UUID(number, number))).isEqualTo(number);
+    assertThat(railway.byDay.get(LocalDate.ofEpochDay(number))).isEqualTo(number);
+    assertThat(railway.byPassenger.get(passenger)).isEqualTo(seat(number));
+    assertThat(railway.plainByPassenger.get(passenger)).isEqualTo(seat(number));
+    assertThat(railway.backwards.get(seat(number))).isEqualTo(number);
+    assertThat(railway.taken.contains(seat(number))).isTrue();
+  }
+
+  private static TestNode start(LocalCluster servers) {
+    servers.startAll();
+    servers.awaitServing();
+    String packages = "io.oneheap.systemtests,io.oneheap.junit";
+    return CLUSTER.node(new NodeSpec(TestCluster.jvm(), packages, servers.addresses()));
+  }
+
+  private static void unzip(Path zip, Path directory) throws IOException {
+    try (FileSystem archive = FileSystems.newFileSystem(zip);
+        Stream<Path> files = Files.walk(archive.getPath(""))) {
+      for (Path file : files.filter(Files::isRegularFile).toList()) {
+        Path copy = directory.resolve(file.toString());
+        Files.createDirectories(copy.getParent());
+        Files.copy(file, copy);
+      }
+    }
+  }
+}
