@@ -38,7 +38,10 @@ class ClocksIT {
   @Test
   void noWallClockEndsASession_exceptForTheTimeWhenNoNodeRan() throws IOException {
     Path library = libfaketime();
-    assumeThat(library).as("libfaketime is installed").isNotNull();
+    assumeThat(library != null || System.getenv("CI") != null)
+        .as("libfaketime is installed")
+        .isTrue();
+    assertThat(library).as("CI has installed libfaketime").isNotNull();
     servers = LocalCluster.start(directory, SiteNode.SERVERS);
     SiteNode keeper = launch(library, "keeper", 0);
     Client user = new Client();

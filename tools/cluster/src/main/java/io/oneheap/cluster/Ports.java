@@ -1,9 +1,12 @@
 package io.oneheap.cluster;
 
 import java.io.IOException;
+import java.net.DatagramSocket;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -17,11 +20,15 @@ public final class Ports {
   private static final String DEFAULT_RANGE = "12000-32000";
   private static final int TRIES = 100;
 
+  /** The UDP ports of the same numbers tell other JVMs which ports this one has chosen. */
+  private static final Map<Integer, DatagramSocket> CLAIMS = new HashMap<>();
+
   private Ports() {}
 
   /**
-   * Returns the first of {@code count} consecutive ports that are free now. The variable {@code
-   * LOCAL_PORTS}, such as {@code 20000-20499}, limits the choice.
+   * Returns the first of {@code count} consecutive ports that are free now. No other JVM chooses
+   * them while this one runs, even if nothing listens there. The variable {@code LOCAL_PORTS}, such
+   * as {@code 20000-20499}, limits the choice.
    */
   public static int free(int count) {
     String range = System.getenv().getOrDefault("LOCAL_PORTS", DEFAULT_RANGE);
@@ -35,9 +42,22 @@ public final class Ports {
     }
     return ThreadLocalRandom.current()
         .ints(TRIES, ends[0], ends[1] - count + 2)
-        .filter(first -> IntStream.range(first, first + count).allMatch(Ports::isFree))
+        .filter(
+            first ->
+                IntStream.range(first, first + count).allMatch(port -> isFree(port) && claim(port)))
         .findFirst()
         .orElseThrow(() -> new ClusterException("Found no " + count + " free ports on " + HOST));
+  }
+
+  private static synchronized boolean claim(int port) {
+    try {
+      if (!CLAIMS.containsKey(port)) {
+        CLAIMS.put(port, new DatagramSocket(port, InetAddress.getLoopbackAddress()));
+      }
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   static boolean isFree(int port) {

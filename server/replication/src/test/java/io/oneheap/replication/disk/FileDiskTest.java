@@ -55,7 +55,9 @@ class FileDiskTest {
 
   @Test
   void whatRootRecoversInAServersDirectoryBelongsToThatServer() throws IOException {
-    assumeTrue(Files.getAttribute(path, "unix:uid").equals(0), "Only root can give files away");
+    assumeTrue(
+        Files.getAttribute(path, "unix:uid").equals(0) || System.getenv("CI") != null,
+        "Only root can give files away");
     int server = 4321;
     Files.setAttribute(path, "unix:uid", server);
 

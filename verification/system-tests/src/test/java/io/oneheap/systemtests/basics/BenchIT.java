@@ -1,17 +1,17 @@
 package io.oneheap.systemtests.basics;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assumptions.assumeThat;
 
 import com.google.gson.JsonObject;
 import io.oneheap.systemtests.harness.Program;
+import io.oneheap.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.condition.EnabledForJreRange;
-import org.junit.jupiter.api.condition.JRE;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -58,8 +58,9 @@ class BenchIT {
 
   @Test
   @Tag("newer-java")
-  @EnabledForJreRange(min = JRE.JAVA_21)
-  void requestsCanRunOnVirtualThreads() {
+  void requestsCanRunOnVirtualThreads() throws IOException {
+    String release = Files.readString(TestCluster.jvm().javaHome().resolve("release"));
+    assumeThat(release).doesNotContainPattern("JAVA_VERSION=.(17|18|19|20)");
     JsonObject result = bench("booking --seconds 2 --warm-up 0 --virtual-threads");
 
     assertThat(result.get("errors").getAsLong()).isZero();

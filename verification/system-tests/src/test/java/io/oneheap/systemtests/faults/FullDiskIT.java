@@ -41,7 +41,8 @@ class FullDiskIT {
   @BeforeEach
   void moveTwoServersToTheSmallDisk() throws IOException {
     mounted = succeeds("mount", "-t", "tmpfs", "-o", "size=128m", "tmpfs", small.toString());
-    assumeTrue(mounted, "This user may not mount a tmpfs");
+    assumeTrue(mounted || System.getenv("CI") != null, "This user may not mount a tmpfs");
+    assertThat(mounted).as("CI may mount a tmpfs").isTrue();
     LocalCluster servers = cluster.servers();
     servers.stopAll();
     cramped = servers.servers().subList(0, 2);

@@ -20,6 +20,7 @@ import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -40,6 +41,7 @@ class LeaseIT {
   }
 
   @Test
+  @Tag("alone") // It starves whatever runs beside it.
   void fullCpuCostsNoLease() {
     Holder holder = Holder.enter(first, "busy");
     Pending<Long> waiter = second.submit(heap -> Tally.of(heap, "busy").read());
@@ -150,7 +152,7 @@ class LeaseIT {
         heap -> {
           long batches = heap.statistics().batches();
           Cue.give(name + " publish");
-          Await.within(PATIENCE, () -> heap.statistics().batches() > batches);
+          assertThat(Await.within(PATIENCE, () -> heap.statistics().batches() > batches)).isTrue();
         });
     first.process().freeze();
     active.thaw();

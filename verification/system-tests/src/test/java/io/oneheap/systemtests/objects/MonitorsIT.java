@@ -9,6 +9,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.Program;
 import io.oneheap.systemtests.harness.Stranger;
 import java.time.Duration;
 import java.util.List;
@@ -16,6 +17,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -121,6 +123,13 @@ class MonitorsIT extends TwoNodes {
   private static void assertBobWaitsForTheHolder(Root<Box> root, int expectedCount) {
     String name = root.name();
     Pending<Integer> count = bob.submit(heap -> heap.root(name, Box::new).<Box>get().count());
+    BooleanSupplier bobWaits =
+        () -> {
+          String servers = "--servers=" + CLUSTER.servers().addresses();
+          return Program.oneheap(Program.ROOT, "locks", servers).finish().out().contains("awaited");
+        };
+    assertThat(Await.within(Duration.ofMinutes(1), () -> count.isDone() || bobWaits.getAsBoolean()))
+        .isTrue();
     assertThat(Await.within(Duration.ofMillis(700), count::isDone)).isFalse();
     alice.run(heap -> leave.countDown());
     assertThat(count.get()).isEqualTo(expectedCount);

@@ -30,6 +30,7 @@ final class Races {
   private final Object sharingLock;
   private final AtomicInteger met = new AtomicInteger();
   private int rounds;
+  private int enough;
 
   Races(Box root) throws ReflectiveOperationException {
     this.root = root;
@@ -89,11 +90,16 @@ final class Races {
     assertThat(writer.get() || sharerWasTold).as("a write was lost, and nobody was told").isTrue();
   }
 
-  /** A staged round misses if the sharer first stops elsewhere, as it does for a new class. */
-  void assertEnoughHappened() {
-    assertThat(met.get())
-        .as("writes in the middle of a sharing, in %d rounds", rounds)
-        .isGreaterThan(rounds / STAGED_EVERY / 2);
+  /**
+   * Whether to play another round: the planned ones, and then more until half as many have met as
+   * those staged. One misses if the sharer first stops elsewhere, as it does for a new class.
+   */
+  boolean needs(int round, int planned) {
+    if (round == planned) {
+      enough = rounds / STAGED_EVERY / 2;
+    }
+    assertThat(round).as("rounds until enough writes met a sharing").isLessThan(20 * planned);
+    return round < planned || met.get() <= enough;
   }
 
   private boolean holdsUpTheSharer(AtomicBoolean stop) {

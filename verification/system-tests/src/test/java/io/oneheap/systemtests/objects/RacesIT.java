@@ -38,13 +38,12 @@ class RacesIT extends TwoNodes {
             alice,
             root -> {
               Races races = new Races(root);
-              for (int round = 0; round < ROUNDS; round++) {
+              for (int round = 0; races.needs(round, ROUNDS); round++) {
                 int[] ints = new int[1 + round];
                 races.run(ints, value -> ints[0] = value, () -> ints[0]);
                 Integer[] boxes = {0};
                 races.run(boxes, value -> Arrays.fill(boxes, value), () -> boxes[0]);
               }
-              races.assertEnoughHappened();
             });
   }
 
@@ -80,7 +79,7 @@ class RacesIT extends TwoNodes {
             alice,
             root -> {
               Races races = new Races(root);
-              for (int round = 0; round < ROUNDS; round++) {
+              for (int round = 0; races.needs(round, ROUNDS); round++) {
                 List<Integer> list = new ArrayList<>(List.of(0));
                 races.run(list, value -> list.set(0, value), () -> list.get(0));
                 Map<String, Integer> map = new HashMap<>(Map.of("a", 0));
@@ -89,7 +88,6 @@ class RacesIT extends TwoNodes {
                 List<Integer> part = whole.subList(0, 1);
                 races.run(whole, value -> part.set(0, value), () -> whole.get(0));
               }
-              races.assertEnoughHappened();
             });
   }
 
@@ -169,11 +167,10 @@ class RacesIT extends TwoNodes {
             alice,
             root -> {
               Races races = new Races(root);
-              for (int round = 0; round < ROUNDS; round++) {
+              for (int round = 0; races.needs(round, ROUNDS); round++) {
                 AtomicInteger atomic = new AtomicInteger();
                 races.run(atomic, atomic::lazySet, atomic::get);
               }
-              races.assertEnoughHappened();
             });
   }
 
@@ -186,11 +183,10 @@ class RacesIT extends TwoNodes {
               Field field = Box.class.getDeclaredField("value");
               field.setAccessible(true);
               Races races = new Races(root);
-              for (int round = 0; round < ROUNDS; round++) {
+              for (int round = 0; races.needs(round, ROUNDS); round++) {
                 Box box = new Box(0);
                 races.run(box, value -> set(field, box, value), () -> (int) box.value);
               }
-              races.assertEnoughHappened();
             });
   }
 
@@ -211,7 +207,7 @@ class RacesIT extends TwoNodes {
             root -> {
               root.set(new Box(new ArrayList<>()));
               Races races = new Races(root);
-              for (int round = 0; round < 2 * ROUNDS; round++) {
+              for (int round = 0; races.needs(round, 2 * ROUNDS); round++) {
                 ExecutorService maker = Executors.newSingleThreadExecutor();
                 if (round % 2 == 0) {
                   Box box = maker.submit(() -> new Box(0)).get();
@@ -222,7 +218,6 @@ class RacesIT extends TwoNodes {
                 }
                 maker.shutdown();
               }
-              races.assertEnoughHappened();
             });
   }
 }
