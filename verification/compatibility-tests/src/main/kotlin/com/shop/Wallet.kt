@@ -11,6 +11,8 @@ class Wallet(val owner: String) {
   private val cards = mutableListOf("debit")
   private var vouchers = emptyList<String>()
   private var tags = setOf("new", "retail")
+  private val extras = emptyMap<String, String>()
+  private val marks = emptySet<String>()
   lateinit var note: String
 
   var balance = 0L
@@ -27,6 +29,7 @@ class Wallet(val owner: String) {
       tags = tags - "new"
       check(limits["GBP"] == 100 - balance.toInt() && cards.size == coins.size + 1)
       check(vouchers.isEmpty() && tags == setOf("retail"))
+      check(extras.isEmpty() && marks.isEmpty())
       recent[0] = pence
       recent.reverse()
     }

@@ -3,6 +3,7 @@ package io.oneheap.runtime.types;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.spi.Catalog;
 import io.oneheap.runtime.spi.ValueKind;
+import java.lang.reflect.Field;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -33,7 +34,9 @@ public final class KotlinValues implements Catalog {
     @Override
     public Object make(@Nullable Object[] parts) {
       try {
-        return Installation.get().load(name).getField("INSTANCE").get(null);
+        Field instance = Installation.get().load(name).getField("INSTANCE");
+        instance.setAccessible(true); // EmptyMap is not a public class.
+        return instance.get(null);
       } catch (ReflectiveOperationException e) {
         throw new LinkageError("Kotlin's " + name + " has changed", e);
       }
