@@ -219,6 +219,7 @@ public final class Layout implements KindWithFields {
   @Override
   public @Nullable Object[] contents(Object instance) {
     jdkState.requireShareable(instance);
+    LazyEntities.requireLoaded(instance);
     startUsing();
     if (!writersWarned) {
       warnWriters();

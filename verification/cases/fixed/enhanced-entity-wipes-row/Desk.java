@@ -8,6 +8,8 @@ import static check.Kit.say;
 import io.oneheap.UnshareableException;
 import java.util.List;
 import java.util.logging.LogManager;
+import org.hibernate.Hibernate;
+import org.hibernate.LazyInitializationException;
 import org.hibernate.SessionFactory;
 import org.hibernate.cfg.Configuration;
 
@@ -51,11 +53,26 @@ public class Desk {
     ann.name = "Ann";
     ann.credit = 500;
     database.inTransaction(session -> session.persist(ann));
+    expect("an entity that has been loaded can be stored", canStoreLoaded(database));
     // A lazy @ManyToOne holds the same kind of object.
     Customer reference =
         database.fromTransaction(session -> session.getReference(Customer.class, 1L));
     synchronized (desk) {
       desk.serving = reference;
+    }
+  }
+
+  static boolean canStoreLoaded(SessionFactory database) {
+    Customer found = database.fromTransaction(session -> session.find(Customer.class, 1L));
+    Customer initialized = database.fromTransaction(session -> {
+      Customer reference = session.getReference(Customer.class, 1L);
+      Hibernate.initialize(reference);
+      return reference;
+    });
+    try {
+      return root("loaded", () -> List.of(found, initialized)).stream().allMatch(each -> each.describe().equals("Ann has 500"));
+    } catch (UnshareableException e) {
+      return false;
     }
   }
 
