@@ -64,13 +64,16 @@ public class Desk {
 
   static boolean canStoreLoaded(SessionFactory database) {
     Customer found = database.fromTransaction(session -> session.find(Customer.class, 1L));
-    Customer initialized = database.fromTransaction(session -> {
-      Customer reference = session.getReference(Customer.class, 1L);
-      Hibernate.initialize(reference);
-      return reference;
-    });
+    Customer initialized =
+        database.fromTransaction(
+            session -> {
+              Customer reference = session.getReference(Customer.class, 1L);
+              Hibernate.initialize(reference);
+              return reference;
+            });
     try {
-      return root("loaded", () -> List.of(found, initialized)).stream().allMatch(each -> each.describe().equals("Ann has 500"));
+      return root("loaded", () -> List.of(found, initialized)).stream()
+          .allMatch(each -> each.describe().equals("Ann has 500"));
     } catch (UnshareableException e) {
       return false;
     }

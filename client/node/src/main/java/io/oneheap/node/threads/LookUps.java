@@ -78,6 +78,12 @@ public final class LookUps {
     return page;
   }
 
+  /** Tells whether a {@link #scan} would have to wait for an outage to end. */
+  public boolean isAnyStripeAway() {
+    return runner.call(
+        () -> core.memberships().all().stream().anyMatch(each -> each.lease.isAway()));
+  }
+
   /** See {@link NodeCore#draftedBuckets}. */
   public List<Handle> draftedBuckets(Strand strand) {
     return runner.call(() -> core.draftedBuckets(strand));

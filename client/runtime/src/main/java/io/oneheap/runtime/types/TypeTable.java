@@ -42,6 +42,37 @@ public final class TypeTable {
     return known != null ? known : requireNonNull(locked(Mode.WRITE, s -> add(s, name, fields)));
   }
 
+  /** The fields of one type, for a caller that asks often. */
+  public final class Watch {
+    private record Seen(Slots table, List<Field> fields) {}
+
+    private final String name;
+    private volatile @Nullable Seen seen;
+
+    private Watch(String name) {
+      this.name = name;
+    }
+
+    /** Returns all that this node has heard of. It waits only if the table has changed. */
+    public List<Field> fields() {
+      Seen last = seen;
+      if (last == null || last.table() != bucket.clean()) {
+        Slots table = latest();
+        last = new Seen(table, fieldsOf(table, typeOf(table, name)));
+        seen = last;
+      }
+      return last.fields();
+    }
+  }
+
+  public Watch watch(String name) {
+    return new Watch(name);
+  }
+
+  private Slots latest() {
+    return requireNonNull(locked(Mode.READ, strand -> node.read(strand, bucket)));
+  }
+
   String nameOf(int type) {
     Object name =
         type <= 0

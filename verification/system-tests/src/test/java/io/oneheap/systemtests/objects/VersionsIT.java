@@ -8,47 +8,15 @@ import io.oneheap.HeapSetupException;
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.Task;
 import io.oneheap.junit.TestNode;
-import java.io.File;
 import java.lang.reflect.Field;
-import java.net.URL;
-import java.net.URLClassLoader;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.function.IntSupplier;
-import java.util.stream.Stream;
-import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
 
-/** Each node loads its own version of a class, from a class loader of its own. */
-class VersionsIT extends TwoNodes {
-  private static final String PACKAGE = "io.oneheap.systemtests.deployed";
-
-  /** On each node, the class that was deployed last. */
-  private static Class<?> deployed;
-
-  @TempDir Path directory;
-
-  private void deploy(TestNode node, String name, String body, String... renames) throws Exception {
-    Path classes = Files.createTempDirectory(directory, name);
-    Files.write(
-        Files.createDirectory(classes.resolve("META-INF")).resolve("oneheap-renames.properties"),
-        Stream.of(renames).map(line -> line.replace("~", PACKAGE + ".")).toList());
-    String text = "package %s; public class %s %s".formatted(PACKAGE, name, body);
-    Path source = Files.writeString(classes.resolve(name + ".java"), text);
-    String[] arguments = {"--release", "17", "-proc:none", "-d", "" + classes, "" + source};
-    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
-    File path = classes.toFile();
-    node.run(
-        heap ->
-            deployed =
-                new URLClassLoader(new URL[] {path.toURI().toURL()})
-                    .loadClass(PACKAGE + "." + name));
-  }
-
+/** Two versions of a class share its objects. */
+class VersionsIT extends TwoVersions {
   private static void set(Box box, String name, Object value) throws Exception {
     Field field = deployed.getField(name);
     field.set(box.value, value);

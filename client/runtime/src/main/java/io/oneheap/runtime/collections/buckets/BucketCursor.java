@@ -20,7 +20,7 @@ import java.util.NoSuchElementException;
 final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   private static final int FIRST_PAGE_BUCKETS = 32;
 
-  private record Place(Slots version, int entry) {}
+  private record Place(Handle bucket, Slots version, int entry) {}
 
   private final BucketMap<K, V> map;
   private final Node node;
@@ -33,11 +33,12 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
   /** A bit for each part of an entry that this page has fetched ahead. */
   private int partsAsked;
 
-  private Place current = new Place(Slots.of(), BucketTable.ABSENT);
+  private Place current;
 
   BucketCursor(BucketMap<K, V> map) {
     this.map = map;
     node = map.contents.node();
+    current = new Place(map.contents.handle(), Slots.of(), BucketTable.ABSENT);
   }
 
   @Override
@@ -57,7 +58,7 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
     for (Handle bucket : scanned.buckets()) {
       Slots version = Shared.read(bucket);
       for (int entry : map.table.entries(version)) {
-        places.add(new Place(version, entry));
+        places.add(new Place(bucket, version, entry));
       }
     }
     node.lookUps.requireUncollected(node.strand(), map.contents.handle());
@@ -77,6 +78,10 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
       throw new NoSuchElementException();
     }
     current = page.get(next++);
+  }
+
+  Handle bucket() {
+    return current.bucket;
   }
 
   @Override

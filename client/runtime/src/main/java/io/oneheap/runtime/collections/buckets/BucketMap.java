@@ -5,12 +5,14 @@ import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.UnshareableException;
 import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.buckets.Removals.Removal;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.LateSpliterators;
@@ -26,10 +28,12 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Enumeration;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.Spliterator;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
@@ -37,6 +41,8 @@ import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +55,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
 
   final BucketTable table;
   private final Node node;
+  private final StoredKeys storedKeys;
 
   /** The calls of {@link #removeWhere} that are under way. */
   private final Map<Thread, Removals> removing = new ConcurrentHashMap<>();
@@ -57,6 +64,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     super(contents);
     node = contents.node();
     table = new BucketTable(node, contents.handle());
+    storedKeys = new StoredKeys(this);
   }
 
   /** Returns alternating keys and values, once sure that a shared map can have those keys. */
@@ -99,19 +107,33 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public @Nullable V getOrDefault(@Nullable Object key, @Nullable V absent) {
     Slots version = lookUp(requireNonNull(key));
-    int entry = find(version, key);
-    return entry == ABSENT ? absent : contents.get(version, entry + VALUE);
+    int entry = version == null ? ABSENT : findOrCheck(version, key);
+    return version == null || entry == ABSENT ? absent : contents.get(version, entry + VALUE);
   }
 
   @Override
   public boolean containsKey(@Nullable Object key) {
-    return find(lookUp(requireNonNull(key)), key) != ABSENT;
+    Slots version = lookUp(requireNonNull(key));
+    return version != null && findOrCheck(version, key) != ABSENT;
   }
 
-  private Slots lookUp(Object key) {
+  /** Returns a key's bucket, or null if no shared map can have the key. */
+  private @Nullable Slots lookUp(Object key) {
     Strand strand = reader();
     long hash = KeyHash.of(key);
-    return hash == KeyHash.NONE ? Slots.of() : table.read(strand, hash);
+    return hash == KeyHash.NONE ? null : table.read(strand, hash);
+  }
+
+  private int findOrCheck(Slots version, Object key) {
+    int entry = find(version, key);
+    if (entry == ABSENT) {
+      storedKeys.beforeMiss(key);
+    }
+    return entry;
+  }
+
+  boolean holds(Slots version, Object key) {
+    return find(version, key) != ABSENT;
   }
 
   private int find(Slots version, Object key) {
@@ -234,6 +256,9 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
         bucket,
         version -> {
           V before = valueIn(version, key);
+          if (before == null) {
+            storedKeys.beforeMiss(key);
+          }
           if (!condition.test(before)) {
             return new Update<>(before, before, false);
           }
@@ -274,12 +299,27 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
       Shared.encode(key, Ids.partition(contents.handle().id()), contents.name());
       hash = KeyHash.of(key);
     }
+    if (hash == KeyHash.NONE) {
+      throw new UnshareableException(
+          key.getClass().getName()
+              + " cannot be a shared ConcurrentHashMap's key: an accessor gives a new object on each"
+              + " call, so no node could find the entry. Use a key of strings, numbers or List.of.");
+    }
     return table.bucketId(hash);
   }
 
   @Override
   public boolean putPairs(@Nullable Object[] pairs) {
-    return store(writer(), requireKeys(pairs));
+    Strand strand = writer();
+    requireKeys(pairs);
+    beforeMisses(IntStream.range(0, pairs.length / 2).mapToObj(i -> requireNonNull(pairs[2 * i])));
+    return store(strand, pairs);
+  }
+
+  /** Precedes one change to many keys, any of which may be absent. */
+  private void beforeMisses(Stream<Object> keys) {
+    Set<List<Class<?>>> met = new HashSet<>();
+    keys.filter(key -> met.add(KeyHash.editableClassesIn(key))).forEach(storedKeys::beforeMiss);
   }
 
   /** Shares every key and value before it writes any. Returns whether a key was new. */
@@ -349,6 +389,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   /** Returns whether it found any of them. */
   boolean removeAll(List<Removal> removals) {
     Strand strand = writer();
+    beforeMisses(removals.stream().map(Removal::key));
     boolean[] found = {false};
     table.writeAll(
         strand,
@@ -366,7 +407,8 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   }
 
   public long mappingCount() {
-    return table.count(reader());
+    Strand strand = reader();
+    return CallMoments.call(() -> table.count(strand));
   }
 
   @Override

@@ -13,12 +13,15 @@ import io.oneheap.runtime.sharing.Constants;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.RegisteredValue;
 import java.net.URI;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Date;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
@@ -51,6 +54,31 @@ final class KeyHash {
       return hashesItself(key) ? ofBits(key.hashCode()) : NONE;
     }
     return ofParts(parts, key instanceof Set || key instanceof Map);
+  }
+
+  /** Returns the classes in a key whose code, which a release may edit, decides its hash. */
+  static List<Class<?>> editableClassesIn(Object key) {
+    if (Shared.isSlotValue(key)) {
+      return List.of();
+    }
+    List<Class<?>> classes = new ArrayList<>(2);
+    addEditableClasses(key, classes);
+    return classes;
+  }
+
+  private static void addEditableClasses(@Nullable Object part, List<Class<?>> classes) {
+    if (part == null || ofScalar(part) != NONE) {
+      return;
+    }
+    Class<?> type = part.getClass();
+    if ((part instanceof Shareable || Kinds.of(type) instanceof RegisteredValue)
+        && !classes.contains(type)) {
+      classes.add(type);
+    }
+    @Nullable Object[] parts = Equality.of(type).isIdentity() ? null : partsOf(part);
+    for (int i = 0; parts != null && i < parts.length; i++) {
+      addEditableClasses(parts[i], classes);
+    }
   }
 
   /** Tells whether a key with an {@code equals} of its own has a {@code hashCode} that will do. */
@@ -92,6 +120,7 @@ final class KeyHash {
       return;
     } else if (parts == null
         || isMutableCollection(key)
+        || isEntryWithOwnEquality(key)
         || Equality.of(key.getClass()).isIdentity()) {
       throw new UnshareableException(
           key.getClass().getName()
@@ -107,6 +136,15 @@ final class KeyHash {
   private static boolean isMutableCollection(Object key) {
     return (key instanceof Collection || key instanceof Map)
         && Immutable.ALL.stream().noneMatch(kind -> kind.covers(key.getClass()));
+  }
+
+  /** An entry is placed by its key and its value, which suits only {@link Map.Entry}'s rule. */
+  private static boolean isEntryWithOwnEquality(Object key) {
+    return key instanceof Map.Entry<?, ?> entry
+        && key instanceof Shareable
+        && Equality.of(key.getClass()).accessors() == null
+        && key.hashCode()
+            != (Objects.hashCode(entry.getKey()) ^ Objects.hashCode(entry.getValue()));
   }
 
   /** Returns what the key's equality rests on, or null if that is not known. */

@@ -77,6 +77,16 @@ public final class MapViews {
     }
 
     @Override
+    public Object[] toArray() {
+      return CallMoments.call(() -> super.toArray());
+    }
+
+    @Override
+    public <T extends @Nullable Object> T[] toArray(T[] target) {
+      return CallMoments.call(() -> super.toArray(target));
+    }
+
+    @Override
     public void forEach(Consumer<? super E> action) {
       CallMoments.run(() -> super.forEach(action));
     }

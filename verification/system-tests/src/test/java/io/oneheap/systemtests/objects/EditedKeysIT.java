@@ -1,0 +1,170 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.junit.TestNode;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** A concurrent map finds its keys or throws, whatever a release has done to their class. */
+class EditedKeysIT extends TwoVersions {
+  private static final String RECORD = "record Key(int id) {}";
+  private static final String GROWN =
+      "record Key(int id, String region) { Key(int id) { this(id, null); } }";
+  private static final String IDENTITY =
+      "static class Key { int id; Key(int id) { this.id = id; } }";
+
+  enum Edit {
+    GAINS_COMPONENT(RECORD, GROWN),
+    LOSES_COMPONENT(GROWN, RECORD),
+    REORDERS(GROWN, "record Key(String region, int id) { Key(int id) { this(null, id); } }"),
+    BECOMES_RECORD(hashing("id + 1"), RECORD),
+    GAINS_EQUALS(IDENTITY, hashing("id")),
+    LOSES_EQUALS(hashing("id"), IDENTITY),
+    SHIFTS_ORDINAL(ranked("LOW, HIGH"), ranked("LOW, MIDDLE, HIGH"));
+
+    final String before;
+    final String after;
+
+    Edit(String before, String after) {
+      this.before = before;
+      this.after = after;
+    }
+  }
+
+  private static String hashing(String hash) {
+    return """
+        static class Key {
+          int id;
+          Key(int id) { this.id = id; }
+          public boolean equals(Object other) { return other instanceof Key key && key.id == id; }
+          public int hashCode() { return %s; }
+        }
+        """
+        .formatted(hash);
+  }
+
+  private static String ranked(String levels) {
+    return "enum Level { %s }".formatted(levels)
+        + hashing("31 * id + level.ordinal()")
+            .replace("int id;", "int id; Level level = Level.HIGH;");
+  }
+
+  private void deployKey(TestNode node, String name, String key) throws Exception {
+    deploy(node, name, "{ " + key + " public static Object key(int id) { return new Key(id); } }");
+  }
+
+  private static Object key(int id) throws ReflectiveOperationException {
+    return deployed.getMethod("key", int.class).invoke(null, id);
+  }
+
+  private static void assertRefused(ThrowingCallable call, String reason) {
+    assertThatThrownBy(call).isInstanceOf(UnshareableException.class).hasMessageContaining(reason);
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aMissThrowsUntilTheMapIsRebuilt(Edit edit) throws Exception {
+    deployKey(alice, edit.name(), edit.before);
+    deployKey(bob, edit.name(), edit.after);
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    root.on(alice, map -> map.putAll(Map.of(key(1), 1, key(2), 2, key(3), 3)));
+    root.on(
+        bob,
+        map -> {
+          Map<Object, Integer> entries = Map.copyOf(map);
+          for (Object key : entries.keySet()) {
+            assertRefused(() -> map.get(key), "would not find");
+            assertRefused(() -> map.containsKey(key), "would not find");
+            assertRefused(() -> map.remove(key), "would not find");
+            assertRefused(() -> map.put(key, 0), "would not find");
+            assertRefused(() -> map.merge(key, 1, Integer::sum), "would not find");
+          }
+          assertRefused(() -> map.putAll(entries), "would not find");
+          assertRefused(() -> map.values().removeIf(any -> true), "would not find");
+          assertThat(map).hasSize(3);
+          map.clear();
+          map.putAll(entries);
+          entries.forEach((key, value) -> assertThat(map.get(key)).isEqualTo(value));
+          assertThat(map.get(key(4))).isNull();
+        });
+  }
+
+  @Test
+  void aNestedKeyIsFoundAmongManyStrings() throws Exception {
+    deployKey(alice, "Nested", RECORD);
+    deployKey(bob, "Nested", GROWN);
+    Root<Map<Object, Integer>> root =
+        share(
+            () -> {
+              Map<Object, Integer> map = new ConcurrentHashMap<>();
+              IntStream.range(0, 300).forEach(i -> map.put("key " + i, i));
+              return map;
+            });
+    root.on(alice, map -> map.put(List.of(key(1)), 1));
+    root.on(bob, map -> assertRefused(() -> map.get(List.of(key(1))), "would not find"));
+    root.on(bob, map -> assertThat(map.get("absent")).isNull());
+  }
+
+  @Test
+  void inARollingDeployNeitherVersionMissesTheOthersKey() throws Exception {
+    deployKey(alice, "Rolling", RECORD);
+    deployKey(bob, "Rolling", GROWN);
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    for (TestNode node : List.of(alice, bob)) {
+      for (int miss = 0; miss < 5; miss++) {
+        root.on(node, map -> assertThat(map.get(key(1))).isNull());
+      }
+    }
+    for (List<TestNode> nodes : List.of(List.of(bob, alice), List.of(alice, bob))) {
+      root.on(nodes.get(0), map -> map.put(key(1), 1));
+      root.on(nodes.get(1), map -> assertRefused(() -> map.put(key(1), 2), "would not find"));
+      root.on(nodes.get(0), Map::clear);
+    }
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Blob(byte[] data) {
+    @Override
+    public byte[] data() {
+      return data.clone();
+    }
+  }
+
+  record Header(String getKey, String getValue) implements Map.Entry<String, String> {
+    @Override
+    public String setValue(String value) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Header header && header.getKey.equals(getKey);
+    }
+
+    @Override
+    public int hashCode() {
+      return getKey.hashCode();
+    }
+  }
+
+  @Test
+  void aKeyThatAnEqualOneWouldNotFindIsRefused() {
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    root.on(
+        alice,
+        map -> {
+          assertRefused(() -> map.put(new Blob(new byte[1]), 1), "a new object on each call");
+          assertRefused(() -> map.put(new Header("Host", "a"), 1), "ConcurrentHashMap's key");
+          assertThat(map).isEmpty();
+        });
+  }
+}
