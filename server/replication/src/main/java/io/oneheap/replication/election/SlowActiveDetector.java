@@ -131,7 +131,8 @@ public final class SlowActiveDetector {
     slowForNanos = bounded(slowForNanos + (slow ? slowNanos : -elapsedNanos));
     complaintsForNanos = bounded(complaintsForNanos + (lossy ? elapsedNanos : -elapsedNanos));
     if (slow && slowForNanos == HAND_OVER_NANOS) {
-      return lateNanos >= disk.nanos()
+      // A starved process hears of its writes late too, while a slow disk delays no answer.
+      return lateNanos >= Math.max(SLOW_NANOS, disk.nanos() / TIMES_SLOWER)
           ? "it answers both mirrors late, so its network or its processor is slow"
           : "its disk is much slower than the mirrors'";
     }

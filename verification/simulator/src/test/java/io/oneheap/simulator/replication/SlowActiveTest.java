@@ -31,6 +31,23 @@ class SlowActiveTest extends Story {
     assertServiceIsUndisturbedFor(30 * SECOND);
   }
 
+  @Test
+  void anActiveThatAnswersLateSaysSoThoughItsWritesAreLaterStill() {
+    a.disk.setLatency(40 * MILLISECOND, 50 * MILLISECOND);
+    network.impair(a.host(), 40 * MILLISECOND, 0);
+    awaitSuccessorOf(a);
+
+    assertThat(a.status().troubles()).anyMatch(t -> t.contains("answers both mirrors late"));
+  }
+
+  @Test
+  void anActiveWithOnlyASlowDiskBlamesIt() {
+    inflict(Fault.DISK, a);
+    awaitSuccessorOf(a);
+
+    assertThat(a.status().troubles()).anyMatch(t -> t.contains("its disk is much slower"));
+  }
+
   @ParameterizedTest
   @EnumSource
   void aSlowMirrorChangesNothing(Fault fault) {
