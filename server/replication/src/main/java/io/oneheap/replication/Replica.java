@@ -107,10 +107,12 @@ public final class Replica {
         throw new IOException(
             directory + " holds no heap, and a lone server has none to copy. Create a heap first.");
       }
-      if (contents.endsTooSoon(directory)) {
+      // Here "saved" means forced on this disk, which tells damage from a torn write.
+      if (contents.hasLostLog() || contents.savedBeyond() > contents.history().end().position()) {
         throw new IOException(
-            ("The log in %s is damaged at position %d, and a lone server has no other copy. Restore"
-                    + " the directory, or restart from it as the survivor to drop what follows.")
+            ("The log in %s is damaged at position %d, or its later files are missing, and a lone"
+                    + " server has no other copy. Restore the directory, or restart from it as the"
+                    + " survivor to drop what follows.")
                 .formatted(directory, contents.history().end().position()));
       }
     }

@@ -129,6 +129,19 @@ class LoneServerTest {
     }
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {0, 1})
+  void missingLogFilesStopTheServer(int kept) throws IOException {
+    fill(path, ReplicaFixture.SMALL, 10);
+    List<Path> logs = files(path).stream().filter(f -> FileNames.isSegment(name(f))).toList();
+    for (Path file : logs.subList(kept, logs.size())) {
+      Files.delete(file);
+    }
+
+    assertThatThrownBy(() -> ReplicaFixture.alone(path, ReplicaFixture.SMALL))
+        .hasMessageContaining("files are missing");
+  }
+
   /** Only the log's last block may go unnoticed, since damage there looks like a torn write. */
   @Test
   void mutatedFilesGiveTheSavedRecordsOrAnError() throws IOException {

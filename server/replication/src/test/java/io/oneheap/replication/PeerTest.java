@@ -40,7 +40,8 @@ class PeerTest {
   private static final Point START = new Point(3, 41);
   private static final List<Message> SAMPLES =
       List.of(
-          new Hello(3, 0, 2, ReplicaFixture.HEAP),
+          new Hello(3, 0, 2, ReplicaFixture.HEAP, 7),
+          new Message.Replaced(List.of(8L, 9L)),
           state(3, true),
           new VoteRequest(3, START),
           new Vote(5, true, DiskTrust.WHOLE),
@@ -53,6 +54,7 @@ class PeerTest {
 
   private final SplittableRandom random = new SplittableRandom(1);
   private ReplicaFixture rig;
+  private long processes = 100;
 
   @BeforeEach
   void start(@TempDir Path path) throws IOException {
@@ -69,7 +71,7 @@ class PeerTest {
   void aLateGreetingFromAnEarlierProcessDoesNotBringItsMessagesBack() {
     Peer earlier = connect(0);
     Peer later = connect(0);
-    Peer lateGreeting = new Peer().say(new Hello(3, 0, 2, ReplicaFixture.HEAP));
+    Peer lateGreeting = new Peer().say(hello(0, 2));
 
     earlier.say(new VoteRequest(3, START));
     lateGreeting.say(new VoteRequest(3, START));
@@ -109,7 +111,7 @@ class PeerTest {
 
   @Test
   void aPeerWithAnotherListOfServersIsRefused() {
-    Peer peer = new Peer().say(new Hello(3, 0, 1, ReplicaFixture.HEAP));
+    Peer peer = new Peer().say(hello(0, 1));
 
     assertThat(peer.closed).isTrue();
     assertThat(rig.replica.status().troubles()).anyMatch(t -> t.contains("list of servers"));
@@ -222,8 +224,13 @@ class PeerTest {
     return new State(report, START, 0, 0);
   }
 
+  /** Returns the greeting of a new process. */
+  private Hello hello(int from, int to) {
+    return new Hello(3, from, to, ReplicaFixture.HEAP, ++processes);
+  }
+
   private Peer connect(int index) {
-    return new Peer().say(new Hello(3, index, 2, ReplicaFixture.HEAP)).say(state(0, false));
+    return new Peer().say(hello(index, 2)).say(state(0, false));
   }
 
   private final class Peer implements Connection {

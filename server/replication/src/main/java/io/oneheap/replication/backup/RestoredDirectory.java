@@ -62,7 +62,7 @@ public final class RestoredDirectory implements Closeable {
     // The identity comes last: without it, no server takes the directory for a heap.
     directory.rename(DRAFT, NAME);
     directory.forceNames();
-    new Identity(1, stripeId, POINT.view(), DiskTrust.SOLE, 0).create(directory);
+    Identity.first(stripeId, POINT.view(), DiskTrust.SOLE, POINT.position()).create(directory);
   }
 
   private void write(Block block) {

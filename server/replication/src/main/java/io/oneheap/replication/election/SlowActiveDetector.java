@@ -32,6 +32,9 @@ public final class SlowActiveDetector {
   /** Nodes complain for this long about a stall that the mirrors have seen and counted already. */
   private static final long ECHO_NANOS = 3_000_000_000L;
 
+  /** A longer gap between two ticks is a pause of this process. */
+  private static final long PAUSE_NANOS = 30_000_000;
+
   private static final long STEADY_NANOS = 3_000_000_000L;
 
   private static final long MAX_PAUSE_NANOS = 500_000_000;
@@ -39,6 +42,7 @@ public final class SlowActiveDetector {
 
   private final Timing timing;
   private final AverageDelay disk;
+  private long measuredAtNanos;
   private long judgedAtNanos;
 
   /** The time spent slower than the mirrors, less the time spent otherwise. */
@@ -58,7 +62,10 @@ public final class SlowActiveDetector {
   }
 
   public void measure(Log log, List<Link> links) {
-    disk.sample(log.stalledNanos());
+    // A write that ended while this process stood still was not late.
+    long gapNanos = timing.since(measuredAtNanos);
+    measuredAtNanos = timing.nowNanos();
+    disk.sample(Math.max(0, log.stalledNanos() - (gapNanos > PAUSE_NANOS ? gapNanos : 0)));
     for (Link link : links) {
       if (link.pings().tick()) {
         long otherNanos = 0;

@@ -11,6 +11,7 @@ import io.oneheap.replication.link.Message.Busy;
 import io.oneheap.replication.link.Message.Hello;
 import io.oneheap.replication.link.Message.Ping;
 import io.oneheap.replication.link.Message.Pong;
+import io.oneheap.replication.link.Message.Replaced;
 import io.oneheap.replication.link.Message.State;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -35,7 +36,12 @@ public final class Link implements Connection.Listener {
   private final Handler handler;
   private @Nullable Connection connection;
   private int peer = UNKNOWN;
+  private long process;
   private boolean greeted;
+
+  /** Whether its process is on record, which it must be before it is told anything. */
+  private boolean met;
+
   private boolean closed;
   private @Nullable State state;
   private long heardNanos;
@@ -65,6 +71,14 @@ public final class Link implements Connection.Listener {
 
   public int peer() {
     return peer;
+  }
+
+  long process() {
+    return process;
+  }
+
+  boolean isMet() {
+    return met;
   }
 
   public Address address() {
@@ -106,7 +120,7 @@ public final class Link implements Connection.Listener {
   /** Sends a state if its report has changed, or a heartbeat is due. */
   void tell(State own) {
     Timing timing = context.timing();
-    if (greeted && (!own.report().equals(told) || timing.since(toldNanos) >= timing.beatNanos())) {
+    if (met && (!own.report().equals(told) || timing.since(toldNanos) >= timing.beatNanos())) {
       tellNow(own);
     }
   }
@@ -182,8 +196,13 @@ public final class Link implements Connection.Listener {
       greet(hello);
       return;
     }
+    if (greeted && message instanceof Replaced replaced) {
+      peers.learn(replaced.processes());
+      return;
+    }
     if (greeted && message instanceof State news) {
       checkHeap(news.report().heap());
+      meet();
       state = news;
     }
     if (!isUp() || message instanceof Hello) {
@@ -211,12 +230,24 @@ public final class Link implements Connection.Listener {
       sayHello(); // Before the check, so that both sides can say what is wrong.
     }
     checkHeap(hello.heap());
-    greeted = true;
-    peers.adopt(this);
+    process = hello.process();
+    if (peers.admit(this)) {
+      greeted = true;
+      if (dialed) {
+        meet(); // The other side waits for a state, since a greeting may come from a dead process.
+      }
+    }
+  }
+
+  private void meet() {
+    if (!met) {
+      met = true;
+      peers.meet(this);
+    }
   }
 
   private void sayHello() {
-    send(new Hello(context.servers().size(), context.self(), peer, peers.heap()));
+    send(new Hello(context.servers().size(), context.self(), peer, peers.heap(), peers.process()));
   }
 
   public void checkHeap(long heap) {

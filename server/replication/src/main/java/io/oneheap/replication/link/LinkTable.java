@@ -3,9 +3,11 @@ package io.oneheap.replication.link;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.base.ReplicaContext;
 import io.oneheap.replication.base.Timing;
+import io.oneheap.replication.link.Message.Replaced;
+import io.oneheap.replication.storage.IdentityWriter;
+import io.oneheap.replication.storage.PeerProcesses;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.LongSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -13,25 +15,39 @@ import java.util.stream.IntStream;
  *
  * <p>Once a peer's new process has been heard, nothing from an earlier one is. A dialer has one
  * connection at a time. The other side closes its old link when it answers a greeting, and believes
- * only what comes after that answer, which a dead process never sends.
+ * only what comes after that answer, which a dead process never sends. An earlier process that
+ * still runs is among the {@link PeerProcesses} that were replaced. It is refused, and once it has
+ * heard so it takes no more part.
  */
 public final class LinkTable {
   private static final int MAX_LINKS = 16;
 
   private final ReplicaContext context;
-  private final LongSupplier heap;
+  private final IdentityWriter identity;
+  private final long process;
   private final Link.Handler handler;
   private final List<Link> links = new ArrayList<>();
   private long nextDialNanos;
+  private boolean replaced;
 
-  public LinkTable(ReplicaContext context, LongSupplier heap, Link.Handler handler) {
+  public LinkTable(ReplicaContext context, IdentityWriter identity, Link.Handler handler) {
     this.context = context;
-    this.heap = heap;
+    this.identity = identity;
+    this.process = context.random().nextLong(1, Long.MAX_VALUE);
     this.handler = handler;
   }
 
   long heap() {
-    return heap.getAsLong();
+    return identity.heap();
+  }
+
+  long process() {
+    return process;
+  }
+
+  /** Returns whether a peer has said that another process took this one's place. */
+  public boolean isReplaced() {
+    return replaced;
   }
 
   /** Returns the links that are up. */
@@ -49,7 +65,7 @@ public final class LinkTable {
     Link link = new Link(context, this, handler);
     link.accept(connection);
     links.removeIf(Link::isClosed);
-    if (links.size() < MAX_LINKS) {
+    if (links.size() < MAX_LINKS && !replaced) {
       links.add(link);
     } else {
       link.close();
@@ -57,13 +73,45 @@ public final class LinkTable {
     return link;
   }
 
-  /** Makes a link that has been greeted the only one to its peer. */
-  void adopt(Link link) {
+  /** Makes a link that has been greeted the only one to its peer, unless it is refused. */
+  boolean admit(Link link) {
+    if (identity.peers().isReplaced(link.process())) {
+      refuse(link);
+      return false;
+    }
     for (Link other : links) {
       if (!other.equals(link) && other.peer() == link.peer()) {
         other.close();
       }
     }
+    return true;
+  }
+
+  /** Notes that a link's process has its place now, and tells both peers which ones have not. */
+  void meet(Link link) {
+    identity.setPeers(identity.peers().with(link.peer(), link.process()));
+    List<Long> known = identity.peers().replaced();
+    if (!known.isEmpty()) {
+      links.stream().filter(Link::isMet).forEach(each -> each.send(new Replaced(known)));
+    }
+  }
+
+  /** Takes a peer's word that these processes were replaced. */
+  void learn(List<Long> processes) {
+    if (processes.contains(process)) {
+      replaced = true;
+      close();
+      return;
+    }
+    identity.setPeers(identity.peers().withReplaced(processes));
+    links.stream()
+        .filter(link -> !link.isClosed() && processes.contains(link.process()))
+        .forEach(LinkTable::refuse);
+  }
+
+  private static void refuse(Link link) {
+    link.send(new Replaced(List.of(link.process())));
+    link.drop("it is an earlier process, whose place another has taken. Stop it if it still runs");
   }
 
   public void tell(Message.State state) {
@@ -76,7 +124,14 @@ public final class LinkTable {
     links.forEach(Link::tick);
     links.removeIf(Link::isClosed);
     Timing timing = context.timing();
-    if (timing.nowNanos() >= nextDialNanos) {
+    if (replaced) {
+      context
+          .warnings()
+          .report(
+              "replaced",
+              "Another process has taken this server's place in the stripe, so this one takes no"
+                  + " part. Stop whichever is wrong. If that is the other, then restart this one.");
+    } else if (timing.nowNanos() >= nextDialNanos) {
       nextDialNanos = timing.nowNanos() + timing.beatNanos() / 2;
       IntStream.range(context.self() + 1, context.servers().size()).forEach(this::dialIfMissing);
     }

@@ -9,8 +9,15 @@ import java.util.List;
  * byte tells them apart.
  */
 public sealed interface Message {
-  /** Each side's first message. The dialer sends nothing more until it has the other's. */
-  record Hello(int servers, int from, int to, long heap) implements Message {}
+  /**
+   * Each side's first message. The dialer sends nothing more until it has the other's.
+   *
+   * @param process the random id that the sender drew at its start
+   */
+  record Hello(int servers, int from, int to, long heap, long process) implements Message {}
+
+  /** Other processes have taken the places of these, which may include the receiver. */
+  record Replaced(List<Long> processes) implements Message {}
 
   /**
    * The heartbeat, also sent whenever the report changes.

@@ -12,13 +12,16 @@ import io.oneheap.replication.link.Message.Offer;
 import io.oneheap.replication.link.Message.Ping;
 import io.oneheap.replication.link.Message.Pong;
 import io.oneheap.replication.link.Message.Progress;
+import io.oneheap.replication.link.Message.Replaced;
 import io.oneheap.replication.link.Message.Start;
 import io.oneheap.replication.link.Message.State;
 import io.oneheap.replication.link.Message.Vote;
 import io.oneheap.replication.link.Message.VoteRequest;
 import io.oneheap.replication.storage.DiskTrust;
+import io.oneheap.replication.storage.PeerProcesses;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /** The wire form of {@link Message}. Its version is the greeting's. */
 public final class MessageCodec {
@@ -33,6 +36,7 @@ public final class MessageCodec {
   private static final int BUSY = 24;
   private static final int PING = 25;
   private static final int PONG = 26;
+  private static final int REPLACED = 27;
   private static final int INVITE = 60;
 
   private static final int MAX_SERVERS = 3;
@@ -51,7 +55,10 @@ public final class MessageCodec {
       write(out, m.end()).writeVar(m.saved()).writeVar(m.keepFrom());
     } else if (message instanceof Hello m) {
       out.writeByte(HELLO).writeVar(m.servers()).writeVar(m.from()).writeVar(m.to());
-      out.writeFixed(m.heap());
+      out.writeFixed(m.heap()).writeFixed(m.process());
+    } else if (message instanceof Replaced m) {
+      out.writeByte(REPLACED).writeVar(m.processes().size());
+      m.processes().forEach(out::writeFixed);
     } else if (message instanceof VoteRequest m) {
       write(out.writeByte(VOTE_REQUEST).writeVar(m.view()), m.end());
     } else if (message instanceof Vote m) {
@@ -81,7 +88,8 @@ public final class MessageCodec {
     Input in = new Input(frame);
     Message message =
         switch (in.readByte()) {
-          case HELLO -> new Hello(small(in), small(in), small(in), in.readFixed());
+          case HELLO -> new Hello(small(in), small(in), small(in), in.readFixed(), in.readFixed());
+          case REPLACED -> new Replaced(processes(in));
           case STATE -> new State(report(in), point(in), number(in), number(in));
           case VOTE_REQUEST -> new VoteRequest(number(in), point(in));
           case VOTE -> new Vote(number(in), in.readBoolean(), in.readChoice(DiskTrust.values()));
@@ -140,6 +148,12 @@ public final class MessageCodec {
       points.add(point(in));
     }
     return points;
+  }
+
+  private static List<Long> processes(Input in) {
+    return IntStream.range(0, in.readCount(PeerProcesses.MAX_REPLACED))
+        .mapToObj(unused -> in.readFixed())
+        .toList();
   }
 
   private static int small(Input in) {

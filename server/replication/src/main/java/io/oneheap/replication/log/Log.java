@@ -64,6 +64,11 @@ public final class Log {
     return history.end().position();
   }
 
+  /** Returns where the files that are ready for the log end. */
+  public long filesEnd() {
+    return segments.map().end(start);
+  }
+
   public ViewHistory history() {
     return history;
   }

@@ -75,7 +75,7 @@ public final class Roles implements Link.Handler {
     this.storage = storage;
     this.hasNodes = hasNodes;
     this.identity = storage.identity();
-    this.peers = new LinkTable(context, identity::heap, this);
+    this.peers = new LinkTable(context, identity, this);
     this.trigger = new ElectionTrigger(context);
     this.slowActive = new SlowActiveDetector(context.timing());
     this.handBack = new HandBack(context.timing());
@@ -101,7 +101,8 @@ public final class Roles implements Link.Handler {
       votingRight.heard(link.peer(), state.report());
     } else if (message instanceof VoteRequest request) {
       if (promiseTo(link, request.view())
-          && request.end().compareTo(storage.log().history().end()) >= 0) {
+          && request.end().compareTo(storage.log().history().end()) >= 0
+          && storage.mayLead(request.end())) {
         owedVote = link;
       }
     } else if (message instanceof Offer offer) {
@@ -207,7 +208,9 @@ public final class Roles implements Link.Handler {
       active.seal();
     }
     State state = state(links);
-    if (storage.isLoaded() && (invited || trigger.shouldStand(state, links))) {
+    if (storage.isLoaded()
+        && (invited || trigger.shouldStand(state, links))
+        && storage.mayLead(state.end())) {
       stand(links);
     } else {
       peers.tell(state);
@@ -277,7 +280,7 @@ public final class Roles implements Link.Handler {
   }
 
   private Phase phase() {
-    if (!votingRight.isGood()) {
+    if (!votingRight.isGood() || peers.isReplaced()) {
       return Phase.RECOVERING;
     }
     return serving() != null ? Phase.ACTIVE : mirror != null ? Phase.MIRROR : Phase.ELECTING;
@@ -317,7 +320,7 @@ public final class Roles implements Link.Handler {
       owedVote.send(vote());
       owedVote = null;
     }
-    if (mirror != null && !leads(mirror.link())) {
+    if (peers.isReplaced() || (mirror != null && !leads(mirror.link()))) {
       resign();
     } else if (candidacy != null && candidacy.isWon()) {
       becomeActive(candidacy.isUnanimous());

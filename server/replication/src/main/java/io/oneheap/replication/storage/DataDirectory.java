@@ -26,7 +26,7 @@ public final class DataDirectory {
       throw new IOException(
           directory + " already holds a server's files. Create a heap in an empty directory.");
     }
-    new Identity(1, heap, 0, DiskTrust.WHOLE, 0).create(directory);
+    Identity.first(heap, 0, DiskTrust.WHOLE, 0).create(directory);
   }
 
   /**
@@ -41,7 +41,8 @@ public final class DataDirectory {
     }
     contents.eraseBeyondEnd(directory);
     Point end = contents.history().end();
-    new Identity(1, newHeap, Math.max(old.view(), end.view()), DiskTrust.SOLE, 0).create(directory);
+    Identity.first(newHeap, Math.max(old.view(), end.view()), DiskTrust.SOLE, end.position())
+        .create(directory);
     return new Survivor(old.heap(), newHeap, end.view(), contents.saved(), end.position());
   }
 

@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * What a directory holds at a start: the latest snapshot, and the intact blocks that follow it.
  *
  * @param saved how much of that log its own blocks prove to be saved
+ * @param savedBeyond how much was saved, by the intact blocks that lie beyond a torn or damaged one
  * @param damage why the files cannot be used, in which case the snapshot and the log are empty
  */
 public record DirectoryContents(
@@ -32,12 +33,13 @@ public record DirectoryContents(
     SegmentMap segments,
     ViewHistory history,
     long saved,
+    long savedBeyond,
     @Nullable String damage) {
   private static final int SCAN_BYTES = 2 * Block.MAX_BYTES;
 
   public static DirectoryContents damaged(Identity identity, String damage) {
     return new DirectoryContents(
-        identity, SnapshotFile.NONE, SegmentMap.EMPTY, new ViewHistory(Point.ORIGIN), 0, damage);
+        identity, SnapshotFile.NONE, SegmentMap.EMPTY, new ViewHistory(Point.ORIGIN), 0, 0, damage);
   }
 
   /** Returns whether a file holds part of a heap's log or state. */
@@ -100,7 +102,25 @@ public record DirectoryContents(
         saved = Math.max(saved, block.saved());
       }
     } while (history.end().position() > from);
-    return new DirectoryContents(identity, snapshot, segments, history, saved, null);
+    long beyond = savedBeyond(directory, segments, history.end().position());
+    return new DirectoryContents(identity, snapshot, segments, history, saved, beyond, null);
+  }
+
+  private static long savedBeyond(Directory directory, SegmentMap segments, long end)
+      throws IOException {
+    long saved = 0;
+    long limit = segments.end(end);
+    for (long from = end; from < limit; from += SCAN_BYTES - Block.MIN_BYTES) {
+      byte[] bytes = segments.read(directory, from, (int) Math.min(SCAN_BYTES, limit - from));
+      for (int offset = 0; offset < bytes.length; offset++) {
+        if (Block.claimedLength(bytes, offset, from + offset) > 0) {
+          for (Block block : segments.readBlocks(directory, from + offset, limit, 0)) {
+            saved = Math.max(saved, block.saved());
+          }
+        }
+      }
+    }
+    return saved;
   }
 
   /** A killed process leaves writes in the host's cache, which must not pass for forced. */
@@ -132,27 +152,14 @@ public record DirectoryContents(
     }
   }
 
-  /**
-   * Returns whether a block beyond the log's end says that more was saved than the log holds. On a
-   * lone server that tells damage from a torn write, since there "saved" means forced.
-   */
-  public boolean endsTooSoon(Directory directory) throws IOException {
+  /** Returns whether the files hold less of the log than they once did. */
+  public boolean hasLostLog() {
+    LogExtent noted = identity.notes().log();
     long end = history.end().position();
-    long limit = segments.end(end);
-    for (long from = end; from < limit; from += SCAN_BYTES - Block.MIN_BYTES) {
-      byte[] bytes = segments.read(directory, from, (int) Math.min(SCAN_BYTES, limit - from));
-      for (int offset = 0; offset < bytes.length; offset++) {
-        if (Block.claimedLength(bytes, offset, from + offset) > 0
-            && segments.readBlocks(directory, from + offset, limit, 0).stream()
-                .anyMatch(block -> block.saved() > end)) {
-          return true;
-        }
-      }
-    }
-    return false;
+    return segments.end(end) < noted.filesEnd() || end < noted.saved();
   }
 
-  /** Overwrites whatever follows the log's end, so that it no longer {@link #endsTooSoon}. */
+  /** Overwrites whatever follows the log's end, so that nothing is {@link #savedBeyond} it. */
   void eraseBeyondEnd(Directory directory) throws IOException {
     long end = history.end().position();
     long limit = segments.end(end);

@@ -11,6 +11,8 @@ public final class IdentityWriter {
   private long heap;
   private long view;
   private DiskTrust trust;
+  private LogExtent log;
+  private PeerProcesses peers;
   private boolean changed;
   private boolean writing;
 
@@ -21,6 +23,8 @@ public final class IdentityWriter {
     this.heap = identity.heap();
     this.view = identity.view();
     this.trust = identity.trust();
+    this.log = identity.notes().log();
+    this.peers = identity.notes().peers();
   }
 
   public long heap() {
@@ -35,8 +39,16 @@ public final class IdentityWriter {
     return trust;
   }
 
+  LogExtent log() {
+    return log;
+  }
+
+  public PeerProcesses peers() {
+    return peers;
+  }
+
   public Identity current() {
-    return new Identity(edition, heap, view, trust, servers);
+    return new Identity(edition, heap, view, trust, servers, new Identity.Notes(log, peers));
   }
 
   public boolean isForced() {
@@ -56,6 +68,16 @@ public final class IdentityWriter {
   public void setTrust(DiskTrust trust) {
     changed |= trust != this.trust;
     this.trust = trust;
+  }
+
+  void setLog(LogExtent log) {
+    changed |= !log.equals(this.log);
+    this.log = log;
+  }
+
+  public void setPeers(PeerProcesses peers) {
+    changed |= !peers.equals(this.peers);
+    this.peers = peers;
   }
 
   void flush() {

@@ -35,6 +35,9 @@ public final class ReplicaStorage {
   /** Why the files on disk are unusable. They stay until an active can replace them. */
   private @Nullable String leftovers;
 
+  private final long savedBeyond;
+  private boolean lostLog;
+  private long nextNoteNanos;
   private boolean clearing;
   private long saved;
   private long keepFrom;
@@ -68,8 +71,11 @@ public final class ReplicaStorage {
     this.freeBytes = freeBytes;
     this.checkpointSlack = drawSlack();
     identity.setView(Math.max(identity.view(), log.history().end().view()));
-    if (leftovers != null) {
+    this.savedBeyond = contents.savedBeyond();
+    this.lostLog = leftovers == null && contents.hasLostLog();
+    if (leftovers != null || lostLog) {
       identity.setTrust(DiskTrust.PARTIAL);
+      identity.setLog(LogExtent.NONE);
     }
   }
 
@@ -96,6 +102,25 @@ public final class ReplicaStorage {
 
   public void noteSaved(long position) {
     saved = Math.max(saved, Math.min(position, log.end()));
+  }
+
+  /**
+   * Returns whether a log that ends here may lead. It may not if blocks beyond the end of this
+   * server's log show that more was saved. After a torn write another server has that much, and
+   * after damage perhaps none has.
+   */
+  public boolean mayLead(Point end) {
+    if (end.position() < savedBeyond) {
+      context
+          .warnings()
+          .report(
+              "short",
+              ("This server's log is damaged at position %d, and shows that more was saved than any"
+                      + " candidate holds. If that lasts, restore a disk, or restart from the best"
+                      + " survivor.")
+                  .formatted(log.end()));
+    }
+    return end.position() >= savedBeyond;
   }
 
   /** Returns where the mirror that is furthest behind needs the log from. */
@@ -226,6 +251,11 @@ public final class ReplicaStorage {
     if (leftovers != null) {
       warnings.report("damage", "This server must fetch the heap again, since " + leftovers + ".");
     }
+    lostLog &= identity.trust() == DiskTrust.PARTIAL;
+    if (lostLog) {
+      warnings.report(
+          "damage", "This server's log files are missing or damaged, so it must catch up first.");
+    }
   }
 
   public void apply() {
@@ -238,6 +268,7 @@ public final class ReplicaStorage {
 
   /** Starts the disk's next writes. */
   public void flush() {
+    noteExtent();
     identity.flush();
     if (identity.heap() != 0 && leftovers == null) {
       long snapshot = snapshots.position();
@@ -245,6 +276,16 @@ public final class ReplicaStorage {
       long spareBytes = isLow() ? settings.segmentBytes() : 2 * checkpointBytes();
       log.flush(Math.min(keepFrom, applier.applied().position()), spareBytes);
     }
+  }
+
+  /** Notes each new file at once, and what is saved every second. */
+  private void noteExtent() {
+    long noted = identity.log().saved();
+    if (context.timing().nowNanos() >= nextNoteNanos) {
+      nextNoteNanos = context.timing().nowNanos() + UPKEEP_NANOS;
+      noted = Math.max(noted, saved);
+    }
+    identity.setLog(new LogExtent(log.filesEnd(), Math.min(noted, log.forced())));
   }
 
   /** Takes a snapshot's next chunks, or begins one if it is due. */

@@ -7,6 +7,7 @@ import io.oneheap.simulator.world.FakeNetwork;
 import io.oneheap.simulator.world.World;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -35,7 +36,8 @@ final class ToyStripe {
     this.settings = settings;
     this.paddingChunks = paddingChunks;
     this.addresses = IntStream.range(0, count).mapToObj(i -> new Address("s" + i, 7800)).toList();
-    this.servers = addresses.stream().map(address -> new ToyServer(this, address)).toList();
+    this.servers = new ArrayList<>();
+    addresses.forEach(address -> servers.add(new ToyServer(this, address)));
     try {
       for (ToyServer server : servers) {
         DataDirectory.createHeap(server.disk.files(), HEAP);
