@@ -33,6 +33,9 @@ public final class Window {
   /** The most answers that {@link #holdBackFor} leaves unconfirmed. */
   private static final int MAX_HELD_BACK = 1 << 16;
 
+  /** A stripe may keep the commits of about this many parts behind one that stays open. */
+  private static final int KEPT_PARTS = 1 << 10;
+
   final Membership membership;
 
   private final ArrayDeque<Sent> unanswered = new ArrayDeque<>();
@@ -47,6 +50,7 @@ public final class Window {
   private final Set<Strand> waitingForRoom = new LinkedHashSet<>();
   private long unansweredBytes;
   private long lastNumber;
+  private int partsSinceGaps;
 
   Window(Membership membership) {
     this.membership = membership;
@@ -101,6 +105,25 @@ public final class Window {
     unansweredBytes += sent.share.bytes;
     if (sent instanceof SentPart part) {
       parts.put(part.number, part);
+      if (++partsSinceGaps >= Math.max(KEPT_PARTS, parts.size())) {
+        partsSinceGaps = 0;
+        tellGaps();
+      }
+    }
+  }
+
+  /** Lets the stripe forget the parts between the open ones, if an old one holds {@link #done}. */
+  private void tellGaps() {
+    long open = parts.firstLongKey();
+    if (lastNumber - open < KEPT_PARTS || !membership.isWelcomed()) {
+      return;
+    }
+    for (long next : parts.keySet()) {
+      long first = open + 1;
+      if (first < next) {
+        membership.link.send(stripe -> stripe.done(first, next - 1));
+      }
+      open = next;
     }
   }
 

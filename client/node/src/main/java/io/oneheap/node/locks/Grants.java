@@ -109,14 +109,17 @@ public final class Grants {
     }
   }
 
-  /** Another node has only guessed that it wants the lock, so this node's threads come first. */
+  /**
+   * Another node has only guessed that it wants the lock, or the stripe has too many grants. So
+   * this node's threads come first.
+   */
   public void onRecallIfIdle(long id) {
     Lock lock = find(id);
-    if (lock != null && lock.granted() == Mode.WRITE && !servesCalls.test(id)) {
-      if (lock.isInUse()) {
-        lock.passesOn = true;
-      } else {
+    if (lock != null && lock.granted() != Mode.NONE && !servesCalls.test(id)) {
+      if (!lock.isInUse()) {
         onRecall(id, Mode.NONE);
+      } else if (lock.granted() == Mode.WRITE) {
+        lock.passesOn = true;
       }
     }
   }

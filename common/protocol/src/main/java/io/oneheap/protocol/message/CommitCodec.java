@@ -14,6 +14,7 @@ public final class CommitCodec {
   private static final int OUTCOME = Tags.COMMIT + 5;
   private static final int PREPARED = Tags.COMMIT + 6;
   private static final int DECIDED = Tags.COMMIT + 7;
+  private static final int DONE = Tags.COMMIT + 8;
 
   private CommitCodec() {}
 
@@ -37,6 +38,11 @@ public final class CommitCodec {
     default void outcome(long number, long stamp) {
       begin(OUTCOME).writeVar(number).writeVar(stamp);
     }
+
+    @Override
+    default void done(long first, long last) {
+      begin(DONE).writeVar(first).writeVar(last);
+    }
   }
 
   static void readToStripe(int tag, Input in, CommitMessages.ToStripe to) {
@@ -50,6 +56,7 @@ public final class CommitCodec {
         to.part(number, number - in.readVar(), Part.read(in), Premises.read(in), in.readSized());
       }
       case OUTCOME -> to.outcome(in.readVar(), in.readVar());
+      case DONE -> to.done(in.readVar(), in.readVar());
       default -> throw Tags.unknown(tag);
     }
   }

@@ -34,6 +34,12 @@ public final class CommitMessages {
      * @param stamp the highest vote of all its parts, or {@link Part#ABORTED}
      */
     void outcome(long number, long stamp);
+
+    /**
+     * Says of the parts from one number to another what {@link Part#done} says of the earliest.
+     * That stands still behind a part which waits for a stripe that is down.
+     */
+    void done(long first, long last);
   }
 
   /** From a server to a node. */

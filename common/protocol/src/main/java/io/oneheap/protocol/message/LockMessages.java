@@ -74,7 +74,7 @@ public final class LockMessages {
     /** Asks for a grant back, down to {@code keep}. With WRITE it calls off earlier recalls. */
     void recall(long lock, Mode keep);
 
-    /** Asks for a write grant back once no thread wants it here. The node may ignore this. */
+    /** Asks for a grant back once no thread wants it here. The node may ignore this. */
     void recallIfIdle(long lock);
 
     /** Follows a grant: its lender expects it back once it is idle. This is only a hint. */

@@ -98,6 +98,13 @@ public final class BatchLogger {
     return true;
   }
 
+  /** Hears from their writer that nobody will ask about some parts again. */
+  public void done(long incarnation, long first, long last) {
+    if (saved.parts().keepsAny(incarnation, first, last)) {
+      log.append(out -> Records.forgetCommits(out, new PartId(incarnation, first), last));
+    }
+  }
+
   /** A refusal is saved. If it is a part's, that needs no outcome. */
   public void refused(Records.Batch batch) {
     openParts.close(PartId.of(batch));

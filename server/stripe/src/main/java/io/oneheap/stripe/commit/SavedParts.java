@@ -173,6 +173,12 @@ public final class SavedParts {
     barred.removeIf(id -> id.incarnation() == incarnation);
   }
 
+  /** Returns whether an incarnation has a commit from one number to another. */
+  boolean keepsAny(long incarnation, long first, long last) {
+    TreeMap<Long, Commit> own = commits.get(incarnation);
+    return own != null && !own.subMap(first, true, last, true).isEmpty();
+  }
+
   /** Forgets an incarnation's commits from one number to another. */
   void forget(long incarnation, long first, long last) {
     TreeMap<Long, Commit> own = commits.get(incarnation);

@@ -248,8 +248,8 @@ public final class SavedState implements Records.Visitor {
   }
 
   @Override
-  public void forgetCommit(PartId id) {
-    parts.forget(id.incarnation(), id.number(), id.number());
+  public void forgetCommits(PartId first, long last) {
+    parts.forget(first.incarnation(), first.number(), last);
   }
 
   /** Counts a node's next batch or part, and returns that node. */

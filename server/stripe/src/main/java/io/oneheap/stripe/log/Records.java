@@ -99,7 +99,8 @@ public final class Records {
     /** If this part has not come yet, it is to be refused. */
     void bar(PartId id);
 
-    void forgetCommit(PartId id);
+    /** Nobody will ask about this part again, or about its writer's later ones up to a number. */
+    void forgetCommits(PartId first, long last);
 
     void expiry(long incarnation);
 
@@ -149,7 +150,11 @@ public final class Records {
   }
 
   public static void forgetCommit(Output out, PartId id) {
-    id.write(begin(out, FORGET_COMMIT));
+    forgetCommits(out, id, id.number());
+  }
+
+  public static void forgetCommits(Output out, PartId first, long last) {
+    first.write(begin(out, FORGET_COMMIT)).writeVar(last);
   }
 
   public static void expiry(Output out, long incarnation) {
@@ -208,7 +213,10 @@ public final class Records {
       case PART -> to.part(Part.read(in), in.readBoolean(), Batch.read(in));
       case OUTCOME -> to.outcome(PartId.read(in), in.readVar());
       case BAR -> to.bar(PartId.read(in));
-      case FORGET_COMMIT -> to.forgetCommit(PartId.read(in));
+      case FORGET_COMMIT -> {
+        PartId first = PartId.read(in);
+        to.forgetCommits(first, in.hasRemaining() ? in.readVar() : first.number());
+      }
       case EXPIRY -> to.expiry(in.readFixed());
       case TOKEN_ERA -> to.tokenEra(in.readVar());
       case DOUBT -> to.doubt(in.readBoolean(), Ids.readAll(in));

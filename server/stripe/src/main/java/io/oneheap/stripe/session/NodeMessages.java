@@ -105,6 +105,13 @@ final class NodeMessages implements ToStripe {
   }
 
   @Override
+  public void done(long first, long last) {
+    expect(first <= last, "a range of parts");
+    long writer = session.checkedInNode().member.incarnation;
+    active().batches.done(writer, first, last);
+  }
+
+  @Override
   public void acquire(long lock, Mode mode, List<Want> wants) {
     expect(mode != Mode.NONE, "a request for no mode");
     session.stream().checkBacklog();
