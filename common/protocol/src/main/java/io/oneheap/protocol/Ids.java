@@ -76,6 +76,11 @@ public final class Ids {
     return lock | WAITS | COORDINATES;
   }
 
+  /** Returns whether an id is that of a bucket of {@linkplain #waits waiters}. */
+  public static boolean isWaits(long id) {
+    return (id & (COORDINATES | WAITS | BUCKET)) == (COORDINATES | WAITS);
+  }
+
   /** Returns whether an id is an object's {@link #guard}. */
   public static boolean isGuard(long id) {
     return (id & (COORDINATES | WAITS | NAMED | BUCKET)) == COORDINATES;

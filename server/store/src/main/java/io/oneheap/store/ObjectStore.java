@@ -298,6 +298,16 @@ public final class ObjectStore {
     return cell == null ? 0 : cell.stamp();
   }
 
+  /**
+   * Like {@link #stamp}, but the same on every server, so a batch's result may rest on it.
+   *
+   * @param hidesDoubted whether to answer as if a verdict were expected
+   */
+  public long savedStamp(long id, boolean hidesDoubted) {
+    Cell cell = cells.find(id);
+    return cell == null || verdict.hides(cell, hidesDoubted) ? 0 : cell.stamp();
+  }
+
   /** Returns an object's type without copying its body. */
   public int type(long id) {
     Cell cell = shown(id);

@@ -103,15 +103,32 @@ public final class Verdict {
     return freed;
   }
 
-  /** A hidden bucket reads as empty, with no error, so it is hidden only once that is saved. */
+  /** Returns whether a reader must not see an object. This differs between servers. */
   public boolean hides(Cell cell) {
-    return (passed || (expected && !Ids.isBucket(cell.id()))) && cell.isDoubted();
+    return hides(cell, expected);
+  }
+
+  /** A hidden bucket reads as empty, with no error, so it is hidden only once that is saved. */
+  public boolean hides(Cell cell, boolean isExpected) {
+    return (passed || (isExpected && !Ids.isBucket(cell.id()))) && cell.isDoubted();
+  }
+
+  /** Returns whether a verdict is expected, or being carried out. */
+  public boolean isUnderWay() {
+    return expected || passed;
+  }
+
+  /** Returns whether the verdict that is under way is against an object. */
+  public boolean isAgainst(long id) {
+    Cell cell = isUnderWay() ? cells.find(id) : null;
+    return cell != null && cell.isDoubted();
   }
 
   public void setDoubt(Cell cell, boolean doubt) {
     if (cell.isDoubted() != doubt) {
       cell.setGarbage(cell.mark(), doubt);
       doubted += doubt ? 1 : -1;
+      passed &= doubted > 0; // A part that was prepared in time may save the last one.
     }
   }
 

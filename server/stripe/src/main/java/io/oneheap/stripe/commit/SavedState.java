@@ -1,5 +1,6 @@
 package io.oneheap.stripe.commit;
 
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
@@ -60,6 +61,7 @@ public final class SavedState implements Records.Visitor {
 
   private final ObjectStore store;
   private final Counters counters;
+  private final boolean isFirstStripe;
   private final LongList foreseen = new LongArrayList();
   private final Long2ObjectMap<UnconfirmedBatches> trails = new Long2ObjectLinkedOpenHashMap<>();
   private final LockHistory lockHistory = new LockHistory();
@@ -70,6 +72,10 @@ public final class SavedState implements Records.Visitor {
   private long ceiling;
   private long cycle;
   private long firstMoment;
+
+  /** Whether an earlier release's promise stands, under which its active checked fewer bases. */
+  private boolean skipsDoubtedBases;
+
   private long tokenEra;
   private long graceNanos;
   private long leaseNanos = ServerSettings.LEASE_NANOS;
@@ -79,6 +85,7 @@ public final class SavedState implements Records.Visitor {
   public SavedState(ObjectStore store, LongPredicate owns, Counters counters) {
     this.store = store;
     this.counters = counters;
+    this.isFirstStripe = owns.test(Ids.ROOTS);
     // Another stripe may already show a reference to what an undecided part creates here.
     store.setElsewhere(id -> !owns.test(id) || parts.changing(id) != null);
     startPastAfter(0);
@@ -265,7 +272,7 @@ public final class SavedState implements Records.Visitor {
   /** Must see every batch and part. Returns why this one is refused, if its premises fail. */
   private @Nullable Refusal checkPremises(Records.Batch batch, Incarnation sender, boolean isRun) {
     boolean wellBased =
-        trails.computeIfAbsent(sender.id, first -> new UnconfirmedBatches()).add(batch, store);
+        trails.computeIfAbsent(sender.id, first -> new UnconfirmedBatches()).add(batch, store, skipsDoubtedBases);
     if (sender.hasRefusedAny(batch.premises().dependencies())
         || (batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom()))
         || (isRun && !answers.admits(batch))) {
@@ -330,12 +337,14 @@ public final class SavedState implements Records.Visitor {
   @Override
   public void verdict(long named) {
     cycle = named;
+    skipsDoubtedBases = false;
     store.verdict().pass();
   }
 
   @Override
-  public void promise(long named, long moment) {
+  public void promise(long named, long moment, boolean checksBases) {
     cycle = named;
+    skipsDoubtedBases = named != 0 && !checksBases;
     firstMoment = Math.max(firstMoment, moment);
   }
 
@@ -368,7 +377,7 @@ public final class SavedState implements Records.Visitor {
     SnapshotChunks chunks = new SnapshotChunks(store);
     Output clocks = chunks.begin(SnapshotChunks.CLOCKS).writeVar(lastStamp).writeVar(tokenEra);
     clocks.writeVar(graceNanos).writeVar(leaseNanos).writeVar(ceiling);
-    clocks.writeVar(cycle).writeVar(firstMoment);
+    clocks.writeVar(cycle).writeVar(firstMoment).writeBoolean(skipsDoubtedBases);
     roster.write(chunks.beginMany(SnapshotChunks.ROSTER));
     answers.write(chunks.beginMany(SnapshotChunks.ANSWERS));
     parts.write(chunks.beginMany(SnapshotChunks.PARTS));
@@ -388,6 +397,7 @@ public final class SavedState implements Records.Visitor {
     ceiling = 0;
     cycle = 0;
     firstMoment = 0;
+    skipsDoubtedBases = false;
     startPastAfter(0);
     tokenEra = 0;
     graceNanos = 0;
@@ -411,6 +421,7 @@ public final class SavedState implements Records.Visitor {
         ceiling = chunk.hasRemaining() ? chunk.readVar() : 0;
         cycle = chunk.hasRemaining() ? chunk.readVar() : 0;
         firstMoment = chunk.hasRemaining() ? chunk.readVar() : 0;
+        skipsDoubtedBases = chunk.hasRemaining() ? chunk.readBoolean() : cycle != 0 && !isFirstStripe;
       }
       case SnapshotChunks.ROSTER -> roster.restore(chunk);
       case SnapshotChunks.ANSWERS -> calls(chunk);

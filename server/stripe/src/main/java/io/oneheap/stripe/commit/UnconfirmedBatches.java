@@ -27,12 +27,16 @@ final class UnconfirmedBatches {
   private final Long2ObjectLinkedOpenHashMap<Covered> covered =
       new Long2ObjectLinkedOpenHashMap<>(0);
 
-  /** Adds the next batch, and returns whether it overwrites only what its writer saw. */
-  boolean add(Records.Batch batch, ObjectStore store) {
+  /**
+   * Adds the next batch, and returns whether it overwrites only what its writer saw.
+   *
+   * @param skipsDoubted whether the bases of doubted objects go unchecked
+   */
+  boolean add(Records.Batch batch, ObjectStore store, boolean skipsDoubted) {
     forgetThrough(batch.confirmed(), batch.number());
     List<Base> behind = new ArrayList<>(0);
     for (Base base : batch.premises().bases()) {
-      long othersStamp = lastChangeByOthers(base.id(), store.stamp(base.id()));
+      long othersStamp = lastChangeByOthers(base.id(), store.savedStamp(base.id(), skipsDoubted));
       if (othersStamp > base.stamp()) {
         behind.add(base);
         covered.putAndMoveToLast(base.id(), new Covered(othersStamp, batch.number()));

@@ -1,5 +1,8 @@
 package io.oneheap.stripe.garbage;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.message.CycleMessages.Step;
 import io.oneheap.store.ObjectStore;
@@ -24,7 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Once marking is complete, only a node that has rejoined can name an unmarked object. If one
  * does so before the verdict is logged or promised, the object is marked and the doubts are gone
- * over again. If it does so afterwards, it is refused.
+ * over again. If it does so afterwards, it is refused. The exception is a
+ * bucket of waiters, which every node can name.
  */
 public final class GarbageCollector {
   /** The collector waits while this much is unsaved. */
@@ -138,11 +142,25 @@ public final class GarbageCollector {
     return worked;
   }
 
-  /** A batch that is logged ahead of the verdict may be applied too late to prevent it. */
+  /** Sees a batch just before it is logged, and may log a record ahead of it. */
   public void logging(Input changes) {
     if (closing) {
+      // It may be applied too late to prevent the verdict.
       marking.keepMentioned(changes);
     }
+    if (verdict.isUnderWay()) {
+      freeDeadWaiters(changes);
+    }
+  }
+
+  /** Any node may wait on a lock at any time. Its batch must find a condemned bucket empty. */
+  private void freeDeadWaiters(Input changes) {
+    LongList changed = new LongArrayList();
+    ObjectStore.addChanged(changes, changed);
+    changed
+        .longStream()
+        .filter(id -> Ids.isWaits(id) && verdict.isAgainst(id))
+        .forEach(id -> log.append(out -> Records.free(out, new long[] {id})));
   }
 
   /** Takes a piece of a node's report of the ids that it holds. */

@@ -111,8 +111,13 @@ public final class Records {
     /** {@code cycle} is 0 unless this stripe led it. */
     void verdict(long cycle);
 
-    /** See {@link Records#promise}. */
-    void promise(long cycle, long firstMoment);
+    /**
+     * See {@link Records#promise}.
+     *
+     * @param checksBases false in an earlier release's record. While its promise stood, that
+     *     release's active did not check the bases of doubted objects.
+     */
+    void promise(long cycle, long firstMoment, boolean checksBases);
 
     void free(long[] ids);
 
@@ -180,7 +185,7 @@ public final class Records {
    * @param firstMoment earlier moments can no longer be read
    */
   public static void promise(Output out, long cycle, long firstMoment) {
-    begin(out, PROMISE).writeVar(cycle).writeVar(firstMoment);
+    begin(out, PROMISE).writeVar(cycle).writeVar(firstMoment).writeBoolean(true);
   }
 
   public static void free(Output out, long[] ids) {
@@ -221,7 +226,7 @@ public final class Records {
       case TOKEN_ERA -> to.tokenEra(in.readVar());
       case DOUBT -> to.doubt(in.readBoolean(), Ids.readAll(in));
       case VERDICT -> to.verdict(in.hasRemaining() ? in.readVar() : 0);
-      case PROMISE -> to.promise(in.readVar(), in.readVar());
+      case PROMISE -> to.promise(in.readVar(), in.readVar(), in.hasRemaining() && in.readBoolean());
       case FREE -> to.free(Ids.readAll(in));
       case GRACE -> to.grace(in.readVar());
       case LEASE -> to.lease(in.readVar());
