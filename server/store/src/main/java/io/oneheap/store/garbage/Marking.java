@@ -124,9 +124,11 @@ public final class Marking {
     cells.withHeadersWarm(ids, keep);
   }
 
-  /** Takes a map as live that may not be in this store. */
+  /**
+   * Takes a map as live that may not be in this store. That is no mark in itself, or a program that
+   * keeps making maps would keep a cycle from ending.
+   */
   public void keepBucketsOf(long map) {
-    marked++;
     push(map);
   }
 
