@@ -39,6 +39,7 @@ public final class NodeStream {
 
   private int setAside;
   private boolean tellsThroughAfterPass;
+  private boolean isClosed;
 
   NodeStream(int number, Outbox outbox, NodeStreams all) {
     this.number = number;
@@ -80,13 +81,19 @@ public final class NodeStream {
     backlog.add(answer);
   }
 
-  /** Counts an answer that others may pass. Returns what submits it. */
+  /** Counts an answer that others may pass. Returns what submits it, unless the stream has closed. */
   public Runnable setAside(Runnable answer) {
     setAside++;
     return () -> {
       setAside--;
-      submit(answer);
+      if (!isClosed) {
+        submit(answer);
+      }
     };
+  }
+
+  void close() {
+    isClosed = true;
   }
 
   /** Submits an answer once the stream has reached a stamp, which the clock must have seen. */

@@ -31,6 +31,7 @@ public final class NodeStreams {
   }
 
   public void close(NodeStream stream) {
+    stream.close();
     behind.remove(stream);
     untold.remove(stream);
     awaited.remove(stream);

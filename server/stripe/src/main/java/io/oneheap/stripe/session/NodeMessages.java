@@ -240,8 +240,17 @@ final class NodeMessages implements ToStripe {
 
   @Override
   public void scan(long request, long map, long afterBucket, int limit) {
-    session.stream().checkBacklog();
-    active().copies.scan(copies(), request, map, afterBucket, limit);
+    NodeStream stream = session.stream();
+    stream.checkBacklog();
+    ActiveView view = active();
+    NodeCopies node = copies();
+    Runnable scan = () -> view.copies.scan(node, request, map, afterBucket, limit);
+    if (afterBucket == 0) {
+      // No lock stands behind this answer, and an active that was replaced lacks the latest changes.
+      view.log.afterConfirmation(stream.setAside(scan));
+    } else {
+      scan.run();
+    }
   }
 
   @Override
