@@ -24,7 +24,7 @@ class StripesSabotageTest {
   void withoutTheWaitForTheOutcomeAFetchShowsHalfABatch() throws Exception {
     assertBreaks(
         Promise.NEVER_NEW_THEN_OLD,
-        new Cut("stripe.copies.CopyTracker", "answer", "isChanging", false),
+        new Cut("stripe.copies.CopyTracker", "answer", "isSettled", true),
         PartScenariosTest.class,
         "aReaderOfOnePartWaitsForTheOutcomeOfTheOther");
   }

@@ -75,6 +75,11 @@ public final class Verdict {
     return cell != null && cell.isDoubted();
   }
 
+  /** Returns whether an object is doubted, and the verdict on it is expected but not saved. */
+  public boolean awaitsVerdict(long id) {
+    return !passed && isAgainst(id);
+  }
+
   /** Returns a walk that finds the condemned objects. */
   public CellWalk findCondemned(LongConsumer found) {
     return new CellWalk(

@@ -33,7 +33,7 @@ public final class Incarnation {
   }
 
   /** Returns whether any of these unconfirmed batches was refused. */
-  boolean hasRefusedAny(List<Long> batches) {
+  public boolean hasRefusedAny(List<Long> batches) {
     return !unconfirmed.isEmpty()
         && unconfirmed.stream().anyMatch(refused -> batches.contains(refused.batch()));
   }

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.copies;
 
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Want;
 import io.oneheap.protocol.message.ToNode;
@@ -39,6 +40,7 @@ public final class CopyTracker {
 
   private final ObjectStore store;
   private final PartWaits waits;
+  private final Absences absences;
   private final Neighbours neighbours;
   private final PatchHistories histories;
   private final Followers followers = new Followers();
@@ -52,8 +54,9 @@ public final class CopyTracker {
   /** How many of the entries in {@link #followers} belong to open connections. */
   private long followed;
 
-  public CopyTracker(ObjectStore store, PartWaits waits) {
+  public CopyTracker(ObjectStore store, PartWaits waits, Absences absences) {
     this.waits = waits;
+    this.absences = absences;
     this.store = store;
     this.neighbours = new Neighbours(store);
     this.histories = new PatchHistories(store);
@@ -66,6 +69,7 @@ public final class CopyTracker {
   public void close(NodeStream stream) {
     followed -= nodes.remove(stream.number).followed;
     waits.forget(stream);
+    absences.forget(stream);
   }
 
   /** Returns the copies of a stream that is open. */
@@ -91,10 +95,24 @@ public final class CopyTracker {
   }
 
   private void answerUnlessFollowed(NodeCopies node, Want want) {
-    if (waits.isChanging(want.id())) {
-      waits.afterChange(want.id(), node.stream, () -> answerUnlessFollowed(node, want));
+    if (!isSettled(want.id())) {
+      whenSettled(want.id(), node.stream, () -> answerUnlessFollowed(node, want));
     } else if (follow(node, want.id())) {
       bringUpToDate(node, want);
+    }
+  }
+
+  /** Returns whether an object, or its absence, may be shown now. Every answer must ask. */
+  public boolean isSettled(long id) {
+    return !waits.isChanging(id) && !absences.isUncertain(id);
+  }
+
+  /** Submits an answer about an object that is not {@link #isSettled}, once it may be. */
+  public void whenSettled(long id, NodeStream stream, Runnable answer) {
+    if (waits.isChanging(id)) {
+      waits.afterChange(id, stream, answer);
+    } else {
+      absences.whenCertain(id, stream, answer);
     }
   }
 
@@ -114,11 +132,15 @@ public final class CopyTracker {
     }
   }
 
-  /** Sends a copy that the node is likely to read next, unless it is large or followed. */
+  /**
+   * Sends a copy that the node is likely to read next, unless it is large or followed. It never says
+   * that an object is absent, since the node may have one whose creation is yet to be saved.
+   */
   public void sendAhead(NodeStream stream, Want want) {
     NodeCopies node = of(stream);
     if (stream.isKeepingUp()
         && !store.isElsewhere(want.id())
+        && (Ids.isBucket(want.id()) || store.stamp(want.id()) != 0)
         && store.bodyBytes(want.id()) <= Neighbours.MAX_OBJECT_BYTES
         && follow(node, want.id())) {
       stream.tellThrough();
@@ -127,8 +149,8 @@ public final class CopyTracker {
   }
 
   public void answer(NodeCopies node, Want want) {
-    if (waits.isChanging(want.id())) {
-      waits.afterChange(want.id(), node.stream, () -> answer(node, want));
+    if (!isSettled(want.id())) {
+      whenSettled(want.id(), node.stream, () -> answer(node, want));
     } else {
       follow(node, want.id());
       bringUpToDate(node, want);
@@ -286,7 +308,7 @@ public final class CopyTracker {
    */
   private void push(Push push) {
     NodeCopies node = push.node;
-    if (!node.stream.isKeepingUp() || waits.isChanging(push.id)) {
+    if (!node.stream.isKeepingUp() || !isSettled(push.id)) {
       return;
     }
     node.stream.tellThrough();
@@ -301,9 +323,9 @@ public final class CopyTracker {
     subscribe(node, push.id, push.left);
   }
 
-  /** Like {@link #follow}, but passes over an object that an undecided part changes. */
+  /** Like {@link #follow}, but passes over an object that may not be shown now. */
   private boolean followIfSettled(NodeCopies node, long id) {
-    return !waits.isChanging(id) && follow(node, id);
+    return isSettled(id) && follow(node, id);
   }
 
   /** Returns whether the copy was not followed before. */

@@ -146,6 +146,10 @@ public final class CallRouter {
           .add(new Waiting(lock, number, shipment, parcel));
       return;
     }
+    if (saved.roster().live(caller.incarnation).hasRefusedAny(List.of(shipment.afterBatch()))) {
+      answered(caller.incarnation, number, 0, DECLINED); // Its new objects do not exist.
+      return;
+    }
     NodeStream holder = locks.lastWriter(lock);
     if (forward(caller, number, holder, shipment.needs())) {
       requireNonNull(holder)

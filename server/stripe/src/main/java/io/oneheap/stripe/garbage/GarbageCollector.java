@@ -355,6 +355,10 @@ public final class GarbageCollector {
   }
 
   private void promise() {
+    if (marking.marked() != marksAnswered) {
+      answer(); // Something that it doubts is live again, so the leader gives the cycle up.
+      return;
+    }
     long own = cycle;
     step = null;
     promised = isLeader() ? 0 : own;

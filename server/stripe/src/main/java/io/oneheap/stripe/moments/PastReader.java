@@ -68,8 +68,8 @@ public final class PastReader {
   }
 
   private void answer(NodeCopies node, long moment, long stamp, long id) {
-    if (waits.isChanging(id)) {
-      waits.afterChange(id, node.stream, () -> answer(node, moment, stamp, id));
+    if (!copies.isSettled(id)) {
+      copies.whenSettled(id, node.stream, () -> answer(node, moment, stamp, id));
       return;
     }
     store.marking().keep(id);

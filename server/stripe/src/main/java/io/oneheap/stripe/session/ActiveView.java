@@ -1,5 +1,6 @@
 package io.oneheap.stripe.session;
 
+import io.oneheap.stripe.copies.Absences;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Part;
@@ -65,6 +66,7 @@ public final class ActiveView implements SavedState.Observer {
   private final long view;
   private final SavedState saved;
   private final Tokens tokens;
+  private final Absences absences;
 
   public ActiveView(
       long view,
@@ -92,7 +94,8 @@ public final class ActiveView implements SavedState.Observer {
     this.batches = new BatchLogger(saved, clock, log, settings, this::check, this::beforeLogging);
     this.resolver = new Resolver(saved, log, batches, others, settings, meters);
     PartWaits waits = new PartWaits(saved);
-    this.copies = new CopyTracker(saved.store(), waits);
+    this.absences = new Absences(saved.store(), clock);
+    this.copies = new CopyTracker(saved.store(), waits, absences);
     this.locks = new LockTable(tokens::next, clock, saved.parts(), copies, counters, meters);
     this.snapshots = new OpenSnapshots(saved.store(), settings.topology().count() == 1);
     this.moments = new PastReader(saved, clock, copies, waits, snapshots);
@@ -156,6 +159,7 @@ public final class ActiveView implements SavedState.Observer {
   /** All that is saved has been applied, and the pass's messages are about to leave. */
   public void afterFlush() {
     meters.savedThrough(saved.lastStamp());
+    absences.resume();
     streams.endPass();
     others.flush();
   }

@@ -211,12 +211,15 @@ final class NodeMessages implements ToStripe {
     NodeStream stream = session.stream();
     stream.checkBacklog();
     own().check(wants);
-    ActiveView view = active();
-    if (view.clock.awaitsCeiling()) {
-      // This active may have been replaced, and would deny an object that its successor created.
-      stream.submitAt(view.clock.highestShown(), () -> view.copies.fetch(stream, wants));
+    afterCeiling(stream, () -> active().copies.fetch(stream, wants));
+  }
+
+  /** Until then this active may have been replaced, and lack an object that the node has heard of. */
+  private void afterCeiling(NodeStream stream, Runnable answer) {
+    if (active().clock.awaitsCeiling()) {
+      stream.submitAt(active().clock.highestShown(), answer);
     } else {
-      view.copies.fetch(stream, wants);
+      answer.run();
     }
   }
 
@@ -304,7 +307,8 @@ final class NodeMessages implements ToStripe {
   @Override
   public void revalidate(long[] ids) {
     NodeStream stream = session.stream();
-    stream.outbox.now().collected(active().collector.revalidate(ids));
+    stream.checkBacklog();
+    afterCeiling(stream, () -> stream.outbox.now().collected(active().collector.revalidate(ids)));
   }
 
   @Override

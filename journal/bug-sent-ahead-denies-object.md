@@ -1,0 +1,9 @@
+# sent-ahead-denies-object (fixed)
+
+**Showed.** A shipped section's input became collected for its node, after a full store had refused its creation, or on a replaced active.
+
+**Cause.** The stripe took a batch with a result for one that was saved, shipped the call, and sent an empty copy ahead for what it lacked.
+
+**Fix.** Nothing absent is sent ahead, and an offer behind a refused batch is declined.
+
+**Test.** `DeniedInputScenariosTest`.
