@@ -1,5 +1,6 @@
 package io.oneheap.stripe.commit;
 
+import java.time.InstantSource;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.Records;
@@ -18,14 +19,25 @@ public final class Clock {
   /** How far ahead a ceiling is put. The next is logged half way, so that readers seldom wait. */
   static final long HEADROOM = 1 << 16;
 
-  /** No heap makes this many stamps, and a few such jumps would overflow the clock. */
-  private static final long LONGEST_JUMP = 1L << 52;
+  
+
+  /**
+   * The limit on stamps rises with the date, far faster than stamps do. A fixed one would let a faulty node put
+   * one stripe at its edge, whose next stamps the others would then refuse from every node.
+   */
+  private static final long LIMIT_PER_MILLI = 1 << 16;
+
+  /** A wrong date counts as one of these, in 2004 and 3084. No heap comes near the first limit. */
+  private static final long FIRST_MILLI = 1L << 40;
+
+  private static final long LAST_MILLI = 1L << 45;
 
   /** No record has a stamp above {@code after} and up to {@code upTo}. */
   private record Gap(long after, long upTo) {}
 
   private final SavedState saved;
   private final Appender log;
+  private final InstantSource calendar;
   private final int stripe;
   private final int stripes;
   private final ArrayDeque<Gap> gaps = new ArrayDeque<>();
@@ -37,7 +49,8 @@ public final class Clock {
   /** The end of the last gap that has no unsaved record before it. */
   private long passed;
 
-  public Clock(SavedState saved, Appender log, ServerSettings settings) {
+  public Clock(SavedState saved, Appender log, InstantSource calendar, ServerSettings settings) {
+    this.calendar = calendar;
     this.stripe = settings.stripe();
     this.stripes = settings.topology().count();
     this.saved = saved;
@@ -63,13 +76,20 @@ public final class Clock {
   public void seen(long stamp) {
     if (stamp <= highestKnown()) {
       return;
-    } else if (stamp - highestKnown() > LONGEST_JUMP) {
-      throw new MalformedException("it shows stamp " + stamp + ", which no stripe can have given");
     }
+    check(stamp);
     highestShown = stamp;
     if (stamp > loggedCeiling - HEADROOM / 2) {
       loggedCeiling = stamp + HEADROOM;
       log.append(out -> Records.ceiling(out, stamp + HEADROOM));
+    }
+  }
+
+  /** Throws if no stripe can have given a stamp. */
+  public void check(long stamp) {
+    if (stamp > Math.max(FIRST_MILLI * LIMIT_PER_MILLI, highestKnown())
+        && stamp > Math.min(calendar.millis(), LAST_MILLI) * LIMIT_PER_MILLI) {
+      throw new MalformedException("it shows stamp " + stamp + ", which no stripe can have given");
     }
   }
 

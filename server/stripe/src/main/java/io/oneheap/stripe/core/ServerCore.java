@@ -410,7 +410,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
       active =
           new ActiveView(
               view,
-              host.calendar().instant(),
+              host.calendar(),
               saved,
               new Appender(replica),
               others,

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.session;
 
+import java.time.InstantSource;
 import io.oneheap.stripe.copies.Absences;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
@@ -35,7 +36,7 @@ import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongList;
-import java.time.Instant;
+
 import java.util.List;
 
 /**
@@ -70,7 +71,7 @@ public final class ActiveView implements SavedState.Observer {
 
   public ActiveView(
       long view,
-      Instant now,
+      InstantSource calendar,
       SavedState saved,
       Appender log,
       OtherStripes others,
@@ -87,9 +88,9 @@ public final class ActiveView implements SavedState.Observer {
     this.notices = notices;
     Long2ObjectMap<MemberNode> members = new Long2ObjectLinkedOpenHashMap<>();
     this.tokens =
-        new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), now, saved.tokenEra());
+        new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), calendar.instant(), saved.tokenEra());
     LeaseLength lease = new LeaseLength(log, settings.leaseNanos(), saved.leaseNanos());
-    this.clock = new Clock(saved, log, settings);
+    this.clock = new Clock(saved, log, calendar, settings);
     this.streams = new NodeStreams(clock::through);
     this.batches = new BatchLogger(saved, clock, log, settings, this::check, this::beforeLogging);
     this.resolver = new Resolver(saved, log, batches, others, settings, meters);

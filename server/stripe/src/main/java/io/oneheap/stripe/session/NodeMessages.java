@@ -157,6 +157,7 @@ final class NodeMessages implements ToStripe {
   @Override
   public void call(long lock, long number, Origin origin, Input parcel) {
     MemberNode caller = session.welcomedNode().member;
+    active().clock.check(origin.floor()); // The holder will show it to its stripes.
     active().calls.call(caller, lock, number, origin, parcel);
   }
 
@@ -165,6 +166,7 @@ final class NodeMessages implements ToStripe {
     session.stream().checkBacklog();
     AdmittedNode caller = session.checkedInNode();
     expect(caller.batches.hasLogged(shipment.afterBatch()), "an offer ahead of its creations");
+    active().clock.check(shipment.origin().floor());
     if (!active().calls.isHot(caller.member, lock)) {
       // The grant that follows takes this along, so the thread wakes once.
       (caller.locks.mode(lock) == Mode.WRITE ? session.outbox().now() : session.outbox().soon())
@@ -179,6 +181,7 @@ final class NodeMessages implements ToStripe {
   @Override
   public void reply(long caller, long number, long stamp, Input parcel) {
     NodeStream holder = session.stream();
+    active().clock.check(stamp);
     active().calls.reply(holder, caller, number, stamp, parcel);
   }
 
