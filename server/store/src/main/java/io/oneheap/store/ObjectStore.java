@@ -1,5 +1,6 @@
 package io.oneheap.store;
 
+import io.oneheap.store.batch.Forecast;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Ids;
@@ -115,6 +116,11 @@ public final class ObjectStore {
 
   public Past past() {
     return past;
+  }
+
+  /** Returns an empty forecast of this store's growth. */
+  public Forecast newForecast() {
+    return new Forecast(cells);
   }
 
   /** Returns the saved part of garbage collection, which every server changes alike. */

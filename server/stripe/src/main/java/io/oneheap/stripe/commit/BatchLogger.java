@@ -1,5 +1,6 @@
 package io.oneheap.stripe.commit;
 
+import io.oneheap.store.batch.Forecast;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Part;
@@ -28,6 +29,7 @@ public final class BatchLogger {
   private final Consumer<Input> check;
   private final Consumer<Input> beforeLogging;
   private final OpenParts openParts;
+  private final Forecast forecast;
 
   /** A batch, or a part's share of one, as its node has sent it. */
   public record Sent(
@@ -54,6 +56,7 @@ public final class BatchLogger {
     this.check = check;
     this.beforeLogging = beforeLogging;
     this.openParts = new OpenParts(saved.parts());
+    this.forecast = saved.store().newForecast();
   }
 
   public void batch(Sent sent, BatchWindow window) {
@@ -161,9 +164,8 @@ public final class BatchLogger {
 
   private Records.Batch stamped(Sent sent) {
     beforeLogging.accept(sent.changes());
-    SavedParts parts = saved.parts();
-    long comingBytes = log.unsavedBytes() + parts.reservedBytes();
-    boolean full = Capacity.isFull(settings, saved.store(), comingBytes, parts.reservedObjects());
+    long stamp = clock.next();
+    boolean full = !findRoom(sent.changes(), stamp);
     Premises premises = sent.premises();
     Premises judged =
         premises.unseen().isEmpty()
@@ -173,9 +175,24 @@ public final class BatchLogger {
         sent.incarnation(),
         sent.number(),
         sent.confirmed(),
-        judged,
-        clock.next(),
-        full,
+        judged, stamp, full,
         sent.changes());
+  }
+
+  /** Returns whether a batch may grow the store. If so, later ones find that much less room. */
+  private boolean findRoom(Input changes, long stamp) {
+    SavedParts parts = saved.parts();
+    forecast.appliedThrough(saved.lastStamp());
+    long comingBytes = log.unsavedBytes() + parts.reservedBytes() + forecast.bytes();
+    long comingObjects = parts.reservedObjects() + forecast.objects();
+    if (Capacity.isFull(settings, saved.store(), comingBytes, comingObjects)) {
+      return false;
+    }
+    Forecast.Growth growth = forecast.measure(changes, stamp);
+    if (Capacity.isFarPast(settings, saved.store(), comingBytes + growth.bytes())) {
+      return false;
+    }
+    forecast.add(growth);
+    return true;
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.settings;
 
+import io.oneheap.protocol.Limits;
 import io.oneheap.store.ObjectStore;
 import java.util.Optional;
 
@@ -12,6 +13,12 @@ public final class Capacity {
       ServerSettings settings, ObjectStore store, long comingBytes, long comingObjects) {
     return store.usedBytes() + comingBytes >= settings.capacityBytes()
         || store.objects() + comingObjects >= settings.maxObjects();
+  }
+
+  /** The last batch to find room may take the store past its capacity, but not this far. */
+  public static boolean isFarPast(ServerSettings settings, ObjectStore store, long comingBytes) {
+    long marginBytes = Math.max(settings.capacityBytes() / 8, Limits.OBJECT_BYTES);
+    return store.usedBytes() + comingBytes - marginBytes > settings.capacityBytes();
   }
 
   public static Optional<String> warning(ServerSettings settings, ObjectStore store) {

@@ -1,0 +1,15 @@
+# padding-outgrows-capacity (fixed)
+
+**Showed.** 48 threads each set one high bit of a `BitSet`. The servers ran out of direct memory, and again at every start.
+
+**Cause.** The active counted unsaved batches by the bytes of their records, though 20 bytes can pad an object by 32 MB.
+
+**Fix.** `Forecast` follows each batch's steps from the object's stored length, or from the length that an unsaved batch will give it.
+It counts the padding, and the headers of new objects. A single batch that would pass the capacity by far is refused too.
+The verdict is still the one flag in the record, so old logs replay as they did. One that already holds such batches needs more direct memory to start.
+
+**Test.** `PaddingTest`.
+
+**Cost.** The active reads each batch once more, and looks up the objects that it creates, splices or writes far into.
+
+**Not chosen.** Logging the capacity and judging as the batch is applied. That is exact, but makes the size of a cell part of the log's format.
