@@ -1,6 +1,5 @@
 package io.oneheap.store;
 
-import io.oneheap.store.batch.Forecast;
 import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Ids;
@@ -13,6 +12,7 @@ import io.oneheap.protocol.Refusal;
 import io.oneheap.store.batch.BaseCheck;
 import io.oneheap.store.batch.BatchCheck;
 import io.oneheap.store.batch.BatchPlan;
+import io.oneheap.store.batch.Forecast;
 import io.oneheap.store.batch.Overwrites;
 import io.oneheap.store.batch.Planner;
 import io.oneheap.store.batch.Rewrite;
@@ -373,6 +373,11 @@ public final class ObjectStore {
   /** Returns how many objects exist, counting buckets that are not empty. */
   public long objects() {
     return cells.count();
+  }
+
+  /** Returns how many maps have entries here. */
+  public long maps() {
+    return maps.count();
   }
 
   /** Returns the memory that the objects take, with their headers and an allowance for indexes. */

@@ -59,6 +59,11 @@ public final class MapIndex {
     return maps.computeIfAbsent(map, absent -> new Contents());
   }
 
+  /** Returns how many maps have entries. */
+  public int count() {
+    return maps.size();
+  }
+
   public long entries(long map) {
     Contents contents = maps.get(map);
     return contents == null ? 0 : contents.entries;

@@ -1,12 +1,12 @@
 package io.oneheap.stripe.commit;
 
-import io.oneheap.store.batch.Forecast;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Premises;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.store.batch.Forecast;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
@@ -172,11 +172,7 @@ public final class BatchLogger {
             ? premises
             : premises.withUnseen(saved.lockHistory().underOtherLocks(premises.unseen()));
     return new Records.Batch(
-        sent.incarnation(),
-        sent.number(),
-        sent.confirmed(),
-        judged, stamp, full,
-        sent.changes());
+        sent.incarnation(), sent.number(), sent.confirmed(), judged, stamp, full, sent.changes());
   }
 
   /** Returns whether a batch may grow the store. If so, later ones find that much less room. */

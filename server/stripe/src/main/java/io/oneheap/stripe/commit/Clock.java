@@ -1,10 +1,10 @@
 package io.oneheap.stripe.commit;
 
-import java.time.InstantSource;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.settings.ServerSettings;
+import java.time.InstantSource;
 import java.util.ArrayDeque;
 
 /**
@@ -19,11 +19,10 @@ public final class Clock {
   /** How far ahead a ceiling is put. The next is logged half way, so that readers seldom wait. */
   static final long HEADROOM = 1 << 16;
 
-  
-
   /**
-   * The limit on stamps rises with the date, far faster than stamps do. A fixed one would let a faulty node put
-   * one stripe at its edge, whose next stamps the others would then refuse from every node.
+   * The limit on stamps rises with the date, far faster than stamps do. A fixed one would let a
+   * faulty node put one stripe at its edge, whose next stamps the others would then refuse from
+   * every node.
    */
   private static final long LIMIT_PER_MILLI = 1 << 16;
 

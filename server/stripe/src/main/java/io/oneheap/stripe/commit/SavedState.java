@@ -1,7 +1,7 @@
 package io.oneheap.stripe.commit;
 
-import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
@@ -272,7 +272,9 @@ public final class SavedState implements Records.Visitor {
   /** Must see every batch and part. Returns why this one is refused, if its premises fail. */
   private @Nullable Refusal checkPremises(Records.Batch batch, Incarnation sender, boolean isRun) {
     boolean wellBased =
-        trails.computeIfAbsent(sender.id, first -> new UnconfirmedBatches()).add(batch, store, skipsDoubtedBases);
+        trails
+            .computeIfAbsent(sender.id, first -> new UnconfirmedBatches())
+            .add(batch, store, skipsDoubtedBases);
     if (sender.hasRefusedAny(batch.premises().dependencies())
         || (batch.dependsFrom() != 0 && sender.hasRefusedSince(batch.dependsFrom()))
         || (isRun && !answers.admits(batch))) {
@@ -421,7 +423,8 @@ public final class SavedState implements Records.Visitor {
         ceiling = chunk.hasRemaining() ? chunk.readVar() : 0;
         cycle = chunk.hasRemaining() ? chunk.readVar() : 0;
         firstMoment = chunk.hasRemaining() ? chunk.readVar() : 0;
-        skipsDoubtedBases = chunk.hasRemaining() ? chunk.readBoolean() : cycle != 0 && !isFirstStripe;
+        skipsDoubtedBases =
+            chunk.hasRemaining() ? chunk.readBoolean() : cycle != 0 && !isFirstStripe;
       }
       case SnapshotChunks.ROSTER -> roster.restore(chunk);
       case SnapshotChunks.ANSWERS -> calls(chunk);

@@ -24,8 +24,8 @@ public final class Absences {
   }
 
   /**
-   * Returns whether an object reads as absent and may yet exist. A successor of this active may have
-   * created it, or the verdict that hides it may never come.
+   * Returns whether an object reads as absent and may yet exist. A successor of this active may
+   * have created it, or the verdict that hides it may never come.
    */
   public boolean isUncertain(long id) {
     return !Ids.isBucket(id)

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -26,6 +27,9 @@ import org.jspecify.annotations.Nullable;
  * <p>The only record of a followed copy is its connection's number under the object's id. Numbers
  * are not reused, so closing a connection need not find its copies. Those entries are dropped when
  * their objects change, or by a sweep that runs while they are a fifth of all.
+ *
+ * <p>When the entries pass their share of the Java heap, some copies are invalidated though nothing
+ * has changed. A node that reads one again hears that it is unchanged.
  *
  * <p>A part invalidates copies when it is prepared, and none is given out until it is decided.
  */
@@ -41,6 +45,7 @@ public final class CopyTracker {
   private final ObjectStore store;
   private final PartWaits waits;
   private final Absences absences;
+  private final LongSupplier budgetBytes;
   private final Neighbours neighbours;
   private final PatchHistories histories;
   private final Followers followers = new Followers();
@@ -54,7 +59,9 @@ public final class CopyTracker {
   /** How many of the entries in {@link #followers} belong to open connections. */
   private long followed;
 
-  public CopyTracker(ObjectStore store, PartWaits waits, Absences absences) {
+  public CopyTracker(
+      ObjectStore store, PartWaits waits, Absences absences, LongSupplier budgetBytes) {
+    this.budgetBytes = budgetBytes;
     this.waits = waits;
     this.absences = absences;
     this.store = store;
@@ -80,6 +87,16 @@ public final class CopyTracker {
   public void tick() {
     if (4 * (followers.size() - followed) > followed) {
       followers.sweepNextShard(number -> !nodes.containsKey(number));
+    }
+    while (followers.bytes() > budgetBytes.getAsLong()) {
+      followers.emptyNextShard(this::stopFollowing);
+    }
+  }
+
+  private void stopFollowing(long id, int number) {
+    NodeCopies node = nodes.get(number);
+    if (node != null) {
+      invalidate(node, id);
     }
   }
 
@@ -133,8 +150,8 @@ public final class CopyTracker {
   }
 
   /**
-   * Sends a copy that the node is likely to read next, unless it is large or followed. It never says
-   * that an object is absent, since the node may have one whose creation is yet to be saved.
+   * Sends a copy that the node is likely to read next, unless it is large or followed. It never
+   * says that an object is absent, since the node may have one whose creation is yet to be saved.
    */
   public void sendAhead(NodeStream stream, Want want) {
     NodeCopies node = of(stream);

@@ -23,6 +23,14 @@ final class Followers {
   private static final int SHARD_BITS = 9;
   private static final long[] NONE = {};
 
+  /** A run's place in its table, and its array's header. */
+  private static final int RUN_BYTES = 48;
+
+  /** Hears a pair of object and follower. */
+  interface Pairs {
+    void accept(long id, int number);
+  }
+
   /** A run's entries come first in its array, and zeros fill the rest. */
   @SuppressWarnings("unchecked")
   private final @Nullable Long2ObjectOpenHashMap<long[]>[] shards =
@@ -30,6 +38,7 @@ final class Followers {
 
   private int nextSweep;
   private long size;
+  private long bytes;
 
   /** Keeps the compiler from dropping the loads that {@link #warm} exists for. */
   @SuppressWarnings("unused")
@@ -38,6 +47,11 @@ final class Followers {
   /** Returns how many pairs of object and follower there are. */
   long size() {
     return size;
+  }
+
+  /** Returns about how much Java heap the entries take. */
+  long bytes() {
+    return bytes;
   }
 
   /** Brings these objects' entries into the processor's cache, so that the misses overlap. */
@@ -60,7 +74,9 @@ final class Followers {
     long[] entries = entries(id);
     int at = indexOf(entries, number);
     if (at == entries.length) {
+      bytes -= bytesOf(entries);
       entries = Arrays.copyOf(entries, Math.max(2, 2 * at));
+      bytes += bytesOf(entries);
       shard(run(id)).put(run(id), entries);
     } else if ((entries[at] & bit(id)) != 0) {
       return false;
@@ -100,9 +116,7 @@ final class Followers {
 
   /** Removes the matching numbers from one shard; successive calls go round them all. */
   void sweepNextShard(IntPredicate matches) {
-    Long2ObjectOpenHashMap<long[]> shard = shards[nextSweep];
-    nextSweep = (nextSweep + 1) % shards.length;
-    for (long run : shard == null ? NONE : shard.keySet().toLongArray()) {
+    for (long run : runsOfNextShard()) {
       long[] entries = entries(run);
       for (int at = 0; at < entries.length && entries[at] != 0; at++) {
         if (matches.test(number(entries[at]))) {
@@ -111,6 +125,27 @@ final class Followers {
       }
       compact(run, entries);
     }
+  }
+
+  /** Removes and reports every pair in one shard; successive calls go round them all. */
+  void emptyNextShard(Pairs removed) {
+    for (long run : runsOfNextShard()) {
+      long[] entries = entries(run);
+      for (int at = 0; at < entries.length; at++) {
+        for (int bits = (int) entries[at]; bits != 0; bits &= bits - 1) {
+          removed.accept(
+              run + Integer.numberOfTrailingZeros(bits) * NEXT_SERIAL, number(entries[at]));
+        }
+        clear(entries, at, Integer.toUnsignedLong(-1));
+      }
+      compact(run, entries);
+    }
+  }
+
+  private long[] runsOfNextShard() {
+    Long2ObjectOpenHashMap<long[]> shard = shards[nextSweep];
+    nextSweep = (nextSweep + 1) % shards.length;
+    return shard == null ? NONE : shard.keySet().toLongArray();
   }
 
   private void clear(long[] entries, int at, long bits) {
@@ -129,7 +164,12 @@ final class Followers {
     Arrays.fill(entries, count, entries.length, 0);
     if (count == 0) {
       shard(run).remove(run);
+      bytes -= bytesOf(entries);
     }
+  }
+
+  private static long bytesOf(long[] entries) {
+    return entries.length == 0 ? 0 : RUN_BYTES + (long) Long.BYTES * entries.length;
   }
 
   /** Returns where a number's entry is, or else where it would go. */

@@ -1,7 +1,5 @@
 package io.oneheap.stripe.garbage;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.message.CycleMessages.Step;
@@ -15,6 +13,8 @@ import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.settings.ServerSettings;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.function.Consumer;
@@ -27,8 +27,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Once marking is complete, only a node that has rejoined can name an unmarked object. If one
  * does so before the verdict is logged or promised, the object is marked and the doubts are gone
- * over again. If it does so afterwards, it is refused. The exception is a
- * bucket of waiters, which every node can name.
+ * over again. If it does so afterwards, it is refused. The exception is a bucket of waiters, which
+ * every node can name.
  */
 public final class GarbageCollector {
   /** The collector waits while this much is unsaved. */

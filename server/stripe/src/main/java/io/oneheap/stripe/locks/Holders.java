@@ -6,6 +6,7 @@ import io.oneheap.stripe.member.IdIndex;
 import io.oneheap.stripe.member.MemberNode;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -82,6 +83,10 @@ public final class Holders {
   /** Forgets a node that has no grants left. */
   void forget(NodeLocks node) {
     nodes.remove(node.number());
+  }
+
+  Collection<NodeLocks> nodes() {
+    return nodes.values();
   }
 
   int[] numbers(long lock) {

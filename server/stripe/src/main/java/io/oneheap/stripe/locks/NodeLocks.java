@@ -26,6 +26,9 @@ public final class NodeLocks {
   /** The stamp of its last batch that was saved in this view. */
   long lastSavedStamp;
 
+  /** When the {@link GrantBudget} may next ask it for grants. */
+  long trimAfterNanos;
+
   NodeLocks(MemberNode member, BatchWindow batches) {
     this.member = member;
     this.batches = batches;

@@ -81,7 +81,9 @@ public final class NodeStream {
     backlog.add(answer);
   }
 
-  /** Counts an answer that others may pass. Returns what submits it, unless the stream has closed. */
+  /**
+   * Counts an answer that others may pass. Returns what submits it, unless the stream has closed.
+   */
   public Runnable setAside(Runnable answer) {
     setAside++;
     return () -> {

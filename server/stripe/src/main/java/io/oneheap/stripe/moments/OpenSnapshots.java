@@ -8,6 +8,8 @@ import io.oneheap.store.index.MapIndex;
 import io.oneheap.store.memory.BodySource;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.stripe.member.NodeStream;
+import io.oneheap.stripe.settings.Capacity;
+import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -29,7 +31,7 @@ import java.util.stream.LongStream;
  * <p>It lasts for one view. After that a snapshot has only the store's past, like any moment.
  */
 public final class OpenSnapshots {
-  /** Past this, the oldest snapshots are let go. */
+  /** Past this, or less in a small Java heap, the oldest snapshots are let go. */
   public static final long MAX_BYTES = 128 << 20;
 
   private static final int ENTRY_BYTES = 160;
@@ -51,12 +53,14 @@ public final class OpenSnapshots {
   private final Long2ObjectOpenHashMap<ArrayDeque<Kept>> keptById = new Long2ObjectOpenHashMap<>();
   private final TreeSet<Long> changedBuckets = new TreeSet<>();
   private final boolean isOnlyStripe;
+  private final long maxBytes;
   private long oldestStamp = Long.MAX_VALUE;
   private long newestStamp;
   private long keptBytes;
 
-  public OpenSnapshots(ObjectStore store, boolean isOnlyStripe) {
-    this.isOnlyStripe = isOnlyStripe;
+  public OpenSnapshots(ObjectStore store, ServerSettings settings) {
+    this.isOnlyStripe = settings.topology().count() == 1;
+    this.maxBytes = Math.min(MAX_BYTES, Capacity.workingBytes(settings) / 4);
     this.store = store;
   }
 
@@ -93,19 +97,27 @@ public final class OpenSnapshots {
     LongList changed = new LongArrayList();
     ObjectStore.addChanged(changes, changed);
     for (long id : changed.toLongArray()) {
-      ArrayDeque<Kept> versions = keptById.computeIfAbsent(id, unused -> new ArrayDeque<>(1));
-      if (versions.isEmpty() || versions.getLast().untilStamp() <= newestStamp) {
-        StoredVersion now = store.read(id);
-        Input body = new Output(now.body().remaining()).writeBytes(now.body()).toInput();
-        versions.add(new Kept(id, stamp, new StoredVersion(now.stamp(), now.type(), body)));
-        kept.add(versions.getLast());
-        keptBytes += ENTRY_BYTES + body.remaining();
-        if (Ids.isBucket(id)) {
-          changedBuckets.add(id);
+      ArrayDeque<Kept> versions = keptById.get(id);
+      if (versions == null || versions.getLast().untilStamp() <= newestStamp) {
+        trim(ENTRY_BYTES + store.bodyBytes(id));
+        if (open.isEmpty()) {
+          return;
         }
+        keep(id, stamp);
       }
     }
-    trim();
+    trim(0);
+  }
+
+  private void keep(long id, long untilStamp) {
+    StoredVersion now = store.read(id);
+    Input body = new Output(now.body().remaining()).writeBytes(now.body()).toInput();
+    kept.add(new Kept(id, untilStamp, new StoredVersion(now.stamp(), now.type(), body)));
+    keptById.computeIfAbsent(id, unused -> new ArrayDeque<>(1)).add(kept.getLast());
+    keptBytes += ENTRY_BYTES + body.remaining();
+    if (Ids.isBucket(id)) {
+      changedBuckets.add(id);
+    }
   }
 
   /** Reports the body of each old version, since what it refers to is no garbage. */
@@ -156,7 +168,7 @@ public final class OpenSnapshots {
 
   private void openChanged() {
     findStamps();
-    trim();
+    trim(0);
   }
 
   private void findStamps() {
@@ -168,13 +180,17 @@ public final class OpenSnapshots {
     }
   }
 
-  /** Forgets the versions that no open snapshot can ask for, and snapshots that need too many. */
-  private void trim() {
+  /**
+   * Forgets the versions that no open snapshot can ask for, and the snapshots that leave no room
+   * for so many more bytes.
+   */
+  private void trim(long comingBytes) {
     while (true) {
       while (!kept.isEmpty() && kept.getFirst().untilStamp() <= oldestStamp) {
         forget(kept.removeFirst());
       }
-      if (keptBytes + (long) ENTRY_BYTES * open.size() <= MAX_BYTES) {
+      if (open.isEmpty()
+          || keptBytes + comingBytes + (long) ENTRY_BYTES * open.size() <= maxBytes) {
         return;
       }
       open.remove(open.keySet().iterator().next());

@@ -1,7 +1,5 @@
 package io.oneheap.stripe.session;
 
-import java.time.InstantSource;
-import io.oneheap.stripe.copies.Absences;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Part;
@@ -12,12 +10,14 @@ import io.oneheap.stripe.commit.Clock;
 import io.oneheap.stripe.commit.Incarnation;
 import io.oneheap.stripe.commit.PreparedPart;
 import io.oneheap.stripe.commit.SavedState;
+import io.oneheap.stripe.copies.Absences;
 import io.oneheap.stripe.copies.CopyTracker;
 import io.oneheap.stripe.copies.PartWaits;
 import io.oneheap.stripe.delegation.CallRouter;
 import io.oneheap.stripe.garbage.Cycles;
 import io.oneheap.stripe.garbage.GarbageCollector;
 import io.oneheap.stripe.link.OtherStripes;
+import io.oneheap.stripe.locks.GrantBudget;
 import io.oneheap.stripe.locks.LockTable;
 import io.oneheap.stripe.locks.Tokens;
 import io.oneheap.stripe.log.Appender;
@@ -31,13 +31,15 @@ import io.oneheap.stripe.metrics.ThrottledLog;
 import io.oneheap.stripe.moments.OpenSnapshots;
 import io.oneheap.stripe.moments.PastReader;
 import io.oneheap.stripe.resolver.Resolver;
+import io.oneheap.stripe.settings.Capacity;
 import io.oneheap.stripe.settings.Ownership;
 import io.oneheap.stripe.settings.ServerSettings;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongList;
-
+import java.time.InstantSource;
 import java.util.List;
+import java.util.function.LongSupplier;
 
 /**
  * A server's work as the active of one view. It builds the features from the saved state when the
@@ -68,6 +70,7 @@ public final class ActiveView implements SavedState.Observer {
   private final SavedState saved;
   private final Tokens tokens;
   private final Absences absences;
+  private final GrantBudget grantBudget;
 
   public ActiveView(
       long view,
@@ -88,7 +91,10 @@ public final class ActiveView implements SavedState.Observer {
     this.notices = notices;
     Long2ObjectMap<MemberNode> members = new Long2ObjectLinkedOpenHashMap<>();
     this.tokens =
-        new Tokens(era -> log.append(out -> Records.tokenEra(out, era)), calendar.instant(), saved.tokenEra());
+        new Tokens(
+            era -> log.append(out -> Records.tokenEra(out, era)),
+            calendar.instant(),
+            saved.tokenEra());
     LeaseLength lease = new LeaseLength(log, settings.leaseNanos(), saved.leaseNanos());
     this.clock = new Clock(saved, log, calendar, settings);
     this.streams = new NodeStreams(clock::through);
@@ -96,9 +102,11 @@ public final class ActiveView implements SavedState.Observer {
     this.resolver = new Resolver(saved, log, batches, others, settings, meters);
     PartWaits waits = new PartWaits(saved);
     this.absences = new Absences(saved.store(), clock);
-    this.copies = new CopyTracker(saved.store(), waits, absences);
+    LongSupplier trackingBytes = () -> Capacity.trackingBytes(settings, saved.store());
+    this.copies = new CopyTracker(saved.store(), waits, absences, trackingBytes);
     this.locks = new LockTable(tokens::next, clock, saved.parts(), copies, counters, meters);
-    this.snapshots = new OpenSnapshots(saved.store(), settings.topology().count() == 1);
+    this.grantBudget = new GrantBudget(locks.holders, trackingBytes);
+    this.snapshots = new OpenSnapshots(saved.store(), settings);
     this.moments = new PastReader(saved, clock, copies, waits, snapshots);
     this.cycles =
         new Cycles(
@@ -141,6 +149,7 @@ public final class ActiveView implements SavedState.Observer {
     admissions.tick(renewableNanos);
     resolver.tick(elapsedNanos);
     locks.tick();
+    grantBudget.tick(elapsedNanos);
     copies.tick();
     calls.tick(renewableNanos);
     cycles.tick(renewableNanos);

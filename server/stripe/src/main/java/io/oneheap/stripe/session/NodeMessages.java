@@ -217,7 +217,9 @@ final class NodeMessages implements ToStripe {
     afterCeiling(stream, () -> active().copies.fetch(stream, wants));
   }
 
-  /** Until then this active may have been replaced, and lack an object that the node has heard of. */
+  /**
+   * Until then this active may have been replaced, and lack an object that the node has heard of.
+   */
   private void afterCeiling(NodeStream stream, Runnable answer) {
     if (active().clock.awaitsCeiling()) {
       stream.submitAt(active().clock.highestShown(), answer);
@@ -252,7 +254,8 @@ final class NodeMessages implements ToStripe {
     NodeCopies node = copies();
     Runnable scan = () -> view.copies.scan(node, request, map, afterBucket, limit);
     if (afterBucket == 0) {
-      // No lock stands behind this answer, and an active that was replaced lacks the latest changes.
+      // No lock stands behind this answer, and an active that was replaced lacks the latest
+      // changes.
       view.log.afterConfirmation(stream.setAside(scan));
     } else {
       scan.run();

@@ -6,13 +6,47 @@ import java.util.Optional;
 
 /** The two things that a store can run out of: direct memory for bodies, and Java heap for ids. */
 public final class Capacity {
+  /** These two are as {@code ServerJvm} has them, when it works out the most objects. */
+  private static final int JAVA_BYTES_PER_OBJECT = 64;
+
+  private static final long MOST_WORKING_BYTES = 512 << 20;
+
+  /** No server's JVM has less. */
+  private static final long LEAST_WORKING_BYTES = 8 << 20;
+
+  /** A map's place in the index of maps takes as much Java heap as this many objects do. */
+  private static final int OBJECTS_PER_MAP = 4;
+
   private Capacity() {}
+
+  /** Returns the Java heap that is set aside for work in progress, however full the store is. */
+  public static long workingBytes(ServerSettings settings) {
+    return Math.max(
+        LEAST_WORKING_BYTES, Math.min(javaBytes(settings.maxObjects()), MOST_WORKING_BYTES));
+  }
+
+  /**
+   * Returns the Java heap that grants may take, and that followed copies may take too. Each has a
+   * quarter of what the index leaves.
+   */
+  public static long trackingBytes(ServerSettings settings, ObjectStore store) {
+    long unusedBytes = javaBytes(Math.max(0, settings.maxObjects() - indexed(store)));
+    return (workingBytes(settings) + unusedBytes) / 4;
+  }
+
+  private static long javaBytes(long objects) {
+    return Math.min(objects, Long.MAX_VALUE / 2 / JAVA_BYTES_PER_OBJECT) * JAVA_BYTES_PER_OBJECT;
+  }
+
+  private static long indexed(ObjectStore store) {
+    return store.objects() + OBJECTS_PER_MAP * store.maps();
+  }
 
   /** Batches on their way count too, or a burst of large ones would all find room. */
   public static boolean isFull(
       ServerSettings settings, ObjectStore store, long comingBytes, long comingObjects) {
     return store.usedBytes() + comingBytes >= settings.capacityBytes()
-        || store.objects() + comingObjects >= settings.maxObjects();
+        || indexed(store) + comingObjects >= settings.maxObjects();
   }
 
   /** The last batch to find room may take the store past its capacity, but not this far. */
@@ -23,7 +57,7 @@ public final class Capacity {
 
   public static Optional<String> warning(ServerSettings settings, ObjectStore store) {
     double ofBytes = (double) store.usedBytes() / settings.capacityBytes();
-    double ofObjects = (double) store.objects() / settings.maxObjects();
+    double ofObjects = (double) indexed(store) / settings.maxObjects();
     double share = Math.max(ofBytes, ofObjects);
     if (share < 0.9) {
       return Optional.empty();
@@ -32,7 +66,8 @@ public final class Capacity {
     return Optional.of(
         ofBytes >= ofObjects
             ? state + ". Remove data, or restart with a larger --capacity."
-            : ("%s: the Java heap has room for %d objects. Remove data, or restart with a larger"
+            : ("%s: the Java heap has room for %d objects, and a concurrent map counts as five."
+                    + " Remove data, or restart with a larger"
                     + " -Xmx, or with no -Xmx and a larger --capacity.")
                 .formatted(state, settings.maxObjects()));
   }

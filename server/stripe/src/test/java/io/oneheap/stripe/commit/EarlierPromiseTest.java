@@ -38,7 +38,8 @@ class EarlierPromiseTest {
     apply(out -> Records.join(out, 7, "maker"));
     apply(out -> Records.join(out, 8, "returned"));
     Input both = edits().create(DOUBTED, 0).create(LIVE, 0).build();
-    apply(out -> Records.batch(out, new Records.Batch(7, 1, 0, Premises.NONE, CREATED, false, both)));
+    apply(
+        out -> Records.batch(out, new Records.Batch(7, 1, 0, Premises.NONE, CREATED, false, both)));
     apply(out -> Records.doubt(out, true, new long[] {id(DOUBTED)}));
   }
 
@@ -97,6 +98,7 @@ class EarlierPromiseTest {
   }
 
   private static SavedState empty() {
-    return new SavedState(new ObjectStore(ByteBuffer::allocate), id -> id != Ids.ROOTS, new Counters());
+    return new SavedState(
+        new ObjectStore(ByteBuffer::allocate), id -> id != Ids.ROOTS, new Counters());
   }
 }

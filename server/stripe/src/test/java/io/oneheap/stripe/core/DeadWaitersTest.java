@@ -84,7 +84,10 @@ class DeadWaitersTest {
 
     TestNode signaller = stripe.node();
     signaller.fetch(WAITERS, 0);
-    assertThat(signaller.heard()).singleElement().asString().endsWith(List.of(new Ref(mortal(1)), 0L, 7L).toString());
+    assertThat(signaller.heard())
+        .singleElement()
+        .asString()
+        .endsWith(List.of(new Ref(mortal(1)), 0L, 7L).toString());
   }
 
   /** The bucket lies first in the store, so it is freed last. */

@@ -1,15 +1,15 @@
 package io.oneheap.stripe.core;
 
-import java.util.List;
-import io.oneheap.protocol.Input;
-import io.oneheap.protocol.Origin;
-import io.oneheap.protocol.Mode;
 import static io.oneheap.stripe.core.Edits.edits;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Origin;
 import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.stripe.settings.GarbageSettings;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** A faulty node shows stamps that no stripe gave. That must cost only its own connection. */
@@ -60,7 +60,8 @@ class WildStampsTest {
     TestNode faulty = stripe.node();
     holder.take(1, Mode.WRITE);
 
-    faulty.say(s -> s.call(Edits.id(1), 1, new Origin(Long.MAX_VALUE, List.of()), new Input(new byte[0])));
+    faulty.say(
+        s -> s.call(Edits.id(1), 1, new Origin(Long.MAX_VALUE, List.of()), new Input(new byte[0])));
 
     holder.hearsNothing();
     assertThat(faulty.pipe.isClosed()).isTrue();

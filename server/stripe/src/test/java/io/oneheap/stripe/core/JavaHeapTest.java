@@ -1,0 +1,112 @@
+package io.oneheap.stripe.core;
+
+import static io.oneheap.protocol.Mode.NONE;
+import static io.oneheap.protocol.Mode.READ;
+import static io.oneheap.stripe.core.Edits.bucket;
+import static io.oneheap.stripe.core.Edits.edits;
+import static io.oneheap.stripe.core.Edits.id;
+import static io.oneheap.stripe.core.Edits.ref;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.sun.management.ThreadMXBean;
+import io.oneheap.protocol.Want;
+import io.oneheap.stripe.settings.ServerSettings;
+import java.lang.management.ManagementFactory;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A server with the smallest Java heap has 2 MB each for grants, copies and snapshots. */
+class JavaHeapTest {
+  private static final int MAX_OBJECTS = 100;
+  private static final int BUDGET_GRANTS = 22_000;
+  private static final int MANY = 50_000;
+
+  private final TestStripe stripe = new TestStripe(1);
+  private final TestNode node;
+  private final TestNode other;
+
+  JavaHeapTest() {
+    stripe.failOver(MAX_OBJECTS, ServerSettings.LEASE_NANOS);
+    node = stripe.node();
+    other = stripe.node();
+  }
+
+  @Test
+  void theNodeWithTheMostGrantsIsAskedForIdleOnesUntilTheyFit() {
+    other.take(MANY + 1, READ);
+    node.say(s -> IntStream.rangeClosed(1, MANY).forEach(i -> s.acquire(id(i), READ, List.of())));
+    assertThat(node.heard()).hasSize(MANY);
+
+    for (int round = 0; round < 4; round++) {
+      stripe.pass(250);
+      List<Integer> asked = numbersAfter("recall if idle #", node.heard());
+      node.say(s -> asked.forEach(lock -> s.giveBack(id(lock), node.token(lock), NONE, 0, 0)));
+    }
+
+    assertThat(stripe.status().contents().grants())
+        .isBetween(BUDGET_GRANTS / 2L, 1L * BUDGET_GRANTS);
+    other.hearsNothing();
+  }
+
+  @Test
+  void copiesPastTheBudgetAreInvalidatedAndTheRestStayFollowed() {
+    for (int i = 1; i <= MANY; i += 1_000) {
+      var wants = IntStream.range(i, i + 1_000).mapToObj(n -> new Want(bucket(32 * n), 0)).toList();
+      node.say(s -> s.fetch(wants));
+    }
+    assertThat(node.heard()).hasSize(MANY);
+    stripe.pass(20);
+    List<Integer> dropped = numbersAfter("invalidate bucket", node.heard());
+    assertThat(dropped).hasSizeBetween(MANY / 4, MANY / 2).allMatch(n -> n % 32 == 0);
+
+    int followed =
+        IntStream.rangeClosed(1, MANY)
+            .map(n -> 32 * n)
+            .filter(n -> !dropped.contains(n))
+            .findFirst()
+            .orElseThrow();
+    other.save(edits().set(bucket(dropped.get(0)), 1).set(bucket(followed), 1));
+    stripe.pass(20);
+
+    node.hears("invalidate bucket" + followed);
+  }
+
+  @Test
+  void eachMapCountsAgainstTheIndex() {
+    for (int map = 1; map <= MAX_OBJECTS / 2; map++) {
+      node.publish(edits().create(map).set(bucket(map), ref(map), "key", "value"));
+    }
+
+    assertThat(node.heard()).filteredOn(line -> line.startsWith("saved")).hasSize(17);
+    assertThat(stripe.status().warnings()).singleElement().asString().contains("is full", "map");
+  }
+
+  @Test
+  void aSnapshotIsLetGoBeforeTheVersionsThatItWouldNeedAreCopied() {
+    Edits touchAll = edits();
+    for (int serial = 1; serial <= 40; serial++) {
+      node.save(edits().create(serial, 0));
+      node.save(edits().prepend(serial, 1 << 20));
+      touchAll.set(id(serial), (Object) null);
+    }
+    long usualBytes = bytesAllocatedBy(touchAll);
+    other.say(s -> s.openMoment(1));
+    other.hears("opened 1");
+
+    assertThat(bytesAllocatedBy(touchAll) - usualBytes).isLessThan(10 << 20);
+  }
+
+  private long bytesAllocatedBy(Edits batch) {
+    var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+    long before = threads.getCurrentThreadAllocatedBytes();
+
+    node.save(batch);
+    return threads.getCurrentThreadAllocatedBytes() - before;
+  }
+
+  private static List<Integer> numbersAfter(String prefix, List<String> lines) {
+    assertThat(lines).allMatch(line -> line.startsWith(prefix));
+    return lines.stream().map(line -> Integer.valueOf(line.substring(prefix.length()))).toList();
+  }
+}
