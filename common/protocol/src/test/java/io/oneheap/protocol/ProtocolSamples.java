@@ -107,7 +107,7 @@ final class ProtocolSamples {
   static void messages(ToStripe to) {
     to.ping();
     to.complain();
-    to.checkIn(new CheckIn(1, -2, true, 3, Long.MAX_VALUE, "pid 7 on hôte"));
+    to.checkIn(new CheckIn(1, -2, true, 3, Long.MAX_VALUE, 17, 1_800_000_000, "pid 7 on hôte"));
     to.claim(ID, Mode.WRITE, 4);
     to.checkedIn();
     to.batch(
@@ -162,6 +162,7 @@ final class ProtocolSamples {
     to.role(new Role(-1, 2, true, 1, Address.parseAll("a:1,[::1]:2,127.0.0.1:65535")));
     to.pong();
     to.rejected("no");
+    to.era(1_800_000_000);
     to.welcome(3, 3_000_000_000L, 18);
     to.through(18);
     to.expired(ToNode.FORGOTTEN, 19);

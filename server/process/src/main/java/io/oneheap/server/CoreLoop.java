@@ -22,7 +22,14 @@ final class CoreLoop implements Executor, AutoCloseable {
   /** However much one poll reads, what that has caused is sent about this often. */
   private static final long PASS_NANOS = 250_000;
 
+  /**
+   * The timers stop once a poll has taken this long, and the core takes the rest of it for a pause.
+   * Otherwise they would count as silent whoever is only waiting to be read.
+   */
+  private static final long TIMED_POLL_NANOS = 50_000_000;
+
   private static final byte[] PEER_GREETING = Greeting.SERVER.frame();
+  private static final byte[] NODE_GREETING = Greeting.NODE.frame();
 
   private final PolledNetwork network;
   private final Security security;
@@ -36,6 +43,7 @@ final class CoreLoop implements Executor, AutoCloseable {
   private @Nullable Throwable failure;
   private boolean passing;
   private long passStartNanos;
+  private long pollStartNanos;
   private long tickAtNanos = System.nanoTime();
 
   CoreLoop(Security security) {
@@ -66,11 +74,12 @@ final class CoreLoop implements Executor, AutoCloseable {
         () -> Stream.concat(security.warnings().stream(), failures.recent().stream()).toList());
     try {
       while (!stopping.getAsBoolean()) {
-        network.poll(driven.isBehind() ? 0 : tickAtNanos - System.nanoTime());
+        pollStartNanos = System.nanoTime();
+        network.poll(driven.isBehind() ? 0 : tickAtNanos - pollStartNanos);
         if (failure != null) {
           throw new IllegalStateException("An event left the server's state broken", failure);
         }
-        endPass(driven);
+        endPass(driven, true);
         warmUp.check(tickAtNanos);
       }
     } finally {
@@ -95,8 +104,9 @@ final class CoreLoop implements Executor, AutoCloseable {
     }
     try {
       event.run();
-      if (System.nanoTime() - passStartNanos >= PASS_NANOS) {
-        endPass(driven);
+      long nowNanos = System.nanoTime();
+      if (nowNanos - passStartNanos >= PASS_NANOS) {
+        endPass(driven, nowNanos - pollStartNanos < TIMED_POLL_NANOS);
       }
     } catch (RuntimeException | Error e) {
       failure = e;
@@ -104,12 +114,13 @@ final class CoreLoop implements Executor, AutoCloseable {
     }
   }
 
-  private void endPass(ServerCore driven) {
+  private void endPass(ServerCore driven, boolean mayTick) {
     passing = false;
     long nowNanos = System.nanoTime();
-    if (nowNanos - tickAtNanos >= 0) {
+    if (mayTick && nowNanos - tickAtNanos >= 0) {
       driven.setSaturated(saturation.test(nowNanos));
       driven.tick();
+      heartbeat.ticked();
       tickAtNanos = nowNanos + ServerCore.TICK_NANOS;
     }
     driven.flush();
@@ -138,6 +149,8 @@ final class CoreLoop implements Executor, AutoCloseable {
     public void received(Connection connection, byte[] frame) {
       if (Arrays.equals(frame, PEER_GREETING)) {
         heartbeat.add(connection);
+      } else if (Arrays.equals(frame, NODE_GREETING)) {
+        heartbeat.addNode(connection);
       }
       deliver(() -> listener.received(connection, frame));
     }

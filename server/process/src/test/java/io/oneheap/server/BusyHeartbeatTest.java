@@ -2,6 +2,7 @@ package io.oneheap.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.replication.Replica;
 import java.util.concurrent.BlockingQueue;
@@ -21,6 +22,23 @@ class BusyHeartbeatTest implements Connection {
       assertThat(sent.take()).isEqualTo(Replica.busyFrame());
       assertThat(sent.take()).isEqualTo(Replica.busyFrame());
     }
+  }
+
+  @Test
+  @Timeout(60)
+  void aNodeKeepsHearingFromAServerThatEndsPassesAndHasNoTimeForItsTimers() {
+    try (BusyHeartbeat heartbeat = new BusyHeartbeat()) {
+      heartbeat.addNode(this);
+      while (sent.size() < 2) {
+        heartbeat.passEnded();
+      }
+    }
+    byte[] heard = sent.remove();
+    sent.clear();
+    ToNodeCodec expected = new ToNodeCodec(this);
+    expected.pong();
+    expected.flush();
+    assertThat(heard).isEqualTo(sent.remove());
   }
 
   @Override

@@ -236,7 +236,7 @@ public final class Copies {
     }
   }
 
-  /** Sends every read to the slow path, where it waits for the lease. */
+  /** Sends every read to the slow path, where it waits for the lease and the active. */
   public void hideAll(Membership owner) {
     forEachOf(owner, Handle::close);
   }
@@ -291,7 +291,8 @@ public final class Copies {
   /** Opens or closes the lock-free path. Call it after any change to what a thread would read. */
   public void refresh(Handle handle) {
     boolean same = handle.drafts == 0 && handle.shape() != Slots.COLLECTED && !handle.hasOverlays;
-    boolean open = same && !memberships.of(handle.id()).lease.isSuspended() && handle.hasGoodCopy();
+    Membership owner = memberships.of(handle.id());
+    boolean open = same && !owner.lease.isSuspended() && owner.isInTouch() && handle.hasGoodCopy();
     SlotSource clean = open ? handle.source() : null;
     if (clean == null) {
       handle.close();

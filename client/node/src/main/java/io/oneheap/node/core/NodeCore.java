@@ -133,8 +133,9 @@ public final class NodeCore {
             "The thread holds this shared lock for reading, and would wait for itself to write."
                 + " Release it first.");
       }
-      hold.depth++;
-      return true;
+      boolean held = checks.finish(strand, checks.isStillHeld(strand, handle));
+      hold.depth += held ? 1 : 0;
+      return held;
     }
     try {
       return checks.finish(
@@ -145,10 +146,17 @@ public final class NodeCore {
     }
   }
 
+  /** Completes once the lease behind a held lock is good, and throws if the lock is lost. */
+  public boolean confirmHold(Strand strand, Handle handle) {
+    return strand.shipped != null || checks.finish(strand, checks.isStillHeld(strand, handle));
+  }
+
   /** Takes a lock only if that needs no waiting. Unlike other calls, it need not be repeated. */
   public boolean tryAcquire(Strand strand, Handle handle, Mode mode) {
     if (strand.holds(handle) || strand.isInSnapshot() || strand.body() != null) {
-      return acquire(strand, handle, mode);
+      boolean taken = acquire(strand, handle, mode);
+      node.stalls.done(strand);
+      return taken;
     } else if (strand.shipped != null) {
       return node.innerLocks.tryAcquire(strand, handle, mode);
     }

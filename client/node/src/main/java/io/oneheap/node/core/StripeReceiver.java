@@ -25,6 +25,7 @@ final class StripeReceiver implements ToNode {
     this.membership = membership;
     this.link = membership.link;
     this.window = node.windows.open(membership);
+    link.whenActiveIsLost(() -> node.copies.hideAll(membership));
   }
 
   @Override
@@ -59,6 +60,12 @@ final class StripeReceiver implements ToNode {
   @Override
   public void rejected(String reason) {
     link.hangUp("rejects this node: " + reason);
+  }
+
+  @Override
+  public void era(long era) {
+    link.expectActive();
+    membership.onEra(era);
   }
 
   @Override
@@ -115,7 +122,8 @@ final class StripeReceiver implements ToNode {
 
   @Override
   public void saved(long number, long stamp) {
-    through(stamp);
+    shown(stamp);
+    advance(stamp);
     window.onSaved(number, stamp);
   }
 
@@ -293,6 +301,6 @@ final class StripeReceiver implements ToNode {
 
   private void shown(long stamp) {
     link.expectActive();
-    membership.onStamp(stamp);
+    membership.onChange(stamp);
   }
 }

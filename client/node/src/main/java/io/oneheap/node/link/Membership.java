@@ -29,6 +29,8 @@ public final class Membership {
   private long connections;
   private boolean welcomed;
   private long highestStamp;
+  private long lastChange;
+  private long era;
   private long renewAtNanos;
   private boolean leaving;
   private boolean stopped;
@@ -65,6 +67,11 @@ public final class Membership {
     return welcomed;
   }
 
+  /** Returns whether invalidations can reach the node: an active has welcomed it, and is there. */
+  public boolean isInTouch() {
+    return welcomed && link.hasActive();
+  }
+
   public boolean isLeaving() {
     return leaving;
   }
@@ -90,8 +97,10 @@ public final class Membership {
   /** Checks in with a new active. {@code declare} tells it what the node holds and has sent. */
   public void checkIn(long view, Consumer<ToStripe> declare) {
     welcomed = false;
-    CheckIn checkIn = new CheckIn(view, id, !joined, ++connections, highestStamp, name);
+    CheckIn checkIn =
+        new CheckIn(view, id, !joined, ++connections, highestStamp, lastChange, era, name);
     link.begin(out -> out.checkIn(checkIn), highestStamp);
+    link.flush(); // The stripe must know whose bytes are arriving, if a large batch comes next.
     link.send(declare.andThen(ToStripe::checkedIn));
     stampWaits.askAgain();
     renew();
@@ -108,6 +117,16 @@ public final class Membership {
   public void onStamp(long stamp) {
     highestStamp = Math.max(highestStamp, stamp);
     link.heard(stamp);
+  }
+
+  /** Does {@link #onStamp} for the stamp of a saved change. */
+  public void onChange(long stamp) {
+    lastChange = Math.max(lastChange, stamp);
+    onStamp(stamp);
+  }
+
+  public void onEra(long saved) {
+    era = saved;
   }
 
   /** Takes an id that shows it to be the same node as another membership. */

@@ -231,8 +231,7 @@ public final class Memberships {
   /** Returns whether each of these stripes also has an active that has welcomed the node. */
   public boolean areServing(long stripes) {
     for (long left = stripes; left != 0; left &= left - 1) {
-      Membership member = get(Long.numberOfTrailingZeros(left));
-      if (!member.link.hasActive() || !member.isWelcomed()) {
+      if (!get(Long.numberOfTrailingZeros(left)).isInTouch()) {
         return false;
       }
     }

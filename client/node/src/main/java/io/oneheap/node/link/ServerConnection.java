@@ -32,6 +32,9 @@ final class ServerConnection implements Connection.Listener {
   /** A longer gap between ticks means that this node was busy, which is no server's silence. */
   private static final long MAX_TICK_NANOS = 4 * Ticks.NANOS;
 
+  /** The wait for an answer to a check-in doubles this often, while check-ins go unanswered. */
+  private static final int MAX_DOUBLINGS = 4;
+
   private static final long NOT_PINGED = Long.MAX_VALUE;
   private static final long FIRST_RETRY_NANOS = 20_000_000;
   private static final long LAST_RETRY_NANOS = 500_000_000;
@@ -50,6 +53,10 @@ final class ServerConnection implements Connection.Listener {
   private long pingedAtNanos;
   private long lastReads;
   private long sentBytesWhenHeard;
+  private boolean isCheckingIn;
+
+  /** How many check-ins in a row this server has left unanswered. */
+  private int doublings;
 
   /** The silence at which the first ping since the server was heard went out. */
   private long pingedAtSilenceNanos = NOT_PINGED;
@@ -98,7 +105,9 @@ final class ServerConnection implements Connection.Listener {
     long pingNanos = active == null || active == this ? PING_NANOS : MIRROR_PING_NANOS;
     boolean isAnswering = active == this && silentNanos < pingNanos;
     boolean isDue = !isAnswering && now - pingedAtNanos >= pingNanos;
-    if (silentNanos > pingNanos + ANSWER_NANOS) {
+    if (silentNanos > pingNanos + (ANSWER_NANOS << (isCheckingIn ? doublings : 0))) {
+      // Hanging up throws away whatever a busy server has read of the check-in.
+      doublings = Math.min(doublings + (isCheckingIn ? 1 : 0), MAX_DOUBLINGS);
       state = "does not answer";
       hangUp();
     } else if (isOpen() && (isDue || isInDoubt(probing && active != this))) {
@@ -160,8 +169,14 @@ final class ServerConnection implements Connection.Listener {
     }
   }
 
+  void beginCheckIn() {
+    isCheckingIn = true;
+  }
+
   /** The server has welcomed this node, so the next break deserves a quick retry. */
-  void resetBackoff() {
+  void onWelcome() {
+    isCheckingIn = false;
+    doublings = 0;
     retryNanos = FIRST_RETRY_NANOS;
   }
 
@@ -172,6 +187,7 @@ final class ServerConnection implements Connection.Listener {
       connection = null;
       out = null;
       role = null;
+      isCheckingIn = false;
       lastReads = 0;
       dialAtNanos = now() + random.nextLong(retryNanos);
       retryNanos = Math.min(LAST_RETRY_NANOS, retryNanos * 2);

@@ -35,6 +35,7 @@ public final class StripeLink {
   private final List<ServerConnection> servers = new ArrayList<>();
   private final LinkComparison comparison = new LinkComparison();
   private @Nullable ToNode receiver;
+  private Runnable onActiveLost = () -> {};
   private @Nullable ServerConnection active;
   private @Nullable ServerConnection speaking;
   private long heap;
@@ -69,6 +70,10 @@ public final class StripeLink {
 
   void deliverTo(ToNode messages) {
     receiver = messages;
+  }
+
+  public void whenActiveIsLost(Runnable action) {
+    onActiveLost = action;
   }
 
   public boolean hasActive() {
@@ -264,6 +269,7 @@ public final class StripeLink {
       return false;
     }
     active = server;
+    server.beginCheckIn();
     heap = role.heap();
     view = role.view();
     return true;
@@ -275,7 +281,7 @@ public final class StripeLink {
   }
 
   void onWelcome() {
-    Objects.requireNonNull(speaking).resetBackoff();
+    Objects.requireNonNull(speaking).onWelcome();
   }
 
   /** Closes the connection that is being read. */
@@ -288,6 +294,7 @@ public final class StripeLink {
   void onHungUp(ServerConnection server) {
     if (server == active) {
       active = null;
+      onActiveLost.run();
     }
   }
 

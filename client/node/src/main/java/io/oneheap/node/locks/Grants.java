@@ -31,6 +31,8 @@ import org.jspecify.annotations.Nullable;
  * after use until it is recalled or evicted.
  */
 public final class Grants {
+  private static final int MAX_IDLE_READ_CLAIMS = 4096;
+
   /** A lock stays until its handle is evicted, since a grant that was lent soon comes back. */
   private final Set<Lock> all = new ObjectLinkedOpenHashSet<>();
 
@@ -164,10 +166,22 @@ public final class Grants {
     return handle.lock == null;
   }
 
-  /** Declares every grant, idle ones too: the stripe takes back the rest. */
+  /**
+   * Declares the grants that the node keeps, and the stripe takes back the rest. Every node may
+   * have a read grant for each key that it has looked up, so it keeps only a few of those that are
+   * idle.
+   */
   public void claimAll(Membership owner, ToStripe stripe) {
+    int idleReads = 0;
     for (Lock lock : all) {
-      if (lock.stripe == owner.stripe && lock.granted() != Mode.NONE) {
+      if (lock.stripe != owner.stripe || lock.granted() == Mode.NONE) {
+        continue;
+      }
+      boolean isIdleRead = lock.granted() == Mode.READ && !lock.isInUse();
+      if (isIdleRead && ++idleReads > MAX_IDLE_READ_CLAIMS && mayLeave(lock)) {
+        lock.handle.disturb();
+        lock.reduce(Mode.NONE);
+      } else {
         stripe.claim(lock.handle.id(), lock.granted(), lock.token);
       }
     }

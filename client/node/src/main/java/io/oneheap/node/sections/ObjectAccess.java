@@ -88,7 +88,7 @@ public final class ObjectAccess {
     strand.parents.prepareToRead(handle);
     try {
       Slots version =
-          checks.mayGoOn(strand, handle) && spanning.mayRead(strand, handle)
+          checks.mayRead(strand, handle) && spanning.mayRead(strand, handle)
               ? moments.read(strand, handle)
               : null;
       if (version == Slots.COLLECTED) {

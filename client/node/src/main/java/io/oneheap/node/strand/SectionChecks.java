@@ -3,6 +3,7 @@ package io.oneheap.node.strand;
 import io.oneheap.HeapException;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.Refusal;
@@ -32,6 +33,15 @@ public final class SectionChecks {
     return mayGoOn(strand, memberships.of(next.id()).bit());
   }
 
+  /**
+   * Also checks that the object's stripe is in touch. The last invalidations may have been lost
+   * with a connection, so a good lease alone does not make a copy current.
+   */
+  public boolean mayRead(Strand strand, Handle object) {
+    return mayGoOn(strand, object)
+        && (object.creation != Creation.SAVED || memberships.of(object.id()).isInTouch());
+  }
+
   /** Also checks the leases of a set of stripes. */
   public boolean mayGoOn(Strand strand, long stripes) {
     throwIfFailed(strand);
@@ -47,6 +57,20 @@ public final class SectionChecks {
     }
     long needed = stripes | strand.holds.stripes();
     return needed == 0 ? memberships.hasAnyLease() : memberships.hasLeases(needed);
+  }
+
+  /**
+   * Returns whether the lease behind a held lock is good now, and throws if the lock is lost. A
+   * section that has failed for another reason still has its locks.
+   */
+  public boolean isStillHeld(Strand strand, Handle lock) {
+    long stripe = memberships.of(lock.id()).bit();
+    if (!memberships.hasExpiredSince(strand.section.expiries, stripe & strand.holds.stripes())
+        && memberships.hasLeases(stripe)) {
+      return true;
+    }
+    throwIfFailed(strand);
+    return false;
   }
 
   public void throwIfFailed(Strand strand) {

@@ -224,6 +224,11 @@ public final class Node implements AutoCloseable {
     runner.blockUntil(() -> core.acquire(strand, handle, mode), strand.waiter::standBy);
   }
 
+  /** See {@link NodeCore#confirmHold}. */
+  public void confirmHold(Strand strand, Handle handle) {
+    runner.blockUntil(() -> core.confirmHold(strand, handle));
+  }
+
   /** Does {@link #acquire} for a monitor, which a rendering takes without leaving its moment. */
   public void acquireMonitor(Strand strand, Handle handle) {
     strand.mayOnlyRead = true;

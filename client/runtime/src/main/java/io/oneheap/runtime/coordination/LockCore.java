@@ -2,6 +2,7 @@ package io.oneheap.runtime.coordination;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.UnsharedLocks;
@@ -111,10 +112,51 @@ final class LockCore implements Assembly {
     return lock == null ? plainHolds(mode) : lock.holds(mode);
   }
 
+  /**
+   * Does {@link #holds} for the program, and throws if the lock is lost. The program may be asking
+   * whether to unlock, so the holds are then released for it.
+   */
+  int confirmedHolds(Mode mode) {
+    int holds = holds(mode);
+    HeapLock lock = shared;
+    if (holds > 0 && lock != null) {
+      try {
+        confirmHold(lock);
+      } catch (HeapException e) {
+        abandonHolds(lock, e);
+        throw e;
+      }
+    }
+    return holds;
+  }
+
+  private void confirmHold(HeapLock lock) {
+    Shared.node().confirmHold(Shared.node().strand(), lock.handle());
+    if (plainHolds() > 0) {
+      handover().fencingToken();
+    }
+  }
+
+  @SuppressWarnings("EmptyCatch")
+  private void abandonHolds(HeapLock lock, HeapException cause) {
+    ExplicitHolds.abandonAllOf(lock, cause);
+    lock.noteLost(plainHolds(), cause);
+    while (plainHolds() > 0) {
+      try {
+        unlock(plainHolds(Mode.READ) > 0 ? Mode.READ : Mode.WRITE);
+      } catch (HeapException again) {
+        // The exception that is on its way says the same.
+      }
+    }
+  }
+
   boolean isWriteLocked() {
+    if (confirmedHolds(Mode.WRITE) > 0) {
+      return true;
+    }
     HeapLock lock = inUse();
     if (lock != null) {
-      return lock.holds(Mode.WRITE) > 0 || (!lock.isOnlyReading() && lock.isWriteLocked());
+      return confirmedHolds(Mode.READ) == 0 && lock.isWriteLocked();
     }
     return exclusive != null ? exclusive.isLocked() : requireNonNull(readWrite).isWriteLocked();
   }
@@ -180,6 +222,10 @@ final class LockCore implements Assembly {
       throws E {
     if (inUse() == null) {
       Traps.trap("takes an unshared lock"); // It might store the lock, and leave it held.
+      HeapLock handedOver = shared;
+      if (handedOver != null && plainHolds() > 0) {
+        confirmHold(handedOver);
+      }
       Lock plain = plain(mode);
       UnsharedLocks held = ThreadLocks.current();
       if (!plainly.take(plain)) {

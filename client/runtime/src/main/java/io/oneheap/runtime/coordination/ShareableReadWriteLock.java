@@ -44,17 +44,17 @@ public final class ShareableReadWriteLock extends ReentrantReadWriteLock impleme
 
   @Override
   public int getReadHoldCount() {
-    return core.holds(Mode.READ);
+    return core.confirmedHolds(Mode.READ);
   }
 
   @Override
   public int getWriteHoldCount() {
-    return core.holds(Mode.WRITE);
+    return core.confirmedHolds(Mode.WRITE);
   }
 
   @Override
   public boolean isWriteLockedByCurrentThread() {
-    return core.holds(Mode.WRITE) > 0;
+    return core.confirmedHolds(Mode.WRITE) > 0;
   }
 
   @Override
@@ -218,12 +218,12 @@ public final class ShareableReadWriteLock extends ReentrantReadWriteLock impleme
 
     @Override
     public int getHoldCount() {
-      return core.holds(Mode.WRITE);
+      return core.confirmedHolds(Mode.WRITE);
     }
 
     @Override
     public boolean isHeldByCurrentThread() {
-      return core.holds(Mode.WRITE) > 0;
+      return core.confirmedHolds(Mode.WRITE) > 0;
     }
 
     @Override

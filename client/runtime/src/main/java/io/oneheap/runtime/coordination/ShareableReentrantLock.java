@@ -60,12 +60,12 @@ public final class ShareableReentrantLock extends ReentrantLock implements Assem
 
   @Override
   public int getHoldCount() {
-    return core.holds(Mode.WRITE);
+    return core.confirmedHolds(Mode.WRITE);
   }
 
   @Override
   public boolean isHeldByCurrentThread() {
-    return core.holds(Mode.WRITE) > 0;
+    return core.confirmedHolds(Mode.WRITE) > 0;
   }
 
   @Override

@@ -81,19 +81,33 @@ public final class ExplicitHolds {
     abandon(mark instanceof Taken taken ? taken.serial : 0, cause);
   }
 
-  @SuppressWarnings("EmptyCatch")
+  /** Releases every hold on one lock, and fails their section. */
+  public static void abandonAllOf(HeapLock lock, HeapException cause) {
+    List<Taken> holds = CURRENT.get().holds;
+    for (int i = holds.size() - 1; i >= 0; i--) {
+      if (holds.get(i).lock.handle().equals(lock.handle())) {
+        abandonAt(i, cause);
+      }
+    }
+  }
+
   private static void abandon(long firstSerial, HeapException cause) {
     while (latest() instanceof Taken taken && taken.serial >= firstSerial) {
-      ExplicitHolds current = CURRENT.get();
-      current.holds.remove(current.holds.size() - 1);
-      if (taken.lock.holds(taken.mode) > 0) {
-        Shared.node().fail(Shared.node().strand(), cause);
-        current.abandoned.add(taken);
-        try {
-          taken.lock.release(taken.mode);
-        } catch (HeapException again) {
-          // The exception that is on its way says the same.
-        }
+      abandonAt(CURRENT.get().holds.size() - 1, cause);
+    }
+  }
+
+  @SuppressWarnings("EmptyCatch")
+  private static void abandonAt(int index, HeapException cause) {
+    ExplicitHolds current = CURRENT.get();
+    Taken taken = current.holds.remove(index);
+    if (taken.lock.holds(taken.mode) > 0) {
+      Shared.node().fail(Shared.node().strand(), cause);
+      current.abandoned.add(taken);
+      try {
+        taken.lock.release(taken.mode);
+      } catch (HeapException again) {
+        // The exception that is on its way says the same.
       }
     }
   }

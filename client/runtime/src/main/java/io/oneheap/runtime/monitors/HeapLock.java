@@ -162,15 +162,21 @@ public final class HeapLock {
 
   /** Runs {@code lettingGo} and then takes these holds, or notes that they are lost. */
   public void retakeAfter(Runnable lettingGo, int writes, int reads) {
+    int taken = 0;
     try {
       lettingGo.run();
-      for (int i = 0; i < writes + reads; i++) {
-        acquire(i < writes ? Mode.WRITE : Mode.READ, PATIENTLY); // Only the first can fail.
+      for (; taken < writes + reads; taken++) {
+        acquire(taken < writes ? Mode.WRITE : Mode.READ, PATIENTLY);
       }
     } catch (RuntimeException e) {
-      LostHolds.add(handle, writes + reads, e);
+      noteLost(writes + reads - taken, e);
       throw e;
     }
+  }
+
+  /** Lets the program release this many holds that the thread no longer has. */
+  public void noteLost(int holds, RuntimeException cause) {
+    LostHolds.add(handle, holds, cause);
   }
 
   /** Returns whether a thread on any node is writing, or about to. */

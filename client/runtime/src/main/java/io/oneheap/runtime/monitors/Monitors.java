@@ -54,6 +54,9 @@ public final class Monitors {
     Handle handle = Shared.handleOf(object);
     if (object == null || handle == null || HeldMonitors.current().contains(object)) {
       StackRoom.forStep(); // So that entered() and exited() both fit.
+      if (object != null && handle != null) {
+        confirmHold(object, handle);
+      }
       return object;
     }
     Node node = Shared.node();
@@ -87,7 +90,18 @@ public final class Monitors {
 
   public static boolean holdsLock(Object object) {
     Handle handle = Shared.handleOf(object);
-    return Thread.holdsLock(object) || (handle != null && Shared.node().strand().holds(handle));
+    boolean holds =
+        Thread.holdsLock(object) || (handle != null && Shared.node().strand().holds(handle));
+    if (holds && handle != null) {
+      confirmHold(object, handle);
+    }
+    return holds;
+  }
+
+  /** Throws if the shared lock behind a monitor that the thread is inside has been lost. */
+  private static void confirmHold(Object object, Handle handle) {
+    Shared.node().confirmHold(Shared.node().strand(), handle);
+    HeldMonitors.current().requireProxyHolds(object);
   }
 
   public static void await(Object object) throws InterruptedException {

@@ -123,6 +123,14 @@ public final class HeldMonitors {
     return inherited;
   }
 
+  /** Throws if a proxy took this monitor's shared lock for the thread, and has lost it. */
+  public void requireProxyHolds(Object monitor) {
+    InheritedMonitor inherited = hasInherited ? inheritedOf(monitor) : null;
+    if (inherited != null && inherited.isProxy()) {
+      inherited.requireHeld();
+    }
+  }
+
   public void exited(Object monitor) {
     if (depth == 0 || stack[depth - 1] != monitor) {
       return; // There was no memory for this thread's first entry.

@@ -8,6 +8,8 @@ package io.oneheap.protocol.message;
  * @param joining true until this incarnation has been welcomed once
  * @param connection rises with each check-in of this incarnation; a stripe ignores lower ones
  * @param highestStamp the highest stamp that the node has been shown; a stripe below it is behind
+ * @param lastChange the highest of those stamps that belonged to a saved change
+ * @param era the last {@linkplain ToNode#era era} that the node was told of, or 0
  * @param name a label for operators, such as a process id and host
  */
 public record CheckIn(
@@ -16,4 +18,6 @@ public record CheckIn(
     boolean joining,
     long connection,
     long highestStamp,
+    long lastChange,
+    long era,
     String name) {}

@@ -20,6 +20,7 @@ public final class SessionCodec {
   private static final int INSPECT = Tags.SESSION + 12;
   private static final int PONG = Tags.SESSION + 13;
   private static final int COMPLAIN = Tags.SESSION + 14;
+  private static final int ERA = Tags.SESSION + 15;
 
   private SessionCodec() {}
 
@@ -43,6 +44,8 @@ public final class SessionCodec {
           .writeBoolean(checkIn.joining())
           .writeVar(checkIn.connection())
           .writeVar(checkIn.highestStamp())
+          .writeVar(checkIn.lastChange())
+          .writeVar(checkIn.era())
           .writeText(checkIn.name());
     }
 
@@ -79,6 +82,8 @@ public final class SessionCodec {
                   in.readBoolean(),
                   in.readVar(),
                   in.readVar(),
+                  in.readVar(),
+                  in.readVar(),
                   in.readText()));
       case CHECKED_IN -> to.checkedIn();
       case RENEW -> to.renew(in.readFixed());
@@ -108,6 +113,11 @@ public final class SessionCodec {
     }
 
     @Override
+    default void era(long era) {
+      begin(ERA).writeVar(era);
+    }
+
+    @Override
     default void welcome(long lastBatch, long leaseNanos, long through) {
       begin(WELCOME).writeVar(lastBatch).writeVar(leaseNanos).writeVar(through);
     }
@@ -133,6 +143,7 @@ public final class SessionCodec {
       case ROLE -> to.role(readRole(in));
       case PONG -> to.pong();
       case REJECTED -> to.rejected(in.readText());
+      case ERA -> to.era(in.readVar());
       case WELCOME -> to.welcome(in.readVar(), in.readVar(), in.readVar());
       case EXPIRED -> to.expired(in.readSigned(), in.readVar());
       case RENEWED -> to.renewed(in.readFixed());

@@ -45,6 +45,12 @@ public final class SessionMessages {
     void rejected(String reason);
 
     /**
+     * Names the saved era that all later stamps come from. A stripe whose data was rolled back
+     * reuses stamps but not eras, so the next check-in reports both.
+     */
+    void era(long era);
+
+    /**
      * The incarnation is live, and its join is saved. No copy is followed yet.
      *
      * @param lastBatch every batch up to this one is saved, unless it was just named as refused

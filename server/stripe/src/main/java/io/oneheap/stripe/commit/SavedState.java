@@ -7,6 +7,7 @@ import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.PartId;
@@ -68,6 +69,7 @@ public final class SavedState implements Records.Visitor {
   private Roster roster = new Roster();
   private SavedAnswers answers = new SavedAnswers(roster);
   private SavedParts parts = new SavedParts(roster);
+  private Eras eras = new Eras();
   private long lastStamp;
   private long ceiling;
   private long cycle;
@@ -123,6 +125,14 @@ public final class SavedState implements Records.Visitor {
 
   public long tokenEra() {
     return tokenEra;
+  }
+
+  /** Returns whether all that a node has seen, by its check-in, is part of this history. */
+  public boolean includes(CheckIn seen) {
+    boolean byStampsAlone =
+        seen.era() == 0 || seen.era() == tokenEra || eras.isForgotten(seen.era());
+    Eras.End end = byStampsAlone ? new Eras.End(lastStamp, stampBound()) : eras.endOf(seen.era());
+    return end != null && end.covers(seen.lastChange(), seen.highestStamp());
   }
 
   /** Returns what is left of the {@code RejoinGrace}, or up to a second more. */
@@ -325,6 +335,7 @@ public final class SavedState implements Records.Visitor {
   @Override
   public void tokenEra(long era) {
     Invariants.check(era > tokenEra, "tokens rise");
+    eras.add(tokenEra, new Eras.End(lastStamp, stampBound()));
     tokenEra = era;
     if (observer != null) {
       observer.tokenEra(era);
@@ -380,6 +391,7 @@ public final class SavedState implements Records.Visitor {
     Output clocks = chunks.begin(SnapshotChunks.CLOCKS).writeVar(lastStamp).writeVar(tokenEra);
     clocks.writeVar(graceNanos).writeVar(leaseNanos).writeVar(ceiling);
     clocks.writeVar(cycle).writeVar(firstMoment).writeBoolean(skipsDoubtedBases);
+    eras.write(clocks);
     roster.write(chunks.beginMany(SnapshotChunks.ROSTER));
     answers.write(chunks.beginMany(SnapshotChunks.ANSWERS));
     parts.write(chunks.beginMany(SnapshotChunks.PARTS));
@@ -402,6 +414,7 @@ public final class SavedState implements Records.Visitor {
     skipsDoubtedBases = false;
     startPastAfter(0);
     tokenEra = 0;
+    eras = new Eras();
     graceNanos = 0;
     leaseNanos = ServerSettings.LEASE_NANOS;
   }
@@ -425,6 +438,7 @@ public final class SavedState implements Records.Visitor {
         firstMoment = chunk.hasRemaining() ? chunk.readVar() : 0;
         skipsDoubtedBases =
             chunk.hasRemaining() ? chunk.readBoolean() : cycle != 0 && !isFirstStripe;
+        eras.restore(chunk);
       }
       case SnapshotChunks.ROSTER -> roster.restore(chunk);
       case SnapshotChunks.ANSWERS -> calls(chunk);

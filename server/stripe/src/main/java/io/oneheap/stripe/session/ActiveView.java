@@ -282,6 +282,7 @@ public final class ActiveView implements SavedState.Observer {
   @Override
   public void tokenEra(long era) {
     tokens.eraSaved(era);
+    admissions.tellEra(era);
   }
 
   @Override

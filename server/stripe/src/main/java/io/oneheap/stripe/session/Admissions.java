@@ -74,7 +74,7 @@ final class Admissions {
   /** Begins a check-in. Returns null, and arranges the session's end, if it cannot go on. */
   @Nullable AdmittedNode checkIn(NodeSession session, CheckIn checkIn) {
     AdmittedNode node = nodes.get(checkIn.incarnation());
-    if (checkIn.highestStamp() > saved.stampBound()) {
+    if (!saved.includes(checkIn)) {
       rejectAsAhead(session, checkIn);
       return null;
     }
@@ -108,9 +108,10 @@ final class Admissions {
   /** A deposed active is behind too, but harmlessly; it never gets the confirmation. */
   private void rejectAsAhead(NodeSession session, CheckIn checkIn) {
     String reason =
-        ("The stripe has lost saved changes: it is at stamp %d, and this node has seen stamp %d."
-                + " Put back the servers' latest data, or restart the node to accept the loss.")
-            .formatted(saved.stampBound(), checkIn.highestStamp());
+        ("The stripe has lost saved changes: this node has seen stamp %d of era %d, and the stripe's"
+                + " data has not. Put back the servers' latest data, or restart the node to accept"
+                + " the loss.")
+            .formatted(checkIn.highestStamp(), checkIn.era());
     session.ignore();
     active.log.afterConfirmation(
         () -> {
@@ -160,6 +161,7 @@ final class Admissions {
   private void welcome(NodeSession session, AdmittedNode node) {
     Incarnation incarnation = saved.roster().live(node.member.incarnation);
     ToNode to = session.outbox().now();
+    to.era(saved.tokenEra());
     incarnation.tellRefusals(to);
     saved.parts().retell(incarnation.id, to);
     to.welcome(incarnation.lastBatch(), lease.nanos, active.clock.through());
@@ -169,6 +171,16 @@ final class Admissions {
     active.locks.endCheckIn(node.locks);
     stopAwaiting(node);
     session.welcomed();
+  }
+
+  /** An era has begun in the middle of this view. */
+  void tellEra(long era) {
+    for (MemberNode member : members.values()) {
+      NodeStream stream = member.stream();
+      if (stream != null) {
+        stream.outbox.now().era(era);
+      }
+    }
   }
 
   private void stopAwaiting(AdmittedNode node) {
@@ -286,6 +298,7 @@ final class Admissions {
    * Tells a node that was never welcomed on this connection what became of its batches and calls.
    */
   private void tellExpired(ToNode to, long id) {
+    to.era(saved.tokenEra());
     Incarnation incarnation = saved.roster().expired(id);
     if (incarnation == null) {
       to.expired(ToNode.FORGOTTEN, active.clock.through());

@@ -32,6 +32,9 @@ public final class NodeSession {
   /** While one frame is arriving, the node is told this often that it is heard. */
   private static final long LONG_FRAME_NANOS = 250_000_000;
 
+  /** A node that keeps sending, and has had no answer to a ping or a renewal, then gets a pong. */
+  private static final long UNANSWERED_NANOS = 500_000_000;
+
   /** A node whose link keeps stalling complains about once a second. */
   private static final long COMPLAINT_NANOS = 1_500_000_000;
 
@@ -55,6 +58,7 @@ public final class NodeSession {
   private final NodeMessages messages = new NodeMessages(this);
   private final ArrayDeque<Input> unread = new ArrayDeque<>();
   private final SilenceTimer sinceFrame = new SilenceTimer();
+  private final SilenceTimer sinceAnswer = new SilenceTimer();
   private final LongSet openingSnapshots = new LongOpenHashSet();
   private long reads;
   private long complaintLeftNanos;
@@ -82,17 +86,26 @@ public final class NodeSession {
     return outbox;
   }
 
-  /** Returns whether a long frame is arriving. The node's pings and renewals wait behind that. */
+  /**
+   * Returns whether a long frame is arriving. The node's pings and renewals wait behind that, as
+   * they do behind a check-in, so it is told that it is heard.
+   */
   public boolean tick(long elapsedNanos) {
     complaintLeftNanos -= elapsedNanos;
     boolean isMoving = connection.reads() != reads;
     reads = connection.reads();
     boolean isLong = sinceFrame.extend(elapsedNanos) >= LONG_FRAME_NANOS;
-    if (!isMoving || !isLong || admitted == null || !heard()) {
+    boolean isUnanswered = sinceAnswer.extend(elapsedNanos) >= UNANSWERED_NANOS;
+    if (!isMoving || !(isLong || isUnanswered) || admitted == null || !heard()) {
       return false;
     }
-    outbox.now().pong();
+    pong();
     return true;
+  }
+
+  private void pong() {
+    sinceAnswer.heard();
+    outbox.now().pong();
   }
 
   /** Returns false if the node is no longer listened to. */
@@ -191,7 +204,7 @@ public final class NodeSession {
   void ping() {
     // A connection with no room has plenty on its way to show that this server is alive.
     if (phase != Phase.CHECKING_IN && outbox.hasRoom()) {
-      outbox.now().pong();
+      pong();
     }
   }
 
@@ -211,6 +224,7 @@ public final class NodeSession {
       return;
     }
     phase = Phase.CHECKING_IN;
+    sinceAnswer.heard();
     admitted = active.admissions.checkIn(this, checkIn);
   }
 
@@ -264,6 +278,7 @@ public final class NodeSession {
       return;
     }
     stream.afterThrough().renewed(sentAt);
+    sinceAnswer.heard();
     renewing = false;
     Long next = nextRenewal;
     nextRenewal = null;

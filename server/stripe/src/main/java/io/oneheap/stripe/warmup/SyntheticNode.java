@@ -251,7 +251,8 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
     if (role.active() && !checkingIn) {
       checkingIn = true;
       stripe()
-          .checkIn(new CheckIn(role.view(), index + 1L, welcomes == 0, welcomes + 1, through, ""));
+          .checkIn(
+              new CheckIn(role.view(), index + 1L, welcomes == 0, welcomes + 1, through, 0, 0, ""));
       tokens.forEach((lock, token) -> stripe().claim(lock, Mode.WRITE, token));
       latestBatches.forEach(Runnable::run);
       stripe().checkedIn();
@@ -271,6 +272,9 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
       }
     }
   }
+
+  @Override
+  public void era(long era) {}
 
   @Override
   public void rejected(String reason) {

@@ -131,7 +131,7 @@ class CheckInTest {
   @Test
   void aCheckInWithAnotherViewIsTurnedAway() {
     a.connect(stripe.active());
-    a.say(s -> s.checkIn(new CheckIn(stripe.status().view() + 1, 99, true, 1, 0, "n")));
+    a.say(s -> s.checkIn(new CheckIn(stripe.status().view() + 1, 99, true, 1, 0, 0, 0, "n")));
     assertThat(a.pipe.isClosed()).isTrue();
     assertThat(stripe.status().contents().nodes()).isEqualTo(2);
   }

@@ -48,7 +48,7 @@ class ConnectionsTest {
         Named.of("a request for no mode", s -> s.acquire(id(1), NONE, List.of())),
         Named.of("a late claim", s -> s.claim(id(1), READ, 5)),
         Named.of("a second end of check-in", ToStripe::checkedIn),
-        Named.of("a second check-in", s -> s.checkIn(new CheckIn(1, 9, true, 1, 0, "n"))));
+        Named.of("a second check-in", s -> s.checkIn(new CheckIn(1, 9, true, 1, 0, 0, 0, "n"))));
   }
 
   @ParameterizedTest

@@ -175,7 +175,7 @@ class ResolverTest {
       Pipe pipe = first.dial(active, node);
       pipe.send(Greeting.NODE.frame());
       ToStripeCodec codec = new ToStripeCodec(pipe);
-      codec.checkIn(new CheckIn(view, node.incarnation, true, 1, 0, "n"));
+      codec.checkIn(new CheckIn(view, node.incarnation, true, 1, 0, 0, 0, "n"));
       codec.checkedIn();
       codec.leave();
       codec.flush();

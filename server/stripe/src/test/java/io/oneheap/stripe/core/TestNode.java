@@ -53,6 +53,8 @@ final class TestNode implements Connection.Listener, ToNode {
   Pipe pipe;
   long connections;
   long highestStamp;
+  long lastChange;
+  long era;
   long through;
   long lockStamp;
   long lastBatch;
@@ -83,7 +85,18 @@ final class TestNode implements Connection.Listener, ToNode {
   void beginCheckIn() {
     connect(stripe.active());
     long view = roles.get(roles.size() - 1).view();
-    say(s -> s.checkIn(new CheckIn(view, incarnation, !joined, ++connections, highestStamp, "n")));
+    say(
+        s ->
+            s.checkIn(
+                new CheckIn(
+                    view,
+                    incarnation,
+                    !joined,
+                    ++connections,
+                    highestStamp,
+                    lastChange,
+                    era,
+                    "n")));
   }
 
   void checkIn(Consumer<ToStripe> claimsAndResends) {
@@ -197,6 +210,11 @@ final class TestNode implements Connection.Listener, ToNode {
   @Override
   public void rejected(String reason) {
     heard.add("rejected " + reason);
+  }
+
+  @Override
+  public void era(long saved) {
+    era = saved;
   }
 
   @Override

@@ -53,6 +53,7 @@ public final class Census {
           "Contention.tallies",
           "Contention.hottest",
           "Roster.expired",
+          "Eras.ended",
           "Incarnation.unconfirmed");
 
   private static final ClassValue<List<Field>> FIELDS =

@@ -23,6 +23,8 @@ public final class Excuses {
   /** What a fault may cost after it has healed: to notice, to retry and to elect. */
   private static final long RECOVERY_NANOS = 700 * World.MILLISECOND;
 
+  private static final long STUCK_ACTIVE_NANOS = World.SECOND;
+
   /** A lease, less what it may take a node to give up on a dead connection and dial again. */
   private static final long EXPIRY_NANOS = 1500 * World.MILLISECOND;
 
@@ -68,6 +70,11 @@ public final class Excuses {
   /** Counts a fault that keeps a node from a stripe. */
   public Runnable blame(String node, SimulatedStripe stripe) {
     return troubleOf(node, stripe.index).begin();
+  }
+
+  /** Counts the time for which an active whose disk is stuck holds on to its role. */
+  public void excuseStuckActive(SimulatedStripe stripe) {
+    stripes.get(stripe.index).nanos += STUCK_ACTIVE_NANOS;
   }
 
   /** Counts a whole lease without service. */

@@ -20,7 +20,11 @@ final class QuietReads {
   static boolean check(NodeCore core, Handle lock, Handle object) {
     Strand strand = core.newStrand(() -> {});
     Slots unguarded = core.quietReads.readIfQuiet(strand, lock.id(), object);
-    compare(core, strand, lock, object, unguarded);
+    // The short cut checks its object's lease, since a node's lock and object share a stripe.
+    int lockStripe = core.memberships().stripeOf(lock.id());
+    if (lockStripe == core.memberships().stripeOf(object.id()) || core.hasLease(lockStripe)) {
+      compare(core, strand, lock, object, unguarded);
+    }
     if (core.hasLease()) {
       compare(core, strand, lock, object, core.quietReads.tryReadLocked(strand, lock, object));
       core.quietReads.tryReadLocked(strand, lock, object);

@@ -110,6 +110,9 @@ public final class Faults {
 
   public Fault jamDisk(SimulatedServer server) {
     server.disk.setStuck(true);
+    if (server.isInStep() && server.status().isActive()) {
+      cluster.excuses.excuseStuckActive(server.stripe);
+    }
     return harm("disk stuck", server, () -> server.disk.setStuck(false));
   }
 

@@ -1,0 +1,73 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.world.World.MILLISECOND;
+import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.faults.Faults;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+/** What a node does between losing its link to the active and its next welcome. */
+class LostLinkScenariosTest extends Story {
+  @Test
+  void aCopyIsNotServedOnceItsInvalidationMayHaveDiedWithTheServers() {
+    begin(Setup.PLAIN.withTimeLimit(SECOND));
+    var reader = ran(a.thread().read(one.detail()));
+    holdMessagesTo(a);
+    succeeds(b.thread().increment(one.detail()));
+    sim.faults.killStripe(0);
+    a.lastWire().lose();
+    aWhile();
+
+    assertThat(a.hasLease()).isTrue();
+    fails(reader.read(one.detail()), HeapUnavailableException.class);
+  }
+
+  @Test
+  void aCheckInLeavesOutMostIdleReadGrants() {
+    List<Handle> locks = new Random(1).longs(6000).map(Ids::named).mapToObj(a::handle).toList();
+    long last = locks.get(locks.size() - 1).id();
+    a.execute(() -> locks.forEach(lock -> a.core.request(lock, Mode.READ)));
+    sim.poll("the grants", () -> grants() >= locks.size());
+    failOver();
+    succeeds(a.thread().increment(one.field()));
+
+    assertThat(grants()).isBetween(4096L, 4100L);
+    var writer = ran(b.thread().lock(last));
+    var reader = waits(a.thread().lock(last, Mode.READ).unlock(last));
+    succeeds(writer.unlock(last), reader);
+  }
+
+  @Test
+  void aNodeWaitsLongerForEachCheckInThatGoesUnanswered() {
+    succeeds(a.thread().increment(one.field()));
+    sim.excuses.excuseExpiry(a, sim.stripes.get(0));
+    answerEachCheckInAfter(2500 * MILLISECOND);
+    a.lastWire().lose();
+
+    sim.world.runFor(3 * SECOND);
+    succeeds(a.thread().increment(one.field()));
+  }
+
+  private void answerEachCheckInAfter(long nanos) {
+    sim.cues.atNext(
+        "checkIn",
+        a,
+        () -> {
+          Faults.Fault held = holdMessagesTo(a);
+          sim.world.after(nanos, held::heal);
+          sim.world.after(MILLISECOND, () -> answerEachCheckInAfter(nanos));
+        });
+  }
+
+  private long grants() {
+    return sim.active().status().contents().grants();
+  }
+}
