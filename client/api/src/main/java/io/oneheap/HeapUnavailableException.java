@@ -1,8 +1,8 @@
 package io.oneheap;
 
 /**
- * No stripe served the call within the time limit. What the thread had not yet published is
- * dropped, so the work can be tried again.
+ * No stripe served the call within the time limit. None of the thread's work since it took its
+ * outermost lock is saved, so the work can be tried again.
  */
 public final class HeapUnavailableException extends HeapException {
   private static final long serialVersionUID = 1;

@@ -1,8 +1,8 @@
 package io.oneheap;
 
 /**
- * This node's lease expired while the thread held a lock. What it had not yet saved is dropped. The
- * node rejoins by itself, so the work can be tried again.
+ * This node's lease expired while the thread held a lock. None of its work since it took its
+ * outermost lock is saved. The node rejoins by itself, so the work can be tried again.
  */
 public final class LeaseExpiredException extends HeapException {
   private static final long serialVersionUID = 1;

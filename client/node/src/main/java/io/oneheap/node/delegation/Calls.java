@@ -164,6 +164,7 @@ public final class Calls {
               (stripe, number, parcel) -> stripe.call(lock.id(), number, origin, parcel));
     }
     @Nullable Object[] answer = await(strand, call);
+    strand.section.hasSaved |= answer != null && answer.length > 0 && strand.holds.count() > 0;
     // Without a new try, a failover would put every caller in the lock's queue.
     boolean again = answer != null && answer.length == 0 && call.outlivedConnection;
     return again ? call(strand, lock, arguments) : answer;

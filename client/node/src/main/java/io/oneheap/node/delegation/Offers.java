@@ -232,6 +232,7 @@ public final class Offers {
           written.add(id);
         });
     if (receipt.isSaved()) {
+      strand.section.hasSaved = strand.holds.count() > 0;
       drafting.dropDrafts(strand);
       needs.onSaved(call.owner, written);
       PartlySaved.shipped(memberships, strand, call.lock, String.valueOf(section));

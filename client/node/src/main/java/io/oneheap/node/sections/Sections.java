@@ -205,6 +205,7 @@ public final class Sections {
     } else if (failure != null && !strand.section.published) {
       failure = SectionChecks.dependencyFailed(failure);
     }
+    strand.section.hasSaved |= failure == null && strand.section.published;
     HeapException thrown = failure == null ? null : checks.fail(strand, failure);
     endIfLast(strand);
     if (thrown != null) {
@@ -226,6 +227,7 @@ public final class Sections {
       strand.viewpoint().follow(strand.dependencies);
       strand.dependencies = Dependencies.NONE;
       strand.section.failure = null;
+      strand.section.hasSaved = false;
       strand.writes().refusal(null);
     }
   }

@@ -1,5 +1,7 @@
 package io.oneheap.node.strand;
 
+import io.oneheap.LaterBatchRefusedException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.CollectedException;
 import io.oneheap.HeapException;
@@ -14,8 +16,14 @@ import org.jspecify.annotations.Nullable;
 
 /** Why a section fails. Each is a supplier, so that every throw has its own thread's trace. */
 public final class Failures {
-  private static final String DROPPED =
-      " The thread's changes since its last release are dropped: take the lock again and repeat those. What an inner release has saved stays saved.";
+  private static final String REPEAT = " Take the lock again and repeat the work.";
+  private static final String DROPPED = " The thread's changes are dropped." + REPEAT;
+  private static final String LOOK = " Take the lock again and look before repeating the work.";
+
+  private static final String PARTLY_SAVED =
+      " An inner release or a delegated call had already saved some or all of the thread's changes"
+          + " under its outermost lock. Those stay saved, and any later ones are dropped."
+          + LOOK;
 
   public static final Supplier<HeapException> EXPIRED =
       () ->
@@ -28,7 +36,7 @@ public final class Failures {
       () ->
           new OutcomeUnknownException(
               "This node's lease expired so long ago that the stripe no longer knows whether the"
-                  + " batch was saved. Take the lock again and look before repeating the work.");
+                  + " batch was saved." + LOOK);
 
   private static final String WHY_COLLECTED =
       " No root reached it while this node's lease had expired, so it was collected as garbage; or"
@@ -55,11 +63,36 @@ public final class Failures {
   public static Supplier<HeapException> like(HeapException first) {
     return () -> {
       try {
-        return first.getClass().getConstructor(String.class).newInstance(first.getMessage());
+        HeapException again =
+            first.getClass().getConstructor(String.class).newInstance(first.getMessage());
+        again.initCause(first.getCause());
+        return again;
       } catch (ReflectiveOperationException e) {
         throw new LinkageError("Every HeapException is made from its message", e);
       }
     };
+  }
+
+  /**
+   * Returns what to throw for a failure in a section. Once that has saved anything, a program that
+   * repeated it would do that part twice, so the exception's class must say so.
+   */
+  public static HeapException in(Section section, HeapException failure) {
+    if (!section.hasSaved || failure instanceof LaterBatchRefusedException) {
+      return failure;
+    }
+    String message =
+        String.valueOf(failure.getMessage()).replace(DROPPED, "").replace(REPEAT, "") + PARTLY_SAVED;
+    HeapException told;
+    if (failure instanceof LeaseExpiredException || failure instanceof HeapUnavailableException) {
+      told = new PartlySavedException(message);
+    } else if (failure instanceof BatchRefusedException) {
+      told = new LaterBatchRefusedException(message);
+    } else {
+      return failure;
+    }
+    told.initCause(failure);
+    return told;
   }
 
   public static Supplier<HeapException> refused(Refusal reason) {
@@ -75,12 +108,10 @@ public final class Failures {
           case COLLECTED ->
               "It stores or changes an object that is not in the heap." + WHY_COLLECTED;
           case DEPENDS_ON_REFUSED ->
-              "The thread may have seen another thread's changes, which were then refused. Take the"
-                  + " lock again and repeat the work.";
+              "The thread may have seen another thread's changes, which were then refused." + REPEAT;
           case CONFLICT -> "It would overwrite a change that this thread never saw." + ONE_LOCK;
           case ABORTED ->
-              "One of the stripes that it spans gave up on it. Take the lock again and repeat the"
-                  + " work.";
+              "One of the stripes that it spans gave up on it." + REPEAT;
         });
   }
 
@@ -129,8 +160,7 @@ public final class Failures {
     return () ->
         new OutcomeUnknownException(
             cause
-                + " The thread's last batch may or may not be saved. Take the lock again and look"
-                + " before repeating the work.");
+                + " The thread's last batch may or may not be saved." + LOOK);
   }
 
   private static Supplier<HeapException> refusal(String cause) {

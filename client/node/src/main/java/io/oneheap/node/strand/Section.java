@@ -22,6 +22,9 @@ public final class Section {
   /** Whether that release published a batch of the strand's own. */
   public boolean published;
 
+  /** Whether any of the section's work is saved. See {@link Failures#in}. */
+  public boolean hasSaved;
+
   /** Adds up the declines of the section that the strand is offering. */
   public int declines;
 

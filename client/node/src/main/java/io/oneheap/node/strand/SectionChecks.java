@@ -120,7 +120,7 @@ public final class SectionChecks {
       // Only a task has dependencies with no lock. It is told once.
       strand.dependencies = Dependencies.NONE;
     }
-    return failure.get();
+    return Failures.in(strand.section, failure.get());
   }
 
   /** Another thread's batch failed. This thread's own outcome is known: nothing is saved. */

@@ -1,5 +1,7 @@
 package io.oneheap.node.threads;
 
+import io.oneheap.node.strand.Failures;
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.HeapException;
 import io.oneheap.HeapSetupException;
 import io.oneheap.NodeStatistics;
@@ -357,6 +359,8 @@ public final class Node implements AutoCloseable {
     try {
       PartlySaved.locate(strand, handle);
       runner.leave(() -> core.release(strand, handle));
+    } catch (HeapUnavailableException e) {
+      throw Failures.in(strand.section, e); // After a breakdown, the core is not asked.
     } catch (Error e) {
       throw breakDown(e);
     }

@@ -1,5 +1,7 @@
 package io.oneheap.chaos.load;
 
+import io.oneheap.HeapException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.CollectedException;
 import io.oneheap.HeapUnavailableException;
@@ -67,6 +69,8 @@ final class Recorder {
   private static Outcome outcomeOf(RuntimeException e) {
     if (e instanceof CollectedException || String.valueOf(e).contains("collected as garbage")) {
       return Outcome.COLLECTED;
+    } else if (e instanceof PartlySavedException && e.getCause() instanceof HeapException cause) {
+      return outcomeOf(cause); // Its last batch is not in doubt.
     } else if (e instanceof LeaseExpiredException) {
       return Outcome.LEASE_EXPIRED;
     } else if (e instanceof HeapUnavailableException) {

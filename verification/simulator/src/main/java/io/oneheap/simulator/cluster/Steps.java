@@ -1,5 +1,6 @@
 package io.oneheap.simulator.cluster;
 
+import io.oneheap.PartlySavedException;
 import io.oneheap.HeapException;
 import io.oneheap.simulator.world.World;
 import java.util.ArrayDeque;
@@ -108,7 +109,10 @@ public final class Steps {
       }
     } catch (HeapException e) {
       queue.clear();
-      onFailure.accept(e, stepBeganNanos);
+      // The threads keep their own account of what an inner release has saved.
+      onFailure.accept(
+          e instanceof PartlySavedException && e.getCause() instanceof HeapException cause ? cause : e,
+          stepBeganNanos);
     }
     return true;
   }

@@ -1,5 +1,6 @@
 package io.oneheap.systemtests.atomicity;
 
+import io.oneheap.PartlySavedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -179,10 +180,11 @@ class WholeBlocksIT {
               List<FutureTask<Void>> threads = new ArrayList<>();
               for (BiConsumer<Ledger, Runnable> idiom : idioms()) {
                 Ledger ledger = heap.root("idiom " + threads.size(), Ledger::new);
+                boolean downgrades = threads.size() == idioms().size() - 1; // That saves.
                 Callable<Void> work =
                     () -> {
                       assertThatThrownBy(() -> idiom.accept(ledger, WholeBlocksIT::sitOutThePause))
-                          .isInstanceOf(LeaseExpiredException.class);
+                          .isInstanceOf(downgrades ? PartlySavedException.class : LeaseExpiredException.class);
                       idiom.accept(ledger, () -> {});
                       return null;
                     };

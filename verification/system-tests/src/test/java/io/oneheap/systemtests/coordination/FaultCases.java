@@ -7,7 +7,7 @@ import static io.oneheap.systemtests.coordination.Scene.until;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.oneheap.LeaseExpiredException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
@@ -115,8 +115,8 @@ abstract class FaultCases {
           }
         });
     frozen.process().thaw();
-    assertThatThrownBy(onMonitor::get).isInstanceOf(LeaseExpiredException.class);
-    assertThatThrownBy(onCondition::get).isInstanceOf(LeaseExpiredException.class);
+    assertThatThrownBy(onMonitor::get).isInstanceOf(PartlySavedException.class);
+    assertThatThrownBy(onCondition::get).isInstanceOf(PartlySavedException.class);
     frozen.process().stop();
   }
 

@@ -1,0 +1,13 @@
+package io.oneheap;
+
+/**
+ * A batch was refused after an inner release or a delegated call had saved the thread's earlier
+ * work under the same outer lock. That stays saved, so look before repeating the work.
+ */
+public final class LaterBatchRefusedException extends BatchRefusedException {
+  private static final long serialVersionUID = 1;
+
+  public LaterBatchRefusedException(String message) {
+    super(message);
+  }
+}
