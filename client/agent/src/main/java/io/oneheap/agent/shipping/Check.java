@@ -3,7 +3,6 @@ package io.oneheap.agent.shipping;
 import io.oneheap.runtime.shipping.Traps;
 import java.util.List;
 import org.objectweb.asm.Type;
-import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
  * What must be checked at one instruction, so that it gives the same on an executor as in place.
@@ -32,6 +31,6 @@ sealed interface Check {
   /** It compares two references. */
   record Comparison() implements Check {}
 
-  /** It reads a clock. */
-  record Clock(MethodInsnNode call) implements Check {}
+  /** It reads the time of day. */
+  record Clock() implements Check {}
 }

@@ -6,6 +6,7 @@ import static org.objectweb.asm.Opcodes.ACC_NATIVE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
 import static org.objectweb.asm.Opcodes.H_INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.H_NEWINVOKESPECIAL;
@@ -16,6 +17,7 @@ import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
 import static org.objectweb.asm.Opcodes.NEW;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Hierarchy;
@@ -43,6 +45,11 @@ final class Checks {
   private static final String OBJECT = Code.OBJECT.getInternalName();
   private static final String THROWABLE = Type.getInternalName(Throwable.class);
   private static final String BOOTSTRAPS = "java/lang/invoke/";
+  private static final String LAMBDAS = BOOTSTRAPS + "LambdaMetafactory";
+
+  /** Their methods initialise an enum whose class they are given. */
+  private static final Set<String> ENUM_TOOLS =
+      Set.of("java/lang/Enum", "java/util/EnumSet", "java/util/EnumMap");
 
   /** The JDK's methods that may call {@code toString} or {@code hashCode} on an argument. */
   private static final Set<String> PRINTING =
@@ -86,8 +93,6 @@ final class Checks {
       return ofField(access);
     } else if (instruction instanceof InvokeDynamicInsnNode call) {
       return ofDynamicCall(call);
-    } else if (opcode == NEW) {
-      return ofClass(((TypeInsnNode) instruction).desc);
     } else if (opcode == IF_ACMPEQ || opcode == IF_ACMPNE) {
       return new Check.Comparison();
     } else if (opcode == MONITORENTER) {
@@ -120,7 +125,7 @@ final class Checks {
     } else if (!isFinal || !(isNamed || AllowList.allowsClass(declarer.name()))) {
       return new Check.Trap("uses the static field " + name);
     } else if (!isNamed || (field.access & ACC_ENUM) != 0 || isEnumTable(field)) {
-      return ofClass(access.owner);
+      return null;
     }
     return new Check.Constant(declarer.name(), field.name);
   }
@@ -131,22 +136,45 @@ final class Checks {
   }
 
   /**
-   * Enums and switch tables are left to be initialised on an executor, since nothing else uses
-   * some.
+   * Returns the check on a class that the instruction may initialise, or whose unguarded code it
+   * makes reachable. It comes on top of {@link #of}, since a delegated call needs it too.
    */
+  @Nullable Check ofClassUse(AbstractInsnNode instruction) {
+    if (instruction instanceof InvokeDynamicInsnNode call) {
+      return call.bsm.getOwner().equals(LAMBDAS) ? ofTarget((Handle) call.bsmArgs[1]) : null;
+    } else if (instruction instanceof MethodInsnNode call && findsConstants(call)) {
+      return new Check.Operands("using", List.of(Type.getArgumentTypes(call.desc)));
+    }
+    return switch (instruction.getOpcode()) {
+      case NEW -> ofClass(((TypeInsnNode) instruction).desc);
+      case GETSTATIC, PUTSTATIC -> ofClass(((FieldInsnNode) instruction).owner);
+      case INVOKESTATIC -> ofClass(((MethodInsnNode) instruction).owner);
+      default -> null;
+    };
+  }
+
+  private static boolean findsConstants(MethodInsnNode call) {
+    return ENUM_TOOLS.contains(call.owner) && call.desc.startsWith("(Ljava/lang/Class;");
+  }
+
+  private @Nullable Check ofTarget(Handle target) {
+    boolean initialises =
+        target.getTag() == H_INVOKESTATIC || target.getTag() == H_NEWINVOKESPECIAL;
+    return initialises ? ofClass(target.getOwner()) : null;
+  }
+
+  /** An executor runs the code of this class itself only once the class is ready. */
   private @Nullable Check ofClass(String name) {
-    if (!hierarchy.isNamed(name)) {
+    if (Reach.isNeverWoven(name)) {
       return null;
     }
-    Predicate<Outline> hasInitialiser =
+    Predicate<Outline> needsCheck =
         each ->
-            !name.equals(owner)
-                && each.reach() == Reach.INSTANCES
-                && (each.access() & (ACC_ENUM | ACC_SYNTHETIC)) == 0
-                && each.methods().containsKey("<clinit>()V");
-    return hierarchy.findSupertype(name, hasInitialiser.or(Checks::hasUnguardedCode)).isPresent()
-        ? new Check.ClassUse(name)
-        : null;
+            (hierarchy.isNamed(name) && hasUnguardedCode(each))
+                || (!name.equals(owner)
+                    && each.reach() != Reach.NOTHING
+                    && each.methods().containsKey("<clinit>()V"));
+    return hierarchy.findSupertype(name, needsCheck).isPresent() ? new Check.ClassUse(name) : null;
   }
 
   private static boolean hasUnguardedCode(Outline type) {
@@ -180,7 +208,7 @@ final class Checks {
     }
     return (access & ACC_SYNCHRONIZED) != 0
         ? new Check.Trap("locks the class " + declarer.name().replace('/', '.'))
-        : ofClass(call.owner);
+        : null;
   }
 
   private @Nullable Check ofHashOrText(MethodInsnNode call, Outline declarer) {
@@ -199,7 +227,7 @@ final class Checks {
   private @Nullable Check ofOutsideCall(MethodInsnNode call, String declarer) {
     List<Type> parameters = List.of(Type.getArgumentTypes(call.desc));
     if (readsClock(declarer, call)) {
-      return new Check.Clock(call);
+      return new Check.Clock();
     } else if (declarer.equals("java/lang/Thread") && call.name.equals("holdsLock")) {
       return new Check.Operands("locking", parameters);
     } else if (declarer.equals(OBJECT) && call.name.startsWith("notify")) {
@@ -226,9 +254,10 @@ final class Checks {
         && MAYBE_UNORDERED.matcher(type.getInternalName()).matches();
   }
 
+  /** {@code nanoTime} is left out, since it means nothing on another node. */
   private static boolean readsClock(String declarer, MethodInsnNode call) {
     return declarer.equals("java/lang/System")
-        ? call.name.equals("currentTimeMillis") || call.name.equals("nanoTime")
+        ? call.name.equals("currentTimeMillis")
         : declarer.startsWith("java/time/")
             && AllowList.allowsClass(declarer)
             && call.name.equals("now")
@@ -246,7 +275,7 @@ final class Checks {
   private @Nullable Check ofDynamicCall(InvokeDynamicInsnNode call) {
     List<Type> parameters = List.of(Type.getArgumentTypes(call.desc));
     return switch (call.bsm.getOwner()) {
-      case BOOTSTRAPS + "LambdaMetafactory" -> ofLambda(call);
+      case LAMBDAS -> ofLambda(call);
       case BOOTSTRAPS + "StringConcatFactory" -> new Check.Operands("printing", erased(parameters));
       case "java/lang/runtime/ObjectMethods" ->
           switch (call.name) {
@@ -266,12 +295,8 @@ final class Checks {
       return new Check.Trap("makes a " + type.replace('/', '.'));
     }
     Handle target = (Handle) lambda.bsmArgs[1];
-    Check check = ofCall(callOf(target));
-    if (check == null && target.getTag() == H_NEWINVOKESPECIAL) {
-      check = ofClass(target.getOwner());
-    }
-    return check == null || check instanceof Check.ClassUse
-        ? check
+    return ofCall(callOf(target)) == null
+        ? null
         : new Check.Trap("refers to " + nameOf(target.getOwner(), target.getName()));
   }
 

@@ -1,8 +1,6 @@
 package io.oneheap.agent.shipping;
 
-import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ALOAD;
-import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
@@ -13,9 +11,7 @@ import io.oneheap.agent.classfile.Bracket;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.agent.classfile.Hierarchy;
-import io.oneheap.runtime.shipping.Clocks;
 import io.oneheap.runtime.shipping.Traps;
-import java.time.ZoneId;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.Objects;
@@ -32,10 +28,9 @@ import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
-import org.objectweb.asm.tree.TypeInsnNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
-/** Puts the {@link Checks} into one method, as calls of {@link Traps} and {@link Clocks}. */
+/** Puts the {@link Checks} into one method, as calls of {@link Traps}. */
 final class GuardWeaver {
   private static final Type STRING = Type.getType(String.class);
   private static final String EXCEPTION = Type.getInternalName(Exception.class);
@@ -86,12 +81,26 @@ final class GuardWeaver {
     for (AbstractInsnNode instruction : code.toArray()) {
       trapped &= !(instruction instanceof FrameNode);
       Check check = trapped ? null : checks.of(instruction);
-      if (check instanceof Check.Clock clock) {
-        weaveClock(clock.call());
-      } else if (check != null) {
+      if (check != null) {
         insertBefore(instruction, guardFor(check));
         trapped = check instanceof Check.Trap;
       }
+      weaveClassUse(instruction, checks);
+    }
+  }
+
+  /** Adds only the checks that keep a class from being initialised. */
+  static void weaveClassUses(MethodNode method, Checks checks) {
+    GuardWeaver weaver = new GuardWeaver(method);
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      weaver.weaveClassUse(instruction, checks);
+    }
+  }
+
+  private void weaveClassUse(AbstractInsnNode instruction, Checks checks) {
+    Check check = checks.ofClassUse(instruction);
+    if (check != null) {
+      insertBefore(instruction, guardFor(check));
     }
   }
 
@@ -103,8 +112,9 @@ final class GuardWeaver {
       return Code.listOf(new LdcInsnNode(name), hook("reading", STRING));
     } else if (check instanceof Check.ClassUse use) {
       return Code.listOf(
-          new LdcInsnNode(Type.getObjectType(use.name())),
-          hook("using", Type.getType(Class.class)));
+          new LdcInsnNode(Type.getObjectType(use.name())), hook("using", Code.OBJECT));
+    } else if (check instanceof Check.Clock) {
+      return Code.listOf(hook("readingClock"));
     } else if (check instanceof Check.Operands operands) {
       return showOperands(operands);
     }
@@ -160,22 +170,6 @@ final class GuardWeaver {
       }
     }
     return label;
-  }
-
-  /** The call stays, and a hook corrects its result. So tools that mock a clock still work. */
-  private void weaveClock(MethodInsnNode call) {
-    Type result = Type.getReturnType(call.desc);
-    if (result.equals(Type.LONG_TYPE)) {
-      code.insert(call, Code.hook(Clocks.class, call.name, result, result));
-      return;
-    }
-    // The zone, if there is one, goes beneath the result.
-    code.insertBefore(call, new InsnNode(call.desc.startsWith("()") ? ACONST_NULL : DUP));
-    code.insert(
-        call,
-        Code.listOf(
-            Code.hook(Clocks.class, "now", Code.OBJECT, Type.getType(ZoneId.class), Code.OBJECT),
-            new TypeInsnNode(CHECKCAST, result.getInternalName())));
   }
 
   private void weaveCatch(LabelNode handler) {

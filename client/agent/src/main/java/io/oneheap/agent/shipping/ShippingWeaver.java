@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.V1_7;
 import static org.objectweb.asm.Opcodes.V1_8;
 
 import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.runtime.shipping.Initialisers;
 import io.oneheap.runtime.shipping.Offers;
 import io.oneheap.runtime.shipping.Site;
 import java.util.List;
@@ -31,6 +32,8 @@ public final class ShippingWeaver {
     this.hierarchy = hierarchy;
     this.checks = new Checks(node.name, hierarchy);
     this.tooLarge = tooLarge;
+    Initialisers.note(
+        node.name, node.methods.stream().anyMatch(method -> method.name.equals(INITIALISER)));
   }
 
   /** Tells whether these passes have put a call there. Its callee knows about shared arrays. */
@@ -40,8 +43,7 @@ public final class ShippingWeaver {
 
   /** Tells whether a call needs a guard, which it gets only in a method of the class. */
   public boolean guards(MethodInsnNode call) {
-    Check check = checks.of(call);
-    return check != null && !(check instanceof Check.ClassUse);
+    return checks.of(call) != null;
   }
 
   /** Adds the twins of the blocks. Comes before the passes that rewrite code. */
@@ -60,8 +62,10 @@ public final class ShippingWeaver {
 
   /** Comes before the passes that replace calls and fields. */
   public void guard(MethodNode method) {
-    if (method.name.equals(INITIALISER) || method.name.startsWith("$SWITCH_TABLE$")) {
-      return; // The second is how ecj fills the table for a switch on an enum.
+    if (method.name.equals(INITIALISER)) {
+      return;
+    } else if (method.name.startsWith("$SWITCH_TABLE$")) { // ecj's, for a switch on an enum.
+      GuardWeaver.weaveClassUses(method, checks);
     } else if (hasRoom(method)) {
       GuardWeaver.weave(method, checks, hierarchy);
     } else {

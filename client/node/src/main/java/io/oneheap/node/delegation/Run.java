@@ -93,11 +93,6 @@ public final class Run {
     return lock;
   }
 
-  /** Returns the node that has made the present call. */
-  public long caller() {
-    return calls.get(position).caller;
-  }
-
   /** Returns whether the present call is a shipped section. */
   public boolean isShipped() {
     return strand.shipped != null;

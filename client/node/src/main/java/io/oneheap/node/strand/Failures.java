@@ -1,13 +1,13 @@
 package io.oneheap.node.strand;
 
-import io.oneheap.LaterBatchRefusedException;
-import io.oneheap.PartlySavedException;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.CollectedException;
 import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
+import io.oneheap.LaterBatchRefusedException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.UnshareableException;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Refusal;
@@ -36,7 +36,8 @@ public final class Failures {
       () ->
           new OutcomeUnknownException(
               "This node's lease expired so long ago that the stripe no longer knows whether the"
-                  + " batch was saved." + LOOK);
+                  + " batch was saved."
+                  + LOOK);
 
   private static final String WHY_COLLECTED =
       " No root reached it while this node's lease had expired, so it was collected as garbage; or"
@@ -82,7 +83,8 @@ public final class Failures {
       return failure;
     }
     String message =
-        String.valueOf(failure.getMessage()).replace(DROPPED, "").replace(REPEAT, "") + PARTLY_SAVED;
+        String.valueOf(failure.getMessage()).replace(DROPPED, "").replace(REPEAT, "")
+            + PARTLY_SAVED;
     HeapException told;
     if (failure instanceof LeaseExpiredException || failure instanceof HeapUnavailableException) {
       told = new PartlySavedException(message);
@@ -108,10 +110,10 @@ public final class Failures {
           case COLLECTED ->
               "It stores or changes an object that is not in the heap." + WHY_COLLECTED;
           case DEPENDS_ON_REFUSED ->
-              "The thread may have seen another thread's changes, which were then refused." + REPEAT;
+              "The thread may have seen another thread's changes, which were then refused."
+                  + REPEAT;
           case CONFLICT -> "It would overwrite a change that this thread never saw." + ONE_LOCK;
-          case ABORTED ->
-              "One of the stripes that it spans gave up on it." + REPEAT;
+          case ABORTED -> "One of the stripes that it spans gave up on it." + REPEAT;
         });
   }
 
@@ -159,8 +161,7 @@ public final class Failures {
   public static Supplier<HeapException> outcomeUnknown(String cause) {
     return () ->
         new OutcomeUnknownException(
-            cause
-                + " The thread's last batch may or may not be saved." + LOOK);
+            cause + " The thread's last batch may or may not be saved." + LOOK);
   }
 
   private static Supplier<HeapException> refusal(String cause) {

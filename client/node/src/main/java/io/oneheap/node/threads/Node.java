@@ -1,9 +1,8 @@
 package io.oneheap.node.threads;
 
-import io.oneheap.node.strand.Failures;
-import io.oneheap.HeapUnavailableException;
 import io.oneheap.HeapException;
 import io.oneheap.HeapSetupException;
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.conflicts.Names;
 import io.oneheap.node.core.NodeCore;
@@ -15,6 +14,7 @@ import io.oneheap.node.locks.PartlySaved;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.net.Network;

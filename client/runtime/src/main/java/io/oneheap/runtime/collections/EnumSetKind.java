@@ -7,6 +7,7 @@ import io.oneheap.runtime.collections.early.Early;
 import io.oneheap.runtime.collections.maps.EnumSlotMap;
 import io.oneheap.runtime.collections.maps.SharedSet;
 import io.oneheap.runtime.jvm.PrivateFields;
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.Kind;
 import java.lang.invoke.VarHandle;
 import java.util.BitSet;
@@ -70,6 +71,7 @@ final class EnumSetKind implements Kind {
   @SuppressWarnings({"unchecked", "rawtypes"})
   public Object newShell(Slots version) {
     JdkCollectionHooks.watch(EnumSet.class);
+    ExecutorThread.using(EnumSlotMap.keyType(version));
     return EnumSet.noneOf((Class) EnumSlotMap.keyType(version));
   }
 }

@@ -2,6 +2,7 @@ package io.oneheap.runtime.jvm;
 
 import static java.lang.invoke.MethodType.methodType;
 
+import io.oneheap.runtime.spi.ExecutorThread;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;
@@ -57,6 +58,7 @@ public final class JdkInternals {
 
   /** Makes an instance with no constructor. It initialises the class. */
   public static Object allocate(Class<?> type) {
+    ExecutorThread.using(type);
     return call(() -> (Object) ALLOCATE.invokeExact(type));
   }
 

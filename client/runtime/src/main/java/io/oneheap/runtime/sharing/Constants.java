@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.spi.Catalog;
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.Kinds;
@@ -104,6 +105,7 @@ public final class Constants implements ValueKind, Catalog {
   }
 
   private static @Nullable Object valueOf(Field field) {
+    ExecutorThread.using(field.getDeclaringClass());
     try {
       field.setAccessible(true);
       return field.get(null);

@@ -29,7 +29,32 @@ final class Delegation {
 
   private static final Set<Site> WARNED = ConcurrentHashMap.newKeySet();
 
+  /** The call that the thread is running in place, if any. */
+  private static final ThreadLocal<@Nullable InPlace> IN_PLACE = new ThreadLocal<>();
+
+  private record InPlace(Strand strand, Handle lock, Site site) {
+    void begin() {
+      IN_PLACE.set(this);
+      strand.beginBody(lock, site.describe());
+    }
+
+    void end() {
+      strand.endBody();
+      IN_PLACE.remove();
+    }
+  }
+
   private Delegation() {}
+
+  /** Lets the thread take other locks, if it is in a body. Returns what undoes that, or null. */
+  static @Nullable Runnable suspendBody() {
+    InPlace body = IN_PLACE.get();
+    if (body == null) {
+      return null;
+    }
+    body.end();
+    return body::begin;
+  }
 
   static Locals call(Handle lock, Site site, Locals inputs) throws Throwable {
     // On another thread, the body could wait for a monitor that its own caller is inside.
@@ -58,9 +83,10 @@ final class Delegation {
   private static Locals runInPlace(Handle lock, Site site, Locals inputs) throws Throwable {
     Node node = Shared.node();
     Strand strand = node.strand();
+    InPlace body = new InPlace(strand, lock, site);
     node.acquire(strand, lock, Mode.WRITE);
-    strand.beginBody(lock, site.describe());
     try {
+      body.begin();
       Locals outputs = site.invoke(inputs.values);
       packOutcome(new Parcel(site), site, outputs, null);
       return outputs;
@@ -70,7 +96,7 @@ final class Delegation {
       packOutcome(new Parcel(site), site, Locals.empty(), e);
       throw e;
     } finally {
-      strand.endBody();
+      body.end();
       node.release(strand, lock);
     }
   }
@@ -94,29 +120,35 @@ final class Delegation {
 
   /** Runs another node's call. */
   static void serve(Run run, Site site, @Nullable Object[] message) {
-    Parcel parcel = new Parcel(site);
-    List<@Nullable Object> inputs;
-    try {
-      inputs = parcel.unpackFrom(1, message);
-    } catch (RuntimeException | LinkageError e) {
-      run.decline(); // This node lacks a class. The caller has it.
-      return;
-    }
+    ServedBody body = new ServedBody();
     @Nullable Object[] answer;
     run.strand().beginBody(run.lock(), site.describe());
+    ExecutorThread.guard(body);
     try {
-      answer = packOutcome(parcel, site, site.invoke(inputs), null);
-    } catch (HeapException | Error e) {
+      body.using(site.owner);
+      answer = outcomeOf(site, message);
+    } catch (RuntimeException | Error e) {
       answer = null; // It may be this node's own trouble. If not, the caller meets it in place.
-    } catch (Throwable e) {
-      answer = packOutcome(parcel, site, Locals.empty(), e);
     } finally {
+      ExecutorThread.guard(null);
       run.strand().endBody();
     }
-    if (answer == null) {
+    if (answer == null || body.cause() != null) {
       run.undo();
     } else {
       run.answer(answer);
+    }
+  }
+
+  private static @Nullable Object @Nullable [] outcomeOf(Site site, @Nullable Object[] message) {
+    Parcel parcel = new Parcel(site);
+    List<@Nullable Object> inputs = parcel.unpackFrom(1, message);
+    try {
+      return packOutcome(parcel, site, site.invoke(inputs), null);
+    } catch (HeapException | Error e) {
+      throw e;
+    } catch (Throwable e) {
+      return packOutcome(parcel, site, Locals.empty(), e);
     }
   }
 

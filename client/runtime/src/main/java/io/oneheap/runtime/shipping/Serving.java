@@ -35,7 +35,7 @@ public final class Serving {
       run.sendBack("would meet other code, or another locale, time zone or Java version");
       return;
     }
-    Body body = new Body(run.caller(), caller);
+    Body body = new Body(caller);
     @Nullable Object[] answer = null;
     try {
       answer = outcomeOf(body, site, message);
@@ -59,6 +59,7 @@ public final class Serving {
     Throwable thrown = null;
     ExecutorThread.guard(body);
     try {
+      body.using(site.owner);
       List<@Nullable Object> inputs = parcel.unpackFrom(1 + body.surroundings.length(), message);
       body.begin(parcel);
       outputs = site.invoke(inputs);

@@ -10,12 +10,10 @@ import org.jspecify.annotations.Nullable;
  * What a shipped section would find on its caller's node, apart from its inputs.
  *
  * @param digest see {@link CodeDigest}
- * @param epochNanos the time of day as the call left
- * @param nanoTime {@link System#nanoTime} just after that
  * @param constants the hashes of the {@link FinalField}s that the section is known to read
  */
-record Surroundings(long digest, long epochNanos, long nanoTime, List<@Nullable Object> constants) {
-  private static final int FIXED_VALUES = 4;
+record Surroundings(long digest, List<@Nullable Object> constants) {
+  private static final int FIXED_VALUES = 2;
 
   static void packInto(List<@Nullable Object> message, Parcel parcel, Site site)
       throws Parcel.CannotSend {
@@ -24,8 +22,6 @@ record Surroundings(long digest, long epochNanos, long nanoTime, List<@Nullable 
     }
     List<FinalField> constants = List.copyOf(site.constants);
     message.add(parcel.plain(CodeDigest.current()));
-    message.add(parcel.plain(Clocks.epochNanos()));
-    message.add(parcel.plain(System.nanoTime()));
     message.add(parcel.plain(constants.size()));
     for (FinalField constant : constants) {
       message.add(parcel.plain(constant.hash()));
@@ -37,8 +33,6 @@ record Surroundings(long digest, long epochNanos, long nanoTime, List<@Nullable 
     int count = (Integer) requireNonNull(message[first - 1]);
     return new Surroundings(
         (Long) requireNonNull(message[start]),
-        (Long) requireNonNull(message[start + 1]),
-        (Long) requireNonNull(message[start + 2]),
         Arrays.asList(message).subList(first, first + count));
   }
 

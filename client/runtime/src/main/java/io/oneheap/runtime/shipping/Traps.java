@@ -8,11 +8,10 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The guards that woven code calls before it uses anything that may be local to a node. Each does
- * nothing, unless the thread is running a shipped section. Not for programs.
+ * nothing, unless the thread is running a shipped section. Those on classes also stop a delegated
+ * call. Not for programs.
  */
 public final class Traps {
-  private record Suspended(Body body, Strand strand) {}
-
   private Traps() {}
 
   public static void trap(String cause) {
@@ -24,17 +23,25 @@ public final class Traps {
 
   /** Precedes a read of a static final field, or of an enum's final one. */
   public static void reading(String field) {
-    Body body = Body.current();
+    ServedBody body = ServedBody.ofAnyCall();
     if (body != null) {
       body.read(FinalField.named(field));
     }
   }
 
-  /** Precedes making an instance of a class, or using its statics. */
-  public static void using(Class<?> type) {
+  /** Precedes making an instance of a class, or using its statics or its constants. */
+  public static void using(@Nullable Object operand) {
+    ServedBody body = ServedBody.ofAnyCall();
+    if (body != null && operand instanceof Class<?> type) {
+      body.using(type);
+    }
+  }
+
+  /** Precedes a reading of the time of day, which is then the holder's. */
+  public static void readingClock() {
     Body body = Body.current();
     if (body != null) {
-      body.using(type);
+      body.trapIfLate();
     }
   }
 
@@ -117,23 +124,28 @@ public final class Traps {
   }
 
   /**
-   * Starts a static initialiser. It runs once, so it must neither trap nor have its writes undone
-   * with a section's. Returns what {@link #endInitialiser} needs.
+   * Starts a static initialiser. It runs once, so it must neither be refused a lock, nor trap, nor
+   * have its writes undone with a call's. On an executor, only reflection or a library gets here.
+   * Returns what {@link #endInitialiser} needs.
    */
   public static @Nullable Object beginInitialiser() {
-    Body body = Body.current();
+    ServedBody body = ServedBody.ofAnyCall();
     if (body == null) {
-      return null;
+      return Delegation.suspendBody();
     }
     ExecutorThread.guard(null);
     Node node = Shared.node();
-    return new Suspended(body, node.swapStrand(node.newStrand()));
+    Strand executors = node.swapStrand(node.newStrand());
+    return (Runnable)
+        () -> {
+          node.swapStrand(executors);
+          ExecutorThread.guard(body);
+        };
   }
 
   public static void endInitialiser(@Nullable Object begun) {
-    if (begun instanceof Suspended suspended) {
-      Shared.node().swapStrand(suspended.strand());
-      ExecutorThread.guard(suspended.body());
+    if (begun instanceof Runnable resume) {
+      resume.run();
     }
   }
 }

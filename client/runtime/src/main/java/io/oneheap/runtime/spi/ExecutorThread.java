@@ -8,8 +8,11 @@ import org.jspecify.annotations.Nullable;
  * passes a guard with one test, which the JIT can move out of a loop.
  */
 public final class ExecutorThread extends Thread {
-  /** A shipped section as it runs. A method may stop it by throwing an error. */
+  /** A shipped or delegated section as it runs. A method may stop it by throwing an error. */
   public interface Guarded {
+    /** The section is about to use a class in a way that would initialise it. */
+    void using(Class<?> type);
+
     /** The section has come upon a shared object. */
     void reaching(Object instance);
 
@@ -27,7 +30,7 @@ public final class ExecutorThread extends Thread {
     super(null, work, "oneheap-executor", 0, false);
   }
 
-  /** Returns the shipped section that the current thread is running, if any. */
+  /** Returns the section that the current thread is running, if any. */
   public static @Nullable Guarded guarded() {
     return Thread.currentThread() instanceof ExecutorThread executor ? executor.guarded : null;
   }
@@ -35,5 +38,13 @@ public final class ExecutorThread extends Thread {
   /** Sets that section. The current thread must be an executor's. */
   public static void guard(@Nullable Guarded section) {
     ((ExecutorThread) Thread.currentThread()).guarded = section;
+  }
+
+  /** Precedes whatever would initialise a class, and may stop the current thread's section. */
+  public static void using(Class<?> type) {
+    Guarded section = guarded();
+    if (section != null) {
+      section.using(type);
+    }
   }
 }

@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Renames;
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.ValueKind;
 import java.lang.reflect.Field;
 import java.util.Arrays;
@@ -40,6 +41,7 @@ public record EnumKind(Class<?> type, Map<String, String> heapNames) implements 
 
   @Override
   public Object make(@Nullable Object[] parts) {
+    ExecutorThread.using(type);
     for (Object constant : type.getEnumConstants()) {
       if (heapNameOf((Enum<?>) constant).equals(parts[0])) {
         return constant;

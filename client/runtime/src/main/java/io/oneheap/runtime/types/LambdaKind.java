@@ -4,6 +4,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.spi.Catalog;
+import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.ValueKind;
 import java.lang.annotation.ElementType;
 import java.lang.annotation.Retention;
@@ -95,6 +96,7 @@ public record LambdaKind(String name, Method maker) implements ValueKind {
   }
 
   private static Object call(Method maker, @Nullable Object[] captured) {
+    ExecutorThread.using(maker.getDeclaringClass());
     try {
       maker.setAccessible(true);
       return maker.invoke(null, captured);

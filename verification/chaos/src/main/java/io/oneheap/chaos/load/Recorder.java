@@ -1,12 +1,12 @@
 package io.oneheap.chaos.load;
 
-import io.oneheap.HeapException;
-import io.oneheap.PartlySavedException;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.CollectedException;
+import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.chaos.history.Call;
 import io.oneheap.chaos.history.CallFile;
 import io.oneheap.chaos.history.Clock;

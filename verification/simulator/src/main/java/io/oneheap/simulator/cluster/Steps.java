@@ -1,7 +1,7 @@
 package io.oneheap.simulator.cluster;
 
-import io.oneheap.PartlySavedException;
 import io.oneheap.HeapException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.simulator.world.World;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -111,7 +111,9 @@ public final class Steps {
       queue.clear();
       // The threads keep their own account of what an inner release has saved.
       onFailure.accept(
-          e instanceof PartlySavedException && e.getCause() instanceof HeapException cause ? cause : e,
+          e instanceof PartlySavedException && e.getCause() instanceof HeapException cause
+              ? cause
+              : e,
           stepBeganNanos);
     }
     return true;

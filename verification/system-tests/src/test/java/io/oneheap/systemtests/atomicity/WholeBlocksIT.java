@@ -1,11 +1,11 @@
 package io.oneheap.systemtests.atomicity;
 
-import io.oneheap.PartlySavedException;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.HeapException;
 import io.oneheap.LeaseExpiredException;
+import io.oneheap.PartlySavedException;
 import io.oneheap.UnshareableException;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.Pending;
@@ -184,7 +184,10 @@ class WholeBlocksIT {
                 Callable<Void> work =
                     () -> {
                       assertThatThrownBy(() -> idiom.accept(ledger, WholeBlocksIT::sitOutThePause))
-                          .isInstanceOf(downgrades ? PartlySavedException.class : LeaseExpiredException.class);
+                          .isInstanceOf(
+                              downgrades
+                                  ? PartlySavedException.class
+                                  : LeaseExpiredException.class);
                       idiom.accept(ledger, () -> {});
                       return null;
                     };

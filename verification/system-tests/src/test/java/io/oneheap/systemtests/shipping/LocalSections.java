@@ -3,6 +3,8 @@ package io.oneheap.systemtests.shipping;
 import io.oneheap.systemtests.shipping.Store.Coupon;
 import io.oneheap.systemtests.shipping.Store.Order;
 import io.oneheap.systemtests.shipping.Store.Size;
+import java.lang.annotation.Retention;
+import java.lang.annotation.RetentionPolicy;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
@@ -17,8 +19,15 @@ import java.util.concurrent.locks.ReentrantLock;
  * first, so that its undoing shows.
  */
 final class LocalSections {
+  /** A part of the cause with which the guard sends the section back. */
+  @Retention(RetentionPolicy.RUNTIME)
+  public @interface Cause {
+    String value();
+  }
+
   private LocalSections() {}
 
+  @Cause("static field")
   static Object writesAStatic(Store store) {
     int before = Store.localCount;
     synchronized (store) {
@@ -28,6 +37,7 @@ final class LocalSections {
     return Store.localCount - before;
   }
 
+  @Cause("ProcessHandle.current")
   static Object swallowsTheTrap(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -45,6 +55,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("differs between nodes")
   static Object readsAConstantThatDiffers(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -52,6 +63,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("LOCAL_LIST, which holds")
   static Object readsAMutableConstant(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -59,6 +71,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("RATES_VIEW, which holds")
   static Object readsAViewOfALocalMap(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -66,6 +79,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("NullPointerException")
   static Object meetsANullPointer(Store store) {
     String missing = null;
     try {
@@ -78,6 +92,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("Size.pid")
   static Object readsAnEnumsFinalField(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -85,6 +100,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("per-node field")
   static Object writesAnEnumsField(Store store) {
     int before = Size.SMALL.uses;
     synchronized (store) {
@@ -94,6 +110,7 @@ final class LocalSections {
     return Size.SMALL.uses - before;
   }
 
+  @Cause("per-node field")
   static Object readsATransientField(Store store) {
     store.pid = Store.PID;
     synchronized (store) {
@@ -102,6 +119,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("USER, which holds")
   static Object readsAThreadLocal(Store store) {
     Store.USER.set("ada");
     synchronized (store) {
@@ -110,6 +128,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("Integer.getInteger")
   static Object readsAProperty(Store store) {
     System.setProperty("shipping.limit", "7");
     synchronized (store) {
@@ -118,6 +137,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("System.getProperty")
   static Object passesAMethodReference(Store store) {
     System.setProperty("shipping.name", "ada");
     synchronized (store) {
@@ -128,6 +148,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("calls toString on")
   static Object callsASharedMethodReference(Store store) {
     String here = store.cart.toString();
     synchronized (store) {
@@ -136,6 +157,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("Borrowed, which has native methods")
   static Object callsAnInheritedLibraryMethod(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -143,6 +165,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("calls hashCode on")
   static Object hashesByIdentity(Store store) {
     int here = Objects.hash(List.of(store.cart));
     synchronized (store) {
@@ -151,6 +174,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("calls hashCode on")
   static Object hashesARecordsPart(Store store) {
     int here = new Store.Shelved(store.cart).hashCode();
     synchronized (store) {
@@ -159,6 +183,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("calls toString on a int[]")
   static Object printsAnIdentity(Store store) {
     String here = "at " + store.seats + 1;
     synchronized (store) {
@@ -167,6 +192,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("String with ==")
   static Object comparesStringsByIdentity(Store store) {
     String given = "open";
     synchronized (store) {
@@ -175,6 +201,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("is given what may be")
   static Object looksForItsInputInAConstant(Store store) {
     Coupon coupon = Coupon.STAFF;
     synchronized (store) {
@@ -183,6 +210,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("Fallback.ORDER")
   static Object storesAConstant(Store store) {
     synchronized (store) {
       store.orders.add(Fallback.ORDER);
@@ -195,6 +223,7 @@ final class LocalSections {
     static final Order ORDER = new Order("water", 1);
   }
 
+  @Cause("hands back an unshared")
   static Object returnsANewSet(Store store) {
     Set<String> copy;
     synchronized (store) {
@@ -205,6 +234,7 @@ final class LocalSections {
     return copy.size();
   }
 
+  @Cause("catches java.lang.Error")
   static Object catchesAnError(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -216,6 +246,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("getStackTrace")
   static Object readsItsStack(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -223,6 +254,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("Thread.interrupted")
   static Object isInterrupted(Store store) {
     Thread.currentThread().interrupt();
     synchronized (store) {
@@ -232,6 +264,7 @@ final class LocalSections {
   }
 
   /** The holder's threads keep these two monitors, so an executor that wanted one would hang. */
+  @Cause("locks the class")
   static Object locksAClass(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -239,6 +272,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("locks an unshared")
   static Object locksAnEnumConstant(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -246,12 +280,14 @@ final class LocalSections {
     }
   }
 
+  @Cause("static field")
   static Object mergesWithASideEffect(Store store) {
     int before = Store.localCount;
     store.counts.compute("tea", (key, old) -> ++Store.localCount - before);
     return Store.localCount - before;
   }
 
+  @Cause("releases a lock that it did not take")
   static Object leavesItsCallersLock(Store store) {
     store.lock.lock();
     synchronized (store) {
@@ -261,6 +297,7 @@ final class LocalSections {
     return store.lock.isHeldByCurrentThread();
   }
 
+  @Cause("leaves a lock held")
   static Object keepsALock(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -271,6 +308,7 @@ final class LocalSections {
     return held;
   }
 
+  @Cause("Object.wait")
   static Object waits(Store store) throws InterruptedException {
     synchronized (store) {
       store.nextId++;
@@ -279,6 +317,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("takes an unshared lock")
   static Object storesALockThatItHolds(Store store) {
     ReentrantLock lock;
     synchronized (store) {
@@ -291,6 +330,7 @@ final class LocalSections {
     return lock.isHeldByCurrentThread();
   }
 
+  @Cause("Label, which has native methods")
   static Object printsARegisteredValue(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -298,6 +338,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("calls hashCode on")
   static Object formatsAnIdentityHash(Store store) {
     String here = "%h".formatted(store.sign);
     synchronized (store) {
@@ -306,6 +347,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("Set.of or Map.of")
   static Object iteratesAConstantMap(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -313,6 +355,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("Set.of or Map.of")
   static Object copiesAStoredSet(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -320,6 +363,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("Set.of or Map.of")
   static Object printsANewSetInAList(Store store) {
     synchronized (store) {
       store.nextId++;
@@ -327,6 +371,7 @@ final class LocalSections {
     }
   }
 
+  @Cause("calls hashCode on")
   static Object ordersByIdentity(Store store) {
     List<Object> keys = List.of(store.cart, store.sign);
     Object here = new HashSet<>(keys).iterator().next();
@@ -336,10 +381,22 @@ final class LocalSections {
     }
   }
 
+  @Cause("LABEL, which holds")
   static Object printsARegisteredConstant(Store store) {
     synchronized (store) {
       store.nextId++;
       return "" + Store.LABEL;
     }
+  }
+
+  @Cause("System.nanoTime")
+  static Object readsNanoTime(Store store) {
+    long before = System.nanoTime();
+    long nanos;
+    synchronized (store) {
+      store.nextId++;
+      nanos = System.nanoTime();
+    }
+    return before <= nanos && nanos <= System.nanoTime();
   }
 }

@@ -7,7 +7,6 @@ import java.math.BigDecimal;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
-import java.time.temporal.ChronoUnit;
 import java.util.Arrays;
 import java.util.ConcurrentModificationException;
 import java.util.Iterator;
@@ -80,20 +79,16 @@ final class Sections {
     }
   }
 
-  static Object rateLimiterOnTheCallersClocks(Store store) {
-    long before = System.nanoTime();
-    Instant start = Instant.now().truncatedTo(ChronoUnit.MILLIS);
-    long nanos;
+  static Object readsTheTimeOfDay(Store store) {
+    Instant start = Instant.now();
     long millis;
     Instant instant;
     synchronized (store) {
       store.tokens /= 2;
-      nanos = System.nanoTime();
       millis = System.currentTimeMillis();
       instant = ZonedDateTime.now(ZoneOffset.UTC).toInstant();
     }
     return List.of(
-        before <= nanos && nanos <= System.nanoTime(),
         start.toEpochMilli() <= millis && millis <= System.currentTimeMillis(),
         !instant.isBefore(start) && !instant.isAfter(Instant.now()));
   }
@@ -250,22 +245,6 @@ final class Sections {
     int limit = 3;
     return store.counts.compute(
         "tea", (key, old) -> old == null ? Integer.valueOf(1) : old < limit ? old + 1 : null);
-  }
-
-  static Object makesTheFirstUseOfAnEnum(Store store) {
-    synchronized (store) {
-      store.nextId++;
-      return Late.ONLY.name();
-    }
-  }
-
-  /** The holder first initialises it on an executor, where a trap would break it for good. */
-  enum Late {
-    ONLY;
-
-    static {
-      System.setProperty("shipping.late", "initialised");
-    }
   }
 
   static Object replacesAnElementAheadOfItsCallersIterator(Store store) {

@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import io.oneheap.cluster.Await;
+import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.unwoven.Label;
+import java.lang.reflect.Field;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -15,7 +17,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,6 +37,8 @@ class ShippingIT {
   private static final int OFFERS = 6;
 
   private static final int MAX_ROUNDS = 200;
+
+  private static final Semaphore STAMPING = new Semaphore(0);
 
   private static TestNode holder;
   private static TestNode caller;
@@ -91,15 +97,32 @@ class ShippingIT {
   @ParameterizedTest
   @MethodSource("shippable")
   void aSectionRunsOnTheHolder(String name) {
+    // The holder initialises the section's classes only by using them itself.
+    holder.run(heap -> outcomeOf(Sections.class.getDeclaredMethod(name, Store.class), new Store()));
     assertThat(compare(Sections.class, name, caller).shipped()).isPositive();
   }
 
   @ParameterizedTest
   @MethodSource("local")
-  void aSectionIsSentBack(String name) {
+  void aSectionIsSentBack(String name) throws NoSuchMethodException {
+    caller.run(heap -> takeCauses());
     Tally tally = compare(LocalSections.class, name, caller);
     assertThat(tally.offered()).isEqualTo(OFFERS);
     assertThat(tally.shipped()).isZero();
+    Method section = LocalSections.class.getDeclaredMethod(name, Store.class);
+    assertThat(caller.<String>call(heap -> takeCauses()))
+        .contains(section.getAnnotation(LocalSections.Cause.class).value());
+  }
+
+  /** Returns why this node's sections were last sent back, and forgets it. */
+  static String takeCauses() throws ReflectiveOperationException {
+    Field field =
+        Class.forName("io.oneheap.runtime.monitors.HotLockAdvice").getDeclaredField("CAUSES");
+    field.setAccessible(true);
+    Map<?, ?> causes = (Map<?, ?>) field.get(null);
+    String all = causes.values().toString();
+    causes.clear();
+    return all;
   }
 
   @Test
@@ -143,6 +166,38 @@ class ShippingIT {
       }
     } finally {
       unshared.unlock();
+    }
+  }
+
+  @Test
+  void theTimeUnderALockNeverGoesBack() {
+    long before = caller.call(heap -> heap.statistics().sectionsShipped());
+    for (int round = 0; round < MAX_ROUNDS; round++) {
+      moveLocksToHolder("clock");
+      Pending<Void> slow = holder.start(heap -> stampSlowly(heap.root("clock", Store::new)));
+      holder.run(heap -> STAMPING.acquire());
+      assertThat(caller.<Long>call(heap -> sinceStamp(heap.root("clock", Store::new))))
+          .isNotNegative();
+      slow.get();
+      if (caller.call(heap -> heap.statistics().sectionsShipped() > before)) {
+        return;
+      }
+    }
+    throw new AssertionError("The section was never shipped");
+  }
+
+  /** The caller's section arrives meanwhile, and waits. */
+  private static void stampSlowly(Store store) {
+    synchronized (store) {
+      STAMPING.release();
+      Await.sleep(Duration.ofMillis(100));
+      store.nextId = System.currentTimeMillis();
+    }
+  }
+
+  private static long sinceStamp(Store store) {
+    synchronized (store) {
+      return System.currentTimeMillis() - store.nextId;
     }
   }
 

@@ -1,0 +1,68 @@
+package io.oneheap.runtime.shipping;
+
+import io.oneheap.node.state.Handle;
+import io.oneheap.runtime.spi.ExecutorThread;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One run of a twin on an executor, with the guard that even a delegated call has: it uses only
+ * classes that are ready. Its first trap sticks, whatever the code catches. A cause completes the
+ * sentence "The section stays in place, because it ...".
+ */
+sealed class ServedBody implements ExecutorThread.Guarded permits Body {
+  /** Unwinds a section. */
+  private static final class Trap extends Error {
+    private static final long serialVersionUID = 1;
+
+    Trap(String cause) {
+      super(cause, null, false, false);
+    }
+  }
+
+  final ChangedCollections changed = new ChangedCollections();
+  private @Nullable String cause;
+
+  /** Returns the body of the call that this thread is serving, if any. */
+  static @Nullable ServedBody ofAnyCall() {
+    return (ServedBody) ExecutorThread.guarded();
+  }
+
+  /** Returns the error to throw. */
+  final Error trap(String why) {
+    noteTrap(why);
+    return new Trap(why);
+  }
+
+  final void noteTrap(String why) {
+    cause = cause == null ? why : cause;
+  }
+
+  final @Nullable String cause() {
+    return cause;
+  }
+
+  @Override
+  public void using(Class<?> type) {
+    // An error that is thrown through an initialiser breaks its class for good.
+    if (!Initialisers.isReady(type) && !Initialisers.isOneRunning()) {
+      throw trap("needs " + type.getName() + ", which the holder has not initialised");
+    }
+  }
+
+  void read(FinalField constant) {
+    using(constant.declarer());
+  }
+
+  @Override
+  public final void reaching(Object instance) {
+    using(instance.getClass());
+  }
+
+  @Override
+  public void sharing(Object instance) {}
+
+  @Override
+  public final void changed(Handle collection, boolean resized) {
+    changed.add(collection, resized);
+  }
+}

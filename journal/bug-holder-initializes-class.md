@@ -1,0 +1,16 @@
+# holder-initializes-class: fixed
+
+**Showed:** a static initialiser that takes a hot lock hung its holder, and then every node, for good.
+
+**Cause:** the executor, which has that lock, started or awaited the initialiser. The guards exempted the section's own class,
+enums and switch tables, and none covered shells, inputs or delegated calls.
+
+**Fix:** one test, `Initialisers.isReady`, before every use of a class on an executor: in woven code, and where the runtime makes an instance,
+an enum constant or a lambda. Delegated calls have this one guard too. The call goes back, and its caller becomes the holder.
+A class with no initialiser is always ready, so a holder still serves code that it never runs itself. The weaver notes which those
+are, since reflection cannot tell.
+
+**Left:** a delegated body that initialises a class through reflection or library code. That initialiser runs on a strand of
+its own, so it must not take the body's lock. Stopping it once it has begun would break its class.
+
+**Test:** `InitialisersIT`. **Cost:** the lock moves once for each class that its holder has yet to initialise.
