@@ -2,19 +2,29 @@ package io.oneheap.runtime.coordination;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.node.state.Handle;
+import io.oneheap.runtime.sharing.Shared;
 import java.util.AbstractQueue;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.Collections;
 import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A queue's elements, in a chain of small shareable lists. The heap stores and sends each list
  * apart, so a change at either end costs the same at any length. The caller holds the queue's lock.
+ *
+ * <p>A removed element leaves a null behind, until its whole chunk goes. So no two elements ever
+ * have the same {@link Place}, even if they are equal.
  */
 @SuppressWarnings("unchecked") // Each list has slots of several types.
 final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
@@ -24,13 +34,26 @@ final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
   private static final int SIZE = 2;
 
   // A chunk's other slots. Only a queue's sole chunk may have no elements.
-  private static final int WEIGHT = 2;
+  private static final int USE = 2;
   private static final int ELEMENTS = 3;
+
+  /** A chunk's use is the weight of all that was ever added, plus this for each at its front. */
+  private static final int ADDED_AT_FRONT = 1 << 16;
 
   /** A chunk takes no more elements past this weight, which stands for its bytes. */
   private static final int FULL_WEIGHT = 12 << 10;
 
   private static final int LEAST_WEIGHT = FULL_WEIGHT / 128;
+
+  /** Other large values than strings are weighed only once the heap has them. */
+  private static final int FULL_BYTES = 256 << 10;
+
+  /** Where an element is. Its number counts from the first that was added at the chunk's back. */
+  record Place<E>(List<@Nullable Object> chunk, int number, E element) {
+    private int slot() {
+      return ELEMENTS + addedAtFront(chunk) + number;
+    }
+  }
 
   private final Supplier<List<@Nullable Object>> lists;
   final List<@Nullable Object> ends;
@@ -79,13 +102,25 @@ final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
     return Math.max(LEAST_WEIGHT, Math.min(length, FULL_WEIGHT));
   }
 
+  private static int addedAtFront(List<@Nullable Object> chunk) {
+    return number(chunk, USE) / ADDED_AT_FRONT;
+  }
+
+  /** Returns the weight that a chunk still takes. */
+  private static int room(List<@Nullable Object> chunk) {
+    Handle shared = Shared.handleOf(chunk);
+    return shared != null && Shared.read(shared).weightBytes() >= FULL_BYTES
+        ? 0
+        : FULL_WEIGHT - number(chunk, USE) % ADDED_AT_FRONT;
+  }
+
   private static boolean isFull(List<@Nullable Object> chunk) {
-    return number(chunk, WEIGHT) >= FULL_WEIGHT;
+    return room(chunk) <= 0;
   }
 
   private static void addTo(List<@Nullable Object> chunk, int side, Object element) {
     chunk.add(side == FRONT ? ELEMENTS : chunk.size(), element);
-    increase(chunk, WEIGHT, weight(element));
+    increase(chunk, USE, weight(element) + (side == FRONT ? ADDED_AT_FRONT : 0));
   }
 
   /** Makes a new chunk next to one that does not yet refer to it. */
@@ -104,6 +139,7 @@ final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
       addTo(next, side, element);
       chunk.set(side, next);
       ends.set(side, next);
+      unlinkIfEmpty(chunk);
     } else {
       addTo(chunk, side, element);
     }
@@ -120,9 +156,9 @@ final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
     }
     List<@Nullable Object> last = end(BACK);
     long weight = all.stream().mapToLong(ChunkedDeque::weight).sum();
-    if (number(last, WEIGHT) + weight <= FULL_WEIGHT) {
+    if (weight <= room(last)) {
       last.addAll(all);
-      increase(last, WEIGHT, (int) weight);
+      increase(last, USE, (int) weight);
     } else {
       appendChunks(last, all);
     }
@@ -147,15 +183,14 @@ final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
   }
 
   private E removeAt(List<@Nullable Object> chunk, int slot) {
-    Object element = requireNonNull(chunk.remove(slot));
-    increase(chunk, WEIGHT, -weight(element));
+    Object element = requireNonNull(chunk.set(slot, null));
     increase(ends, SIZE, -1);
     unlinkIfEmpty(chunk);
     return (E) element;
   }
 
   private void unlinkIfEmpty(List<@Nullable Object> chunk) {
-    if (chunk.size() == ELEMENTS && (chunk.get(FRONT) != null || chunk.get(BACK) != null)) {
+    if ((chunk.get(FRONT) != null || chunk.get(BACK) != null) && outerSlot(chunk, BACK) < 0) {
       for (int side = FRONT; side <= BACK; side++) {
         List<@Nullable Object> beside = neighbour(chunk, side);
         Object beyond = chunk.get(opposite(side));
@@ -168,8 +203,47 @@ final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
     }
   }
 
+  /** Returns the slot of the element that is nearest to a side, or -1 if there is none. */
   private static int outerSlot(List<@Nullable Object> chunk, int side) {
-    return side == FRONT ? ELEMENTS : chunk.size() - 1;
+    for (int passed = 0, size = chunk.size(); ELEMENTS + passed < size; passed++) {
+      int slot = side == FRONT ? ELEMENTS + passed : size - 1 - passed;
+      if (chunk.get(slot) != null) {
+        return slot;
+      }
+    }
+    return -1;
+  }
+
+  /** Returns every element's place, from the front. */
+  List<Place<E>> places() {
+    List<Place<E>> places = new ArrayList<>();
+    for (Walk walk = new Walk(FRONT); walk.hasNext(); ) {
+      places.add(walk.nextPlace());
+    }
+    return places;
+  }
+
+  /** Returns those places whose elements are still in the queue. */
+  List<Place<E>> stillTaken(List<Place<E>> places) {
+    Set<Object> unlinked = Collections.newSetFromMap(new IdentityHashMap<>());
+    places.forEach(place -> unlinked.add(place.chunk));
+    for (List<@Nullable Object> chunk = end(FRONT);
+        chunk != null && !unlinked.isEmpty();
+        chunk = neighbour(chunk, BACK)) {
+      unlinked.remove(chunk);
+    }
+    return places.stream()
+        .filter(place -> !unlinked.contains(place.chunk) && isTaken(place.chunk, place.slot()))
+        .toList();
+  }
+
+  /** A slot is gone altogether if {@code atomically} has undone its addition. */
+  private static boolean isTaken(List<@Nullable Object> chunk, int slot) {
+    return slot >= ELEMENTS && slot < chunk.size() && chunk.get(slot) != null;
+  }
+
+  void removeAt(Place<E> place) {
+    removeAt(place.chunk, place.slot());
   }
 
   private @Nullable E peek(int side) {
@@ -195,10 +269,12 @@ final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
     return number(ends, SIZE);
   }
 
+  /** Adds nothing, so that a full store accepts it. */
   @Override
   public void clear() {
-    List<@Nullable Object> chunk = newChunk();
-    ends.set(FRONT, chunk);
+    List<@Nullable Object> chunk = end(FRONT);
+    Collections.fill(chunk.subList(ELEMENTS, chunk.size()), null);
+    chunk.set(BACK, null);
     ends.set(BACK, chunk);
     ends.set(SIZE, 0);
   }
@@ -311,45 +387,47 @@ final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
   /** Goes from one side to the other. It reads a whole chunk at once, which fetches ahead. */
   private final class Walk implements Iterator<E> {
     private final int from;
-    private List<@Nullable Object> chunk;
-    private @Nullable Object[] slots;
-
-    // How many of this chunk's elements it has returned, and how many of those it has removed.
-    private int passed;
-    private int removed;
+    private final Deque<Place<E>> ahead = new ArrayDeque<>();
+    private @Nullable List<@Nullable Object> nextChunk;
+    private @Nullable Place<E> last;
 
     Walk(int from) {
       this.from = from;
-      chunk = end(from);
-      slots = chunk.toArray();
+      nextChunk = end(from);
     }
 
     @Override
     public boolean hasNext() {
-      return ELEMENTS + passed < slots.length || slots[opposite(from)] != null;
+      while (ahead.isEmpty() && nextChunk != null) {
+        List<@Nullable Object> chunk = nextChunk;
+        @Nullable Object[] slots = chunk.toArray();
+        int origin = ELEMENTS + addedAtFront(chunk);
+        for (int slot = ELEMENTS; slot < slots.length; slot++) {
+          if (slots[slot] != null) {
+            ahead.add(new Place<>(chunk, slot - origin, (E) slots[slot]));
+          }
+        }
+        nextChunk = neighbour(chunk, opposite(from));
+      }
+      return !ahead.isEmpty();
+    }
+
+    Place<E> nextPlace() {
+      if (!hasNext()) {
+        throw new NoSuchElementException();
+      }
+      last = from == FRONT ? ahead.removeFirst() : ahead.removeLast();
+      return last;
     }
 
     @Override
     public E next() {
-      if (!hasNext()) {
-        throw new NoSuchElementException();
-      } else if (ELEMENTS + passed == slots.length) {
-        chunk = (List<@Nullable Object>) requireNonNull(slots[opposite(from)]);
-        slots = chunk.toArray();
-        passed = 0;
-        removed = 0;
-      }
-      passed++;
-      return (E) requireNonNull(slots[lastSlot()]);
-    }
-
-    private int lastSlot() {
-      return from == FRONT ? ELEMENTS + passed - 1 : slots.length - passed;
+      return nextPlace().element;
     }
 
     @Override
     public void remove() {
-      removeAt(chunk, from == FRONT ? lastSlot() - removed++ : lastSlot());
+      removeAt(requireNonNull(last));
     }
   }
 }

@@ -12,6 +12,7 @@ import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Hold;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.Sharing;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -24,6 +25,9 @@ import org.jspecify.annotations.Nullable;
  * watching it, and waiting writes nothing.
  */
 final class Gauge implements Assembly {
+  private static final AtomicLong SERIALS = new AtomicLong();
+
+  private final long serial = SERIALS.getAndIncrement();
   private final ReentrantLock local = new ReentrantLock();
   private final Condition changed = local.newCondition();
   private volatile @Nullable Handle attached;
@@ -64,7 +68,7 @@ final class Gauge implements Assembly {
   }
 
   /** Returns the result of {@code change}, or null if it was not {@code possible}. */
-  <T> @Nullable T changeIf(BooleanSupplier possible, Supplier<T> change) {
+  <T> @Nullable T changeIf(BooleanSupplier possible, Supplier<? extends @Nullable T> change) {
     // Nodes that keep finding nothing to do can all keep a read grant, and atomically would hold
     // on to a write lock.
     Handle shared = handle;
@@ -82,6 +86,22 @@ final class Gauge implements Assembly {
           value(); // Makes the copy clean again, so that the next attempt only reads.
           return null;
         });
+  }
+
+  /**
+   * Runs a body under two gauges' write locks, which all threads take in one order. Shared ones
+   * come first, so that no thread waits for the heap with an unshared one.
+   */
+  static <T> @Nullable T underBoth(Gauge one, Gauge other, Supplier<@Nullable T> body) {
+    Handle first = one.attached;
+    Handle second = other.attached;
+    boolean inOrder =
+        first == null
+            ? second == null && one.serial < other.serial
+            : second == null || first.id() < second.id();
+    Gauge outer = inOrder ? one : other;
+    Gauge inner = inOrder ? other : one;
+    return outer.<@Nullable T>locked(Mode.WRITE, () -> inner.<@Nullable T>locked(Mode.WRITE, body));
   }
 
   /** A body that changes something returns a result. */

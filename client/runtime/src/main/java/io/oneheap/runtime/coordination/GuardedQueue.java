@@ -5,23 +5,18 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.lists.BinaryHeap;
-import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
-import java.util.HashSet;
-import java.util.IdentityHashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.NoSuchElementException;
 import java.util.Queue;
-import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.DelayQueue;
 import java.util.function.Predicate;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -33,6 +28,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   private final Object substitute;
 
   final boolean fair;
+  private final Sweeps sweeps = new Sweeps();
   private @Nullable Handle handle;
 
   GuardedQueue(Object substitute, Gauge gauge, Queue<E> elements, int capacity, boolean fair) {
@@ -43,7 +39,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public int size() {
-    return gauge.read(elements::size);
+    return read(elements::size);
   }
 
   @Override
@@ -57,7 +53,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public boolean contains(@Nullable Object element) {
-    return element != null && gauge.read(() -> elements.contains(element));
+    return element != null && read(() -> elements.contains(element));
   }
 
   @Override
@@ -68,7 +64,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
     change(
         () -> !all.isEmpty(),
         () -> {
-          int room = capacity - elements.size();
+          int room = Math.max(0, capacity - elements.size());
           elements.addAll(all.subList(0, Math.min(room, all.size())));
           if (room < all.size()) {
             throw full();
@@ -86,18 +82,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   @Override
   public int drainTo(Collection<? super E> target, int limit) {
     requireOther(target);
-    Integer drained =
-        change(
-            () -> limit > 0 && hasHeadToTake(),
-            () -> {
-              int count = 0;
-              for (; count < limit && hasHeadToTake(); count++) {
-                target.add(elements.element());
-                TaskHooks.take(elements.remove());
-              }
-              return count;
-            });
-    return drained == null ? 0 : drained;
+    return limit > 0 && read(this::hasHeadToTake) ? new Drain<>(this, target, limit).run() : 0;
   }
 
   private void requireOther(Collection<?> other) {
@@ -127,32 +112,34 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
     return removeIf(element -> !wanted.contains(element));
   }
 
-  /** As in the JDK, the filter runs with no lock held. */
   @Override
   public boolean removeIf(Predicate<? super E> filter) {
-    Predicate<E> unwanted = anyOf(now().stream().filter(filter).toList());
-    return change(() -> elements.stream().anyMatch(unwanted), () -> elements.removeIf(unwanted))
-        != null;
+    requireNonNull(filter);
+    boolean linked =
+        !(substitute instanceof ArrayBlockingQueue) && elements instanceof ChunkedDeque;
+    if (linked || delays) {
+      return sweeps.run(new Occurrences<>(this), filter, stepOfRemovals());
+    }
+    // As in the JDK's queues on arrays, the filter runs under the lock.
+    return gauge.changeIf(() -> !elements.isEmpty(), () -> removeUnderLock(filter)) != null;
   }
 
-  /** Matches these very elements. A value has no identity in the heap, so an equal one will do. */
-  private Predicate<E> anyOf(List<E> chosen) {
-    Set<E> objects = Collections.newSetFromMap(new IdentityHashMap<>());
-    Set<E> values = new HashSet<>();
-    chosen.forEach(each -> (isValue(each) ? values : objects).add(each));
-    return each -> objects.contains(each) || (isValue(each) && values.contains(each));
+  /** Returns how many elements the JDK's queue tests before it removes any. */
+  private int stepOfRemovals() {
+    return substitute instanceof BlockingQueue && !delays ? 64 : 1;
   }
 
-  private boolean isValue(E element) {
-    return handle != null && Shared.handleOf(element) == null;
+  private @Nullable Boolean removeUnderLock(Predicate<? super E> filter) {
+    return sweeps.run(new Occurrences<>(this), filter, Integer.MAX_VALUE) ? true : null;
+  }
+
+  @Override
+  void catchUp() {
+    sweeps.catchUp();
   }
 
   private List<E> now() {
-    return gauge.read(this::copy);
-  }
-
-  private List<E> copy() {
-    List<E> all = new ArrayList<>(elements);
+    List<E> all = read(() -> new ArrayList<>(elements));
     all.forEach(TaskHooks::receive);
     return all;
   }
@@ -169,12 +156,12 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public Iterator<E> iterator() {
-    return new Walk(false);
+    return new Occurrences<>(this).iterator(false);
   }
 
   @Override
   public Iterator<E> descendingIterator() {
-    return new Walk(true);
+    return new Occurrences<>(this).iterator(true);
   }
 
   @Override
@@ -212,67 +199,5 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   /** Returns the JDK's own queue with these elements, which needs no agent to deserialize. */
   public Object writeReplace() {
     return QueueSubstitute.of(substitute).plainCopy(this);
-  }
-
-  private final class Walk implements Iterator<E> {
-    private final List<E> seen = now();
-    private final boolean descending;
-
-    /** The number of elements that have been returned and not removed. */
-    private int passed;
-
-    private int next;
-    private @Nullable E last;
-
-    Walk(boolean descending) {
-      this.descending = descending;
-      if (descending) {
-        Collections.reverse(seen);
-      }
-    }
-
-    @Override
-    public boolean hasNext() {
-      return next < seen.size();
-    }
-
-    @Override
-    public E next() {
-      if (!hasNext()) {
-        throw new NoSuchElementException();
-      }
-      passed++;
-      E element = seen.get(next++);
-      last = element;
-      return element;
-    }
-
-    @Override
-    public void remove() {
-      if (last == null) {
-        throw new IllegalStateException();
-      }
-      Predicate<E> same = anyOf(List.of(last));
-      last = null;
-      passed--;
-      int expected = descending ? seen.size() - next : passed;
-      change(() -> elements.stream().anyMatch(same), () -> removeNearest(same, expected));
-    }
-
-    /** An element may be there twice, and other threads may have moved it. */
-    private boolean removeNearest(Predicate<E> same, int expected) {
-      List<E> all = new ArrayList<>(elements);
-      int nearest =
-          IntStream.range(0, all.size())
-              .filter(index -> same.test(all.get(index)))
-              .reduce((a, b) -> Math.abs(a - expected) <= Math.abs(b - expected) ? a : b)
-              .orElseThrow();
-      Iterator<E> each = elements.iterator();
-      for (int i = 0; i <= nearest; i++) {
-        each.next();
-      }
-      each.remove();
-      return true;
-    }
   }
 }

@@ -3,6 +3,7 @@ package io.oneheap.runtime.coordination;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.runtime.calls.TaskHooks;
+import io.oneheap.runtime.collections.lists.BinaryHeap;
 import io.oneheap.runtime.monitors.Waiters;
 import java.util.AbstractQueue;
 import java.util.Deque;
@@ -47,8 +48,18 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
     return delays ? Delays.nanosUntil(elements.peek()) <= 0 : !elements.isEmpty();
   }
 
+  /** Every call reads through this, or writes through {@link #change}. */
+  final <T extends @Nullable Object> T read(Supplier<T> body) {
+    catchUp();
+    return gauge.read(body);
+  }
+
+  /** Makes the removals that this thread has put off. */
+  abstract void catchUp();
+
   /** Returns the result of {@code change}, or null if it was not {@code possible}. */
   final <T> @Nullable T change(BooleanSupplier possible, Supplier<T> change) {
+    catchUp();
     return gauge.changeIf(
         possible,
         () -> {
@@ -148,7 +159,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E peekFirst() {
-    return peeked(gauge.<@Nullable E>read(elements::peek));
+    return peeked(this.<@Nullable E>read(elements::peek));
   }
 
   @Override
@@ -170,6 +181,9 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
   @Override
   public boolean offerLast(E element, long time, TimeUnit unit) throws InterruptedException {
     requireNonNull(element);
+    if (elements instanceof BinaryHeap) {
+      return offerLast(element); // The JDK's never waits, and so ignores interrupts.
+    }
     return putters.await(() -> insert(element, Queue::offer), unit.toNanos(time)) != null;
   }
 
@@ -207,7 +221,7 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
 
   @Override
   public @Nullable E peekLast() {
-    return peeked(gauge.<@Nullable E>read(() -> deque().peekLast()));
+    return peeked(this.<@Nullable E>read(() -> deque().peekLast()));
   }
 
   @Override

@@ -12,7 +12,9 @@ import io.oneheap.UnshareableException;
 import io.oneheap.runtime.collections.Substitute;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.lists.BinaryHeap;
+import io.oneheap.runtime.jvm.PrivateFields;
 import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
@@ -77,6 +79,14 @@ final class QueueSubstitute {
   private static final Type CORE = Type.getType(GuardedQueue.class);
   private static final String FIELD = "queue";
 
+  private static final ClassValue<VarHandle> CORES =
+      new ClassValue<>() {
+        @Override
+        protected VarHandle computeValue(Class<?> generated) {
+          return PrivateFields.find(generated, FIELD);
+        }
+      };
+
   final Class<?> plainType;
   private final Function<GuardedQueue<Object>, Queue<Object>> plain;
   private @Nullable Class<?> generated;
@@ -91,6 +101,13 @@ final class QueueSubstitute {
         .filter(each -> each.plainType.isInstance(substitute))
         .findAny()
         .orElseThrow();
+  }
+
+  /** Returns what a collection forwards to, or null if it is no substitute for a queue. */
+  static @Nullable GuardedQueue<?> coreOf(Collection<?> collection) {
+    return collection instanceof Assembly
+        ? (GuardedQueue<?>) CORES.get(collection.getClass()).get(collection)
+        : null;
   }
 
   @SuppressWarnings("unchecked")

@@ -29,5 +29,8 @@ class CoordinationIT {
   class Queues extends QueueCases {}
 
   @Nested
+  class BulkQueueCalls extends BulkQueueCases {}
+
+  @Nested
   class Faults extends FaultCases {}
 }

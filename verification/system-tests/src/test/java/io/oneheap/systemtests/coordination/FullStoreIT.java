@@ -1,0 +1,39 @@
+package io.oneheap.systemtests.coordination;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.LinkedBlockingQueue;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+class FullStoreIT {
+  @RegisterExtension
+  final TestCluster cluster =
+      new TestCluster(
+          spec -> spec.withStripes(1).withSize(1).withArguments(any -> List.of("--capacity=4m")));
+
+  @Test
+  void aFullStoreLetsAQueueBeCleared() {
+    cluster
+        .node()
+        .run(
+            heap -> {
+              Queue<String> backlog =
+                  heap.root(
+                      "backlog", () -> new LinkedBlockingQueue<>(Collections.nCopies(1500, "job")));
+              Queue<byte[]> ballast = heap.root("ballast", () -> new LinkedBlockingQueue<>());
+              ballast.add(new byte[6 << 20]);
+              assertThatThrownBy(() -> ballast.add(new byte[100]))
+                  .isInstanceOf(BatchRefusedException.class);
+
+              backlog.clear();
+              assertThat(backlog).isEmpty();
+            });
+  }
+}
