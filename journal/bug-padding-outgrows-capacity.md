@@ -6,7 +6,7 @@
 
 **Fix.** `Forecast` follows each batch's steps from the object's stored length, or from the length that an unsaved batch will give it.
 It counts the padding, and the headers of new objects. A single batch that would pass the capacity by far is refused too.
-The verdict is still the one flag in the record, so old logs replay as they did. One that already holds such batches needs more direct memory to start.
+The verdict is still the one flag in the record, so old logs replay as they did. 
 
 **Test.** `PaddingTest`.
 

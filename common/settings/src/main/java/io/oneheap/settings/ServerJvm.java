@@ -105,6 +105,11 @@ public final class ServerJvm {
     return (bytes == 0 ? Runtime.getRuntime().maxMemory() : bytes) / 2;
   }
 
+  /** Returns the direct memory that the store may take. The last quarter is the network's. */
+  public static long storeDirectBytes() {
+    return largestCapacityBytes() / 2 * 3;
+  }
+
   /** Returns how many objects this JVM's heap has room for, beside a fixed young generation. */
   public static long mostObjects() {
     return (oldBytes() - reservedBytes()) / JAVA_BYTES_PER_OBJECT;

@@ -1,5 +1,14 @@
 package io.oneheap.server;
 
+import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
+import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.StandardOpenOption.READ;
+import java.nio.file.Path;
+import java.nio.file.Files;
+import java.nio.channels.FileChannel;
+import java.io.UncheckedIOException;
+import java.io.IOException;
+import java.io.Closeable;
 import io.oneheap.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
@@ -10,8 +19,11 @@ import org.jspecify.annotations.Nullable;
  * Gives a store its direct memory. Once the store is large, slabs are cut from buffers that can lie
  * on huge pages, which makes a cache miss far cheaper. Another thread prepares the next buffer,
  * since first touching its pages takes milliseconds.
+ *
+ * <p>A snapshot may have to keep an old version of every object, which is more than the JVM allows.
+ * So past a limit the buffers are mapped from a file, which has no name and goes with the process.
  */
-final class DirectMemory implements IntFunction<ByteBuffer> {
+final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
   private static final int HUGE_PAGE_BYTES = 2 << 20;
   private static final int MAX_BUFFER_PAGES = 16;
   private static final long LARGE_BYTES = 128 << 20;
@@ -19,14 +31,23 @@ final class DirectMemory implements IntFunction<ByteBuffer> {
   /** Two buffers may lie unused, so each is at most this share of what the store has. */
   private static final int BUFFER_SHARE = 16;
 
+  private final FileChannel overflow;
+  private final long limitBytes;
   private long givenBytes;
   private ByteBuffer current = ByteBuffer.allocate(0);
   private @Nullable CompletableFuture<ByteBuffer> next;
 
+  /** It takes about {@code limitBytes} of direct memory at most, and the rest from the directory. */
+  DirectMemory(long limitBytes, Path directory) throws IOException {
+    this.limitBytes = limitBytes;
+    this.overflow =
+        FileChannel.open(Files.createTempFile(directory, "overflow", null), READ, WRITE, DELETE_ON_CLOSE);
+  }
+
   @Override
   public ByteBuffer apply(int bytes) {
     givenBytes += bytes;
-    if (bytes != ObjectStore.SLAB_BYTES || givenBytes < LARGE_BYTES) {
+    if (bytes != ObjectStore.SLAB_BYTES || givenBytes < Math.min(LARGE_BYTES, limitBytes)) {
       return ByteBuffer.allocateDirect(bytes);
     }
     if (!current.hasRemaining()) {
@@ -39,7 +60,31 @@ final class DirectMemory implements IntFunction<ByteBuffer> {
   }
 
   private CompletableFuture<ByteBuffer> prepare() {
-    int pages = (int) Math.min(givenBytes / BUFFER_SHARE / HUGE_PAGE_BYTES, MAX_BUFFER_PAGES);
-    return CompletableFuture.supplyAsync(() -> ByteBuffer.allocateDirect(pages * HUGE_PAGE_BYTES));
+    long pages = Math.min(givenBytes / BUFFER_SHARE / HUGE_PAGE_BYTES, MAX_BUFFER_PAGES);
+    int bytes = (int) Math.max(1, pages) * HUGE_PAGE_BYTES;
+    boolean fits = givenBytes + current.remaining() + bytes <= limitBytes;
+    return CompletableFuture.supplyAsync(() -> fits ? ByteBuffer.allocateDirect(bytes) : map(bytes));
+  }
+
+  /** Writes the file first, since a full disk would otherwise show only as a page is touched. */
+  private ByteBuffer map(int bytes) {
+    try {
+      long start = overflow.size();
+      while (overflow.size() < start + bytes) {
+        int left = (int) (start + bytes - overflow.size());
+        overflow.write(ByteBuffer.allocate(Math.min(left, ObjectStore.SLAB_BYTES)), overflow.size());
+      }
+      return overflow.map(FileChannel.MapMode.READ_WRITE, start, bytes);
+    } catch (IOException e) {
+      throw new UncheckedIOException(
+          "The store has used its direct memory, and the disk takes no more. Free some space, or"
+              + " restart with a larger --capacity.",
+          e);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    overflow.close();
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.server;
 
+import io.oneheap.settings.ServerJvm;
 import com.sun.management.OperatingSystemMXBean;
 import io.oneheap.admin.client.StripeServers;
 import io.oneheap.admin.console.HttpEndpoint;
@@ -47,13 +48,14 @@ final class Server {
   void run(ServerSettings settings, Path directory, Address listen, List<Address> dial)
       throws IOException {
     try (CoreLoop loop = new CoreLoop(security);
-        FileDisk disk = FileDisk.open(directory, loop)) {
+        FileDisk disk = FileDisk.open(directory, loop);
+        DirectMemory memory = new DirectMemory(ServerJvm.storeDirectBytes(), directory)) {
       List<Address> all = settings.topology().all();
       UnaryOperator<Address> route = server -> dial.get(all.indexOf(server));
       Network peers =
           (peer, listener) ->
               loop.dial(route.apply(peer), settings.servers().contains(peer), listener);
-      ServerCore core = new ServerCore(settings, host(disk, peers));
+      ServerCore core = new ServerCore(settings, host(disk, peers, memory));
       loop.listen(listen, core);
       announce(settings, directory, listen);
       Address own = settings.servers().get(settings.self());
@@ -69,7 +71,7 @@ final class Server {
     }
   }
 
-  private static Host host(Disk disk, Network peers) {
+  private static Host host(Disk disk, Network peers, DirectMemory memory) {
     var process = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     return new Host(
         disk,
@@ -77,7 +79,7 @@ final class Server {
         System::nanoTime,
         InstantSource.system(),
         new SecureRandom(),
-        new DirectMemory(),
+        memory,
         ProcessHandle.current().pid(),
         process::getProcessCpuTime);
   }

@@ -399,10 +399,7 @@ public final class ObjectStore {
     return snapshot.nextChunk(out);
   }
 
-  /**
-   * Returns the memory, beyond {@link #usedBytes}, of old versions that are kept for the snapshot.
-   * The next chunks drain these first, so a caller that paces chunks should hurry as this grows.
-   */
+  /** Returns the memory, beyond {@link #usedBytes}, of old versions that are kept for the snapshot. */
   public long snapshotBacklogBytes() {
     return snapshot.backlogBytes();
   }
