@@ -1,10 +1,18 @@
 package io.oneheap.protocol.message;
 
+import java.util.OptionalLong;
+
 /**
  * What a server says of itself on a link between stripes.
  *
  * @param stripeId its {@link io.oneheap.protocol.net.StripeId}, or 0 if it has none yet
  * @param active whether it serves {@code view} now
  * @param link rises with each connection that the caller opens in this view; 0 in an answer
+ * @param inUse a bit for each stripe that is known to have had a node. Only the answer of a server
+ *     that has applied its whole log has it.
  */
-public record Hello(long stripeId, long view, boolean active, long link) {}
+public record Hello(long stripeId, long view, boolean active, long link, OptionalLong inUse) {
+  public Hello(long stripeId, long view, boolean active, long link) {
+    this(stripeId, view, active, link, OptionalLong.empty());
+  }
+}

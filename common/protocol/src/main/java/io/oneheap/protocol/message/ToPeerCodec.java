@@ -1,5 +1,6 @@
 package io.oneheap.protocol.message;
 
+import java.util.OptionalLong;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Connection;
@@ -33,7 +34,9 @@ public final class ToPeerCodec extends FrameWriter
 
   public static byte[] frame(Hello hello) {
     Output out = new Output().writeByte(HELLO).writeFixed(hello.stripeId()).writeVar(hello.view());
-    return out.writeBoolean(hello.active()).writeVar(hello.link()).toArray();
+    out.writeBoolean(hello.active()).writeVar(hello.link()).writeBoolean(hello.inUse().isPresent());
+    hello.inUse().ifPresent(out::writeFixed);
+    return out.toArray();
   }
 
   public static boolean isHello(Input frame) {
@@ -45,6 +48,7 @@ public final class ToPeerCodec extends FrameWriter
     if (tag != HELLO) {
       throw Tags.unknown(tag);
     }
-    return new Hello(frame.readFixed(), frame.readVar(), frame.readBoolean(), frame.readVar());
+    return new Hello(frame.readFixed(), frame.readVar(), frame.readBoolean(), frame.readVar(),
+ frame.readBoolean() ? OptionalLong.of(frame.readFixed()) : OptionalLong.empty());
   }
 }

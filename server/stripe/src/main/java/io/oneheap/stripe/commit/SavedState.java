@@ -80,6 +80,7 @@ public final class SavedState implements Records.Visitor {
 
   private long tokenEra;
   private long graceNanos;
+  private long stripesInUse;
   private long leaseNanos = ServerSettings.LEASE_NANOS;
   private @Nullable Observer observer;
 
@@ -150,6 +151,11 @@ public final class SavedState implements Records.Visitor {
   /** Returns the oldest moment that is sure to reach no other stripe's garbage. */
   public long firstMoment() {
     return firstMoment;
+  }
+
+  /** Returns a bit for each other stripe that is known to have had a node. */
+  public long stripesInUse() {
+    return stripesInUse;
   }
 
   /** Returns the longest lease that a node may hold. */
@@ -385,12 +391,18 @@ public final class SavedState implements Records.Visitor {
     ceiling = stamp;
   }
 
+  @Override
+  public void inUse(long stripes) {
+    stripesInUse = stripes;
+  }
+
   /** Copies all but the objects at once, which is little. The store keeps its own part exact. */
   public StateMachine.Snapshot snapshot() {
     SnapshotChunks chunks = new SnapshotChunks(store);
     Output clocks = chunks.begin(SnapshotChunks.CLOCKS).writeVar(lastStamp).writeVar(tokenEra);
     clocks.writeVar(graceNanos).writeVar(leaseNanos).writeVar(ceiling);
     clocks.writeVar(cycle).writeVar(firstMoment).writeBoolean(skipsDoubtedBases);
+    clocks.writeFixed(stripesInUse);
     eras.write(clocks);
     roster.write(chunks.beginMany(SnapshotChunks.ROSTER));
     answers.write(chunks.beginMany(SnapshotChunks.ANSWERS));
@@ -416,6 +428,7 @@ public final class SavedState implements Records.Visitor {
     tokenEra = 0;
     eras = new Eras();
     graceNanos = 0;
+    stripesInUse = 0;
     leaseNanos = ServerSettings.LEASE_NANOS;
   }
 
@@ -438,6 +451,7 @@ public final class SavedState implements Records.Visitor {
         firstMoment = chunk.hasRemaining() ? chunk.readVar() : 0;
         skipsDoubtedBases =
             chunk.hasRemaining() ? chunk.readBoolean() : cycle != 0 && !isFirstStripe;
+        stripesInUse = chunk.hasRemaining() ? chunk.readFixed() : 0;
         eras.restore(chunk);
       }
       case SnapshotChunks.ROSTER -> roster.restore(chunk);

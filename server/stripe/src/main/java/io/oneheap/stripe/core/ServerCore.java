@@ -1,5 +1,6 @@
 package io.oneheap.stripe.core;
 
+import java.util.OptionalLong;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.message.Greeting;
@@ -82,10 +83,10 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private final Meters meters;
   private final SavedState saved;
   private final Map<Connection, Caller> callers = new LinkedHashMap<>();
-  private final AcceptedLinks links = new AcceptedLinks(this::role, this::peerSession);
+  private final AcceptedLinks links = new AcceptedLinks(this::role, this::stripesInUse, this::peerSession);
   private final Replica replica;
   private @Nullable ActiveView active;
-  private @Nullable OtherStripes others;
+  private OptionalLong announcedInUse = OptionalLong.empty();
   private Supplier<List<String>> otherWarnings = List::of;
   private Role role;
   private long tickedAtNanos;
@@ -255,6 +256,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     if (active != null && active.awaited() > 0) {
       warnings.add("Some locks wait for " + active.awaited() + " nodes to check in or expire.");
     }
+    if (active != null && active.inUse.hasLostItsData()) {
+      warnings.add(
+          "This stripe has no data, but another has seen it in use, so it serves no node. Start its"
+              + " servers on their own directories, or restore the whole heap from a backup.");
+    }
     if (active != null) {
       warnings.addAll(active.linkWarnings());
     }
@@ -346,13 +352,12 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     return role;
   }
 
-  /**
-   * A stripe that no node has used serves none until it has met all the others. Else one that was
-   * created anew, in place of a lost one, would show its share of the heap as empty.
-   */
   private @Nullable ActiveView forNodes() {
-    boolean hasMet = others != null && others.haveAllAnswered();
-    return hasMet || !saved.roster().isEmpty() ? active : null;
+    return active != null && active.inUse.mayServe() ? active : null;
+  }
+
+  private OptionalLong stripesInUse() {
+    return active == null ? OptionalLong.empty() : OptionalLong.of(active.inUse.known());
   }
 
   private @Nullable ToPeer peerSession(int stripe) {
@@ -369,6 +374,10 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   }
 
   private void announceRole() {
+    if (!announcedInUse.equals(stripesInUse())) {
+      announcedInUse = stripesInUse();
+      links.roleChanged();
+    }
     boolean isActive = forNodes() != null;
     long view = active != null ? active.view() : replica.view();
     if (role.heap() == replica.heap() && role.view() == view && role.active() == isActive) {
@@ -406,7 +415,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     @Override
     public void activated(long view) {
       Network network = PeerLink.counting(host.network(), counters);
-      others = new OtherStripes(settings.topology(), replica.heap(), view, network);
+      OtherStripes others = new OtherStripes(settings.topology(), replica.heap(), view, network);
       active =
           new ActiveView(
               view,
@@ -426,7 +435,6 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     public void deactivated() {
       Objects.requireNonNull(active).end();
       active = null;
-      others = null;
       LOG.info("No longer serving view {}", role.view());
       announceRole();
     }

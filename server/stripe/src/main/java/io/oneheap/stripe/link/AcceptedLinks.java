@@ -1,5 +1,6 @@
 package io.oneheap.stripe.link;
 
+import java.util.OptionalLong;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.message.Hello;
 import io.oneheap.protocol.message.Role;
@@ -26,14 +27,17 @@ public final class AcceptedLinks {
   private static final long MAX_QUEUED_BYTES = 64 << 10;
 
   private final Supplier<Role> role;
+  private final Supplier<OptionalLong> inUse;
   private final IntFunction<@Nullable ToPeer> receiver;
   private final Map<Connection, Hello> callers = new LinkedHashMap<>();
   private final Map<Long, Hello> newestById = new HashMap<>();
 
   /**
-   * {@code receiver} gives what takes a stripe's messages, or null unless this server is active.
-   */
-  public AcceptedLinks(Supplier<Role> role, IntFunction<@Nullable ToPeer> receiver) {
+   * {@code receiver} gives what takes a stripe's messages, or null unless this server is active. {@code inUse}
+ * is for {@link Hello#inUse}.
+ */
+  public AcceptedLinks(Supplier<Role> role, Supplier<OptionalLong> inUse, IntFunction<@Nullable ToPeer> receiver) {
+    this.inUse = inUse;
     this.role = role;
     this.receiver = receiver;
   }
@@ -82,6 +86,6 @@ public final class AcceptedLinks {
       return;
     }
     Role now = role.get();
-    connection.send(ToPeerCodec.frame(new Hello(now.heap(), now.view(), now.active(), 0)));
+    connection.send(ToPeerCodec.frame(new Hello(now.heap(), now.view(), now.active(), 0, inUse.get())));
   }
 }

@@ -39,6 +39,7 @@ public final class OtherStripes {
   private final long[] unreachedNanos;
   private final BitSet answered = new BitSet();
   private long links;
+  private long inUse;
 
   public OtherStripes(Topology topology, long stripeId, long view, Network network) {
     this.network = network;
@@ -67,7 +68,12 @@ public final class OtherStripes {
     }
   }
 
-  /** Returns whether some server of each has shown that it belongs to this heap. */
+  /** Returns a bit for each stripe that the others know to have had a node. */
+  public long inUse() {
+    return inUse;
+  }
+
+  /** Returns whether each has shown that it belongs to this heap, and said what is in use. */
   public boolean haveAllAnswered() {
     return answered.cardinality() == actives.length - 1;
   }
@@ -136,8 +142,9 @@ public final class OtherStripes {
     long wanted = StripeId.sibling(stripeId, stripe);
     server.mismatch =
         hello.stripeId() == 0 ? null : StripeId.mismatch(hello.stripeId(), wanted).orElse(null);
-    if (hello.stripeId() == wanted) {
+    if (hello.stripeId() == wanted && hello.inUse().isPresent()) {
       answered.set(stripe);
+      inUse |= hello.inUse().getAsLong();
     }
     boolean serves = hello.stripeId() == wanted && hello.active();
     DialledServer known = actives[stripe];

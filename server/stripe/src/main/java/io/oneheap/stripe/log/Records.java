@@ -32,6 +32,7 @@ public final class Records {
   private static final int LEASE = 9;
   private static final int CEILING = 10;
   private static final int PROMISE = 11;
+  private static final int IN_USE = 12;
   private static final int CALLS = 20;
   private static final int BATCH = 21;
   private static final int PART = 22;
@@ -127,6 +128,9 @@ public final class Records {
 
     void ceiling(long stamp);
 
+    /** Has a bit for each other stripe that is known to have had a node. */
+    void inUse(long stripes);
+
     void calls(Input record);
   }
 
@@ -204,6 +208,10 @@ public final class Records {
     begin(out, CEILING).writeVar(stamp);
   }
 
+  public static void inUse(Output out, long stripes) {
+    begin(out, IN_USE).writeFixed(stripes);
+  }
+
   /** Starts a record that {@code SavedAnswers} writes and reads. */
   public static Output calls(Output out) {
     return begin(out, CALLS);
@@ -231,6 +239,7 @@ public final class Records {
       case GRACE -> to.grace(in.readVar());
       case LEASE -> to.lease(in.readVar());
       case CEILING -> to.ceiling(in.readVar());
+      case IN_USE -> to.inUse(in.readFixed());
       case CALLS -> to.calls(in);
       default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
     }

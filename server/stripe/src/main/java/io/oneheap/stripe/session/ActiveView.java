@@ -47,6 +47,7 @@ import java.util.function.LongSupplier;
  * ends.
  */
 public final class ActiveView implements SavedState.Observer {
+  public final StripesInUse inUse;
   final Appender log;
   final OtherStripes others;
   final ThrottledLog notices;
@@ -123,6 +124,7 @@ public final class ActiveView implements SavedState.Observer {
         new CallRouter(saved, log, locks, copies, members, settings.garbage().graceNanos());
     this.admissions = new Admissions(this, saved, lease, members);
     this.survey = new NodeSurvey(view, admissions.all(), locks);
+    this.inUse = new StripesInUse(saved, log, others, settings.stripe());
     meters.activated();
   }
 
@@ -146,6 +148,7 @@ public final class ActiveView implements SavedState.Observer {
   public void tick(long elapsedNanos) {
     long renewableNanos = log.isStalledAfter(elapsedNanos) ? 0 : elapsedNanos;
     others.tick(elapsedNanos);
+    inUse.tick();
     admissions.tick(renewableNanos);
     resolver.tick(elapsedNanos);
     locks.tick();

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.link;
 
+import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Participant;
@@ -39,7 +40,7 @@ class LinksTest {
           });
   private final AcceptedLinks accepted =
       new AcceptedLinks(
-          () -> new Role(OWN, 1, true, 0, 0, TOPOLOGY, Role.ANY_BATCH), this::receiver);
+          () -> new Role(OWN, 1, true, 0, 0, TOPOLOGY, Role.ANY_BATCH), OptionalLong::empty, this::receiver);
 
   LinksTest() {
     others.whenReached(reached::add);
