@@ -1,16 +1,17 @@
 package io.oneheap.server;
 
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
-import static java.nio.file.StandardOpenOption.WRITE;
 import static java.nio.file.StandardOpenOption.READ;
-import java.nio.file.Path;
-import java.nio.file.Files;
-import java.nio.channels.FileChannel;
-import java.io.UncheckedIOException;
-import java.io.IOException;
-import java.io.Closeable;
+import static java.nio.file.StandardOpenOption.WRITE;
+
 import io.oneheap.store.ObjectStore;
+import java.io.Closeable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
@@ -37,11 +38,14 @@ final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
   private ByteBuffer current = ByteBuffer.allocate(0);
   private @Nullable CompletableFuture<ByteBuffer> next;
 
-  /** It takes about {@code limitBytes} of direct memory at most, and the rest from the directory. */
+  /**
+   * It takes about {@code limitBytes} of direct memory at most, and the rest from the directory.
+   */
   DirectMemory(long limitBytes, Path directory) throws IOException {
     this.limitBytes = limitBytes;
     this.overflow =
-        FileChannel.open(Files.createTempFile(directory, "overflow", null), READ, WRITE, DELETE_ON_CLOSE);
+        FileChannel.open(
+            Files.createTempFile(directory, "overflow", null), READ, WRITE, DELETE_ON_CLOSE);
   }
 
   @Override
@@ -63,7 +67,8 @@ final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
     long pages = Math.min(givenBytes / BUFFER_SHARE / HUGE_PAGE_BYTES, MAX_BUFFER_PAGES);
     int bytes = (int) Math.max(1, pages) * HUGE_PAGE_BYTES;
     boolean fits = givenBytes + current.remaining() + bytes <= limitBytes;
-    return CompletableFuture.supplyAsync(() -> fits ? ByteBuffer.allocateDirect(bytes) : map(bytes));
+    return CompletableFuture.supplyAsync(
+        () -> fits ? ByteBuffer.allocateDirect(bytes) : map(bytes));
   }
 
   /** Writes the file first, since a full disk would otherwise show only as a page is touched. */
@@ -72,7 +77,8 @@ final class DirectMemory implements IntFunction<ByteBuffer>, Closeable {
       long start = overflow.size();
       while (overflow.size() < start + bytes) {
         int left = (int) (start + bytes - overflow.size());
-        overflow.write(ByteBuffer.allocate(Math.min(left, ObjectStore.SLAB_BYTES)), overflow.size());
+        overflow.write(
+            ByteBuffer.allocate(Math.min(left, ObjectStore.SLAB_BYTES)), overflow.size());
       }
       return overflow.map(FileChannel.MapMode.READ_WRITE, start, bytes);
     } catch (IOException e) {

@@ -1,6 +1,5 @@
 package io.oneheap.server;
 
-import io.oneheap.settings.ServerJvm;
 import com.sun.management.OperatingSystemMXBean;
 import io.oneheap.admin.client.StripeServers;
 import io.oneheap.admin.console.HttpEndpoint;
@@ -10,6 +9,7 @@ import io.oneheap.protocol.net.Topology;
 import io.oneheap.replication.disk.Disk;
 import io.oneheap.replication.disk.FileDisk;
 import io.oneheap.settings.Machines;
+import io.oneheap.settings.ServerJvm;
 import io.oneheap.stripe.core.Host;
 import io.oneheap.stripe.core.ServerCore;
 import io.oneheap.stripe.settings.ServerSettings;

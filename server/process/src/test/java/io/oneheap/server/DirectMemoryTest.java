@@ -33,7 +33,8 @@ class DirectMemoryTest {
           .isGreaterThanOrEqualTo(SLABS * ObjectStore.SLAB_BYTES - LIMIT_BYTES);
       assertThat(directory).isEmptyDirectory();
       for (int i = 0; i < SLABS; i++) {
-        assertThat(List.of(slabs.get(i).getInt(0), slabs.get(i).getInt(LAST_INT))).containsExactly(i, -i);
+        assertThat(List.of(slabs.get(i).getInt(0), slabs.get(i).getInt(LAST_INT)))
+            .containsExactly(i, -i);
       }
     }
   }

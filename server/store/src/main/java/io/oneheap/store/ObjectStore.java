@@ -399,7 +399,9 @@ public final class ObjectStore {
     return snapshot.nextChunk(out);
   }
 
-  /** Returns the memory, beyond {@link #usedBytes}, of old versions that are kept for the snapshot. */
+  /**
+   * Returns the memory, beyond {@link #usedBytes}, of old versions that are kept for the snapshot.
+   */
   public long snapshotBacklogBytes() {
     return snapshot.backlogBytes();
   }

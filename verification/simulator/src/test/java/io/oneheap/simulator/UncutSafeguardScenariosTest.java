@@ -81,7 +81,7 @@ class UncutSafeguardScenariosTest extends StripesStory {
   @Test
   void theWaitForAPartIsMissedWhenItIsCut() throws ClassNotFoundException {
     isMissed(
-        new Cut("stripe.moments.PastReader", "answer", "isChanging", 0), "aPastReadWaitsForAPart");
+        new Cut("stripe.moments.PastReader", "answer", "isSettled", 1), "aPastReadWaitsForAPart");
   }
 
   @Test

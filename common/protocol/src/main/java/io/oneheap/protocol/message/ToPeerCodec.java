@@ -1,9 +1,9 @@
 package io.oneheap.protocol.message;
 
-import java.util.OptionalLong;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.Connection;
+import java.util.OptionalLong;
 
 /**
  * Writes and reads the messages between stripes. Each feature has its own part. A {@link Hello} has
@@ -48,7 +48,11 @@ public final class ToPeerCodec extends FrameWriter
     if (tag != HELLO) {
       throw Tags.unknown(tag);
     }
-    return new Hello(frame.readFixed(), frame.readVar(), frame.readBoolean(), frame.readVar(),
- frame.readBoolean() ? OptionalLong.of(frame.readFixed()) : OptionalLong.empty());
+    return new Hello(
+        frame.readFixed(),
+        frame.readVar(),
+        frame.readBoolean(),
+        frame.readVar(),
+        frame.readBoolean() ? OptionalLong.of(frame.readFixed()) : OptionalLong.empty());
   }
 }

@@ -1,6 +1,5 @@
 package io.oneheap.stripe.core;
 
-import java.util.OptionalLong;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.message.Greeting;
@@ -41,6 +40,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -83,7 +83,8 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private final Meters meters;
   private final SavedState saved;
   private final Map<Connection, Caller> callers = new LinkedHashMap<>();
-  private final AcceptedLinks links = new AcceptedLinks(this::role, this::stripesInUse, this::peerSession);
+  private final AcceptedLinks links =
+      new AcceptedLinks(this::role, this::stripesInUse, this::peerSession);
   private final Replica replica;
   private @Nullable ActiveView active;
   private OptionalLong announcedInUse = OptionalLong.empty();

@@ -1,6 +1,5 @@
 package io.oneheap.stripe.link;
 
-import java.util.OptionalLong;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.message.Hello;
 import io.oneheap.protocol.message.Role;
@@ -12,6 +11,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -33,10 +33,11 @@ public final class AcceptedLinks {
   private final Map<Long, Hello> newestById = new HashMap<>();
 
   /**
-   * {@code receiver} gives what takes a stripe's messages, or null unless this server is active. {@code inUse}
- * is for {@link Hello#inUse}.
- */
-  public AcceptedLinks(Supplier<Role> role, Supplier<OptionalLong> inUse, IntFunction<@Nullable ToPeer> receiver) {
+   * {@code receiver} gives what takes a stripe's messages, or null unless this server is active.
+   * {@code inUse} is for {@link Hello#inUse}.
+   */
+  public AcceptedLinks(
+      Supplier<Role> role, Supplier<OptionalLong> inUse, IntFunction<@Nullable ToPeer> receiver) {
     this.inUse = inUse;
     this.role = role;
     this.receiver = receiver;
@@ -86,6 +87,7 @@ public final class AcceptedLinks {
       return;
     }
     Role now = role.get();
-    connection.send(ToPeerCodec.frame(new Hello(now.heap(), now.view(), now.active(), 0, inUse.get())));
+    connection.send(
+        ToPeerCodec.frame(new Hello(now.heap(), now.view(), now.active(), 0, inUse.get())));
   }
 }

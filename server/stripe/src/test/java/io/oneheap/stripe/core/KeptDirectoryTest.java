@@ -25,7 +25,8 @@ class KeptDirectoryTest {
     heap.stripe(0).failOver();
 
     assertThat(serves(heap.stripe(1))).isFalse();
-    assertThat(heap.stripe(1).status().warnings()).anyMatch(line -> line.contains("seen it in use"));
+    assertThat(heap.stripe(1).status().warnings())
+        .anyMatch(line -> line.contains("seen it in use"));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package io.oneheap.stripe.link;
 
-import java.util.OptionalLong;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Participant;
@@ -16,6 +15,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
 /** Each end of a link between stripes, with the test in place of the other. */
@@ -40,7 +40,9 @@ class LinksTest {
           });
   private final AcceptedLinks accepted =
       new AcceptedLinks(
-          () -> new Role(OWN, 1, true, 0, 0, TOPOLOGY, Role.ANY_BATCH), OptionalLong::empty, this::receiver);
+          () -> new Role(OWN, 1, true, 0, 0, TOPOLOGY, Role.ANY_BATCH),
+          OptionalLong::empty,
+          this::receiver);
 
   LinksTest() {
     others.whenReached(reached::add);
