@@ -34,6 +34,7 @@ class DeadWaitersIT {
               }
             });
     occupied.run(survivor, room -> room.untilArrived(1));
+    survivor.start(DeadWaitersIT::useEveryStripe).get();
     long objects = cluster.objects();
 
     abandoned.start(doomed, Room::awaitOpen);
@@ -48,6 +49,13 @@ class DeadWaitersIT {
     until(() -> cluster.objects() <= objects);
     occupied.run(survivor, Room::open);
     sleeper.get();
+  }
+
+  /** A stripe's first object brings its counter of ids, which is an object too, and stays. */
+  private static void useEveryStripe(Heap heap) {
+    for (int i = 0; i < 50; i++) {
+      heap.root("on any stripe " + i, Room::new);
+    }
   }
 
   @SuppressWarnings("WaitNotInLoop")
