@@ -72,8 +72,10 @@ public class Desk {
               return reference;
             });
     try {
-      return root("loaded", () -> List.of(found, initialized)).stream()
-          .allMatch(each -> each.describe().equals("Ann has 500"));
+      Customer[] stored = root("loaded", () -> new Customer[] {found, initialized});
+      synchronized (stored) { // Hibernate writes a field back each time that it is read.
+        return (stored[0].describe() + stored[1].describe()).equals("Ann has 500".repeat(2));
+      }
     } catch (UnshareableException e) {
       return false;
     }
