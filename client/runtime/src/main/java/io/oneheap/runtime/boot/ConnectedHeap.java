@@ -5,48 +5,35 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.threads.Node;
-import io.oneheap.protocol.Ids;
-import io.oneheap.runtime.collections.buckets.BucketTable;
 import io.oneheap.runtime.coordination.LockOperations;
 import io.oneheap.runtime.sharing.DroppedFrames;
-import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.RegisteredValue;
 import java.util.Collection;
 import java.util.concurrent.locks.Lock;
 import java.util.function.Function;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The heap as a program sees it. */
 final class ConnectedHeap implements Heap {
   private final Node node;
-  private final BucketTable roots;
+  private final Roots roots;
 
   ConnectedHeap(Node node) {
     this.node = node;
-    this.roots = new BucketTable(node, node.handle(Ids.ROOTS));
+    this.roots = new Roots(node);
   }
 
   @Override
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // The caller's cast checks it.
   public <T> T root(String name, Supplier<? extends T> initial) {
-    requireNonNull(initial);
-    String where = "root \"" + requireNonNull(name) + "\"";
-    IntFunction<Object> make =
-        partition -> {
-          T made = requireNonNull(initial.get(), () -> "The supplier of " + where + " gave null");
-          return requireNonNull(Shared.encode(made, partition, where));
-        };
-    // A strand of its own, so that naming a root does not publish what the caller has written.
-    Object value = node.apart(strand -> roots.computeIfAbsent(strand, name, make));
-    return (T) requireNonNull(Shared.decode(value));
+    return (T) roots.get(requireNonNull(name), requireNonNull(initial));
   }
 
   @Override
   public boolean removeRoot(String name) {
-    return node.apart(strand -> roots.remove(strand, requireNonNull(name)));
+    return roots.remove(requireNonNull(name));
   }
 
   @Override

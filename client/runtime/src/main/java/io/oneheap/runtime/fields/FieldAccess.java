@@ -27,14 +27,19 @@ public final class FieldAccess {
   static synchronized void addLayout(int type, Layout layout) {
     Layout present = findLayout(type);
     if (present != null && present != layout) {
-      throw new UnshareableException(
-          "Two class loaders have each loaded "
-              + layout.name()
-              + ", and a node can share only one class of a name. Load it from a common parent.");
+      throw twoLoaders(layout.name());
     }
     @Nullable Layout[] grown = Arrays.copyOf(layouts, Math.max(layouts.length, type + 1));
     grown[type] = layout;
     layouts = grown;
+  }
+
+  public static UnshareableException twoLoaders(String className) {
+    return new UnshareableException(
+        "Two class loaders have each loaded "
+            + className
+            + ", and a node can share only one class of a name. Load it from a common parent, or"
+            + " restart the JVM with the application.");
   }
 
   public static @Nullable Layout findLayout(int type) {

@@ -57,7 +57,7 @@ public final class BucketTable {
     if (present != null) {
       return present;
     }
-    Handle bucket = bucket(StableHash.ofText(name));
+    Handle bucket = bucket(name);
     return write(
         strand,
         bucket,
@@ -73,7 +73,7 @@ public final class BucketTable {
 
   /** Removes the entry under a name, and returns whether there was one. */
   public boolean remove(Strand strand, String name) {
-    Handle bucket = bucket(StableHash.ofText(name));
+    Handle bucket = bucket(name);
     return write(
         strand,
         bucket,
@@ -95,8 +95,9 @@ public final class BucketTable {
     return value instanceof Ref ? node.resolve(version, entry + VALUE) : value;
   }
 
-  Handle bucket(long keyHash) {
-    return node.handle(bucketId(keyHash));
+  /** Returns the bucket of a name, which is also its lock. */
+  public Handle bucket(String name) {
+    return node.handle(bucketId(StableHash.ofText(name)));
   }
 
   long bucketId(long keyHash) {
