@@ -52,38 +52,75 @@ public final class InheritedMonitor {
   }
 
   /**
-   * Runs {@code attach} so that no monitor loses its exclusion, and returns whether another thread
-   * is inside one. Needs the sharing lock.
+   * The shared locks of those members of a graph whose monitors a thread could be inside. Taking
+   * and leaving them can wait for the heap, so neither is done under the sharing lock.
    */
-  static boolean around(List<Member> members, Runnable attach, Runnable checkUnchanged) {
-    Map<Handle, InheritedMonitor> proxies = new HashMap<>();
-    List<Object> everLocked = new ArrayList<>();
-    try {
+  static final class Reserve implements AutoCloseable {
+    private final List<Member> members;
+    private final List<Object> everLocked = new ArrayList<>();
+    private final Map<Handle, InheritedMonitor> proxies = new HashMap<>();
+
+    /** Those that no thread has been given, and so are this one's to release. */
+    private final List<InheritedMonitor> unused = new ArrayList<>();
+
+    Reserve(List<Member> members) {
+      this.members = members;
+    }
+
+    void take(Runnable checkUnchanged) {
       for (Member member : members) {
-        if (!HeldMonitors.wasEverLocked(member.instance.getClass())) {
-          continue;
-        }
-        everLocked.add(member.instance);
-        if (HeldMonitors.current().contains(member.instance)) {
-          take(member.instance, member.handle());
-        } else {
-          Strand proxy = Shared.node().newStrand();
-          proxies.put(
-              member.handle(),
-              new InheritedMonitor(member.instance, member.handle(), proxy, checkUnchanged));
+        if (mayBeLocked(member)) {
+          boolean isOwn = HeldMonitors.current().contains(member.instance);
+          Strand holder = isOwn ? Shared.node().strand() : Shared.node().newStrand();
+          InheritedMonitor taken =
+              new InheritedMonitor(
+                  member.instance, member.handle(), holder, isOwn ? null : checkUnchanged);
+          unused.add(taken);
+          everLocked.add(member.instance);
+          if (!isOwn) {
+            proxies.put(member.handle(), taken);
+          }
         }
       }
-      attach.run();
-      // A thread notes its monitor and then reads the handle. So it is seen, or sees the handle.
-      VarHandle.fullFence();
-      if (!everLocked.isEmpty()) {
-        wakeWaiters(everLocked);
+    }
+
+    private static boolean mayBeLocked(Member member) {
+      return HeldMonitors.wasEverLocked(member.instance.getClass());
+    }
+
+    /** Returns false if a class has had its first monitor meanwhile. Needs the sharing lock. */
+    boolean isComplete() {
+      return members.stream().filter(Reserve::mayBeLocked).count() == everLocked.size();
+    }
+
+    /**
+     * Runs {@code attach} so that no monitor loses its exclusion, and returns whether another
+     * thread is inside one. Needs the sharing lock.
+     */
+    boolean around(Runnable attach) {
+      try {
+        unused.stream()
+            .filter(each -> !each.isProxy())
+            .forEach(each -> each.giveTo(HeldMonitors.current()));
+        attach.run();
+        // A thread notes its monitor and then reads the handle. So it is seen, or sees the handle.
+        VarHandle.fullFence();
+        if (!everLocked.isEmpty()) {
+          wakeWaiters(everLocked);
+        }
+        return !proxies.isEmpty() && handOut(proxies);
+      } finally {
+        unused.removeIf(each -> each.threadsInside > 0);
       }
-      return !proxies.isEmpty() && handOut(proxies);
-    } finally {
-      proxies.values().stream()
-          .filter(each -> each.threadsInside == 0)
-          .forEach(InheritedMonitor::release);
+    }
+
+    @Override
+    public void close() {
+      try {
+        unused.forEach(InheritedMonitor::release);
+      } catch (Error e) {
+        throw Shared.node().breakDown(e); // Nothing else would release the rest.
+      }
     }
   }
 

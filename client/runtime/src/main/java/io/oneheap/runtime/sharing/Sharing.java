@@ -25,6 +25,7 @@ public final class Sharing {
   private final List<Member> members;
   private final List<@Nullable Object[]> values = new ArrayList<>();
   private final List<Slots> images = new ArrayList<>();
+  private volatile boolean sharerWasTold;
 
   private Sharing(List<Member> members) {
     this.members = members;
@@ -62,30 +63,37 @@ public final class Sharing {
     }
   }
 
-  /** Returns false, having changed nothing, if another thread has just shared a member. */
+  /**
+   * Returns false, having changed nothing, if another thread has just shared or locked a member.
+   */
   private boolean commit(Node node) {
     members.forEach(member -> values.add(Graph.encode(member.plans)));
     boolean lockedElsewhere;
-    synchronized (LOCK) {
-      if (members.stream().anyMatch(member -> Shared.handleOf(member.instance) != null)) {
-        return false;
-      }
-      for (int i = 0; i < members.size(); i++) {
-        Member member = members.get(i);
-        images.add(member.kind.image(member.instance, values.get(i)));
-        node.define(member.handle(), images.get(i));
-      }
-      Maker.revokeOthers(members);
-      try {
-        lockedElsewhere = InheritedMonitor.around(members, this::attach, this::checkUnchanged);
-      } catch (Error e) {
-        throw node.breakDown(e); // Only some of the members may have their handles.
+    try (InheritedMonitor.Reserve monitors = new InheritedMonitor.Reserve(members)) {
+      monitors.take(this::checkUnlessTold);
+      synchronized (LOCK) {
+        if (members.stream().anyMatch(member -> Shared.handleOf(member.instance) != null)
+            || !monitors.isComplete()) {
+          return false;
+        }
+        for (int i = 0; i < members.size(); i++) {
+          Member member = members.get(i);
+          images.add(member.kind.image(member.instance, values.get(i)));
+          node.define(member.handle(), images.get(i));
+        }
+        Maker.revokeOthers(members);
+        try {
+          lockedElsewhere = monitors.around(this::attach);
+        } catch (Error e) {
+          throw node.breakDown(e); // Only some of the members may have their handles.
+        }
       }
     }
     try {
-      if (!lockedElsewhere) {
-        checkUnchanged();
-      }
+      checkUnchanged();
+    } catch (UnshareableException e) {
+      sharerWasTold = true;
+      throw e;
     } finally {
       for (int i = 0; i < members.size(); i++) {
         Member member = members.get(i);
@@ -142,6 +150,13 @@ public final class Sharing {
       }
     }
     return false;
+  }
+
+  /** Looks again as a thread leaves a monitor, for a write that was still under way. */
+  private void checkUnlessTold() {
+    if (!sharerWasTold) {
+      checkUnchanged();
+    }
   }
 
   /** Catches a write that another thread made to a real field after its image was taken. */
