@@ -84,6 +84,7 @@ final class ClassWeaver {
     List.copyOf(node.methods).forEach(method -> weaveOrRefuse(node, method));
     if (outline.shareable()) {
       new Accessors(hierarchy, outline).addTo(node);
+      IdentityHashWeaver.addHashCode(node, hierarchy);
       serialization.addWriteReplace(node);
     }
     return node;
@@ -141,6 +142,7 @@ final class ClassWeaver {
     }
     CollectionWeaver.weave(method);
     ComparisonWeaver.weave(method);
+    IdentityHashWeaver.weave(method, hierarchy);
   }
 
   /** Replaces a method's body with a throw, and so leaves the rest of its class usable. */

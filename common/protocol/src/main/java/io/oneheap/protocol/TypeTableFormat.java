@@ -13,6 +13,9 @@ public final class TypeTableFormat {
   /** The version of a list of fields, which it carries as its composite's type. */
   private static final int VERSION = 1;
 
+  /** Where the agent keeps an object's identity hash. No Java field can have this name. */
+  public static final Field IDENTITY_HASH = new Field("[hash]", "int");
+
   /** A field's name, and the name of its declared type. */
   public record Field(String name, String type) {}
 

@@ -13,6 +13,9 @@ public final class Handle extends LockFields {
 
   public int type;
 
+  /** The identity hash that a new instance must give, or 0 if the first one is still here. */
+  public int identityHash;
+
   public Handle(long id, Creation creation) {
     super(id, creation);
   }

@@ -1,7 +1,5 @@
 package io.oneheap.runtime.fields;
 
-import static java.util.Objects.requireNonNull;
-
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -18,6 +16,7 @@ import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.JdkState;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.StableHash;
 import io.oneheap.runtime.types.TypeTable;
 import io.oneheap.runtime.types.WovenFields;
 import java.lang.reflect.Array;
@@ -26,9 +25,7 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,6 +47,9 @@ public final class Layout implements KindWithFields {
 
   /** By field number. Filled before {@link #type} is set. */
   private final int[] slots;
+
+  /** For {@link IdentityHashes}, and set with the {@link #slots}. The JDK's classes have none. */
+  private int hashSlot = -1;
 
   private volatile int type;
   private volatile boolean used;
@@ -105,31 +105,31 @@ public final class Layout implements KindWithFields {
   public int register() {
     if (type == 0) {
       Renames renames = Installation.get().renames();
-      List<JdkState.Part> all = new ArrayList<>();
-      for (Field field : fields) {
-        Class<?> declarer = field.getDeclaringClass();
-        List<String> siblings = List.of(declarer.getAnnotation(Woven.class).fields());
-        String name = requireNonNull(renames.ofMembers(declarer, siblings).get(field.getName()));
-        all.add(new JdkState.Part(declarer, name, field.getType()));
+      String heapName = Installation.get().soleHeapNameOf(name());
+      TypeTable types = JoinedHeap.get().types();
+      LocalClasses.requireSameOrigin(javaClass, heapName, renames);
+      List<TypeTableFormat.Field> wanted =
+          new FieldNames(renames, fields, jdkState).match(types.watch(heapName).fields());
+      boolean keepsHash = Shareable.class.isAssignableFrom(javaClass);
+      if (keepsHash) {
+        wanted.add(TypeTableFormat.IDENTITY_HASH);
       }
-      all.addAll(jdkState.parts);
-      Set<String> taken = new HashSet<>();
-      List<TypeTableFormat.Field> wanted = new ArrayList<>();
-      for (JdkState.Part part : all) {
-        String prefix =
-            taken.add(part.name()) ? "" : renames.ofType(part.declarer().getName()) + ".";
-        wanted.add(
-            new TypeTableFormat.Field(
-                prefix + part.name(), renames.ofType(part.type().getTypeName())));
-      }
-      TypeTable.Registration known =
-          JoinedHeap.get().types().register(renames.ofType(name()), wanted);
+      TypeTable.Registration known = types.register(heapName, wanted);
       Arrays.setAll(slots, known.slots()::get);
+      hashSlot = keepsHash ? known.slots().get(slots.length) : -1;
       FieldAccess.addLayout(known.type(), this);
       Kinds.registered(known.type(), this);
       type = known.type();
     }
     return type;
+  }
+
+  @Override
+  public int identityHashIn(Handle handle, Slots version) {
+    // An object from before hashes were kept goes by its id. An identity hash is positive.
+    return hashSlot >= 0 && version.get(hashSlot) instanceof Integer kept
+        ? kept
+        : 1 + Math.floorMod(StableHash.ofBits(handle.id()), Integer.MAX_VALUE);
   }
 
   public int slot(int number) {
@@ -283,7 +283,10 @@ public final class Layout implements KindWithFields {
 
   @Override
   public Slots image(Object instance, @Nullable Object[] values) {
-    @Nullable Object[] image = new Object[Arrays.stream(slots).max().orElse(-1) + 1];
+    @Nullable Object[] image = new Object[Arrays.stream(slots).reduce(hashSlot, Math::max) + 1];
+    if (hashSlot >= 0) {
+      image[hashSlot] = System.identityHashCode(instance);
+    }
     for (int number = 0; number < slots.length; number++) {
       image[slots[number]] = values[number];
     }

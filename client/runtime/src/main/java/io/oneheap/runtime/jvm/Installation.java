@@ -14,6 +14,7 @@ import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import org.jspecify.annotations.Nullable;
 
@@ -112,23 +113,49 @@ public final class Installation {
 
   /** Loads a class that the heap names. It is not initialised, so none of its code runs. */
   public Class<?> load(String heapName) {
-    UnshareableException missing =
-        new UnshareableException(
-            "The heap holds a "
-                + heapName
-                + ", but this node has no such class. Add it to the class path or, if it has been renamed, to "
-                + Renames.FILE
-                + ".");
-    for (String name : renames().typesCalled(heapName)) {
-      for (ClassLoader loader : loaders()) {
-        try {
-          return Class.forName(name, false, loader);
-        } catch (ClassNotFoundException e) {
-          missing.addSuppressed(e);
-        }
+    Class<?> found = findSole(heapName, renames().typesCalled(heapName));
+    if (found == null) {
+      throw new UnshareableException(
+          "The heap holds a "
+              + heapName
+              + ", but this node has no such class. Add it to the class path or, if it has been renamed, to "
+              + Renames.FILE
+              + ".");
+    }
+    return found;
+  }
+
+  /** Returns the heap's name for a class, once sure that no other class has it too. */
+  public String soleHeapNameOf(String name) {
+    Renames renames = renames();
+    String heapName = renames.ofType(name);
+    List<String> claimants = renames.typesCalled(heapName);
+    if (claimants.size() > 1) {
+      findSole(heapName, claimants);
+    }
+    return heapName;
+  }
+
+  private @Nullable Class<?> findSole(String heapName, List<String> names) {
+    List<Class<?>> found = names.stream().flatMap(this::find).toList();
+    if (found.size() > 1) {
+      throw new UnshareableException(
+          ("Both %s and %s have the name %s in the heap. In %s, give the one that is new a name"
+                  + " that no class has had, as in %3$s = %3$s2.")
+              .formatted(found.get(0).getName(), found.get(1).getName(), heapName, Renames.FILE));
+    }
+    return found.isEmpty() ? null : found.get(0);
+  }
+
+  private Stream<Class<?>> find(String name) {
+    for (ClassLoader loader : loaders()) {
+      try {
+        return Stream.of(Class.forName(name, false, loader));
+      } catch (ClassNotFoundException e) {
+        // The next loader may have it.
       }
     }
-    throw missing;
+    return Stream.empty();
   }
 
   /** Does {@link #load} for a class that must be in the named packages. */

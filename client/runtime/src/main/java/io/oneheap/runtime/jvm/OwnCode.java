@@ -2,9 +2,11 @@ package io.oneheap.runtime.jvm;
 
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 
+import io.oneheap.runtime.spi.Woven;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.lang.reflect.Method;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -16,8 +18,8 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
-import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -40,10 +42,15 @@ public record OwnCode(List<ClassNode> classes) {
 
   /** Reads only the class itself, which may be the JDK's. */
   public static OwnCode ofOne(Class<?> type) {
-    try (InputStream in = type.getResourceAsStream("/" + Type.getInternalName(type) + ".class")) {
-      return new OwnCode(in == null ? List.of() : List.of(parse(in.readAllBytes())));
+    return new OwnCode(Stream.ofNullable(read(type, type.getName())).toList());
+  }
+
+  /** Reads the class of this name that a {@code neighbour} would get, or returns null. */
+  public static @Nullable ClassNode read(Class<?> neighbour, String name) {
+    try (InputStream in = neighbour.getResourceAsStream("/" + name.replace('.', '/') + ".class")) {
+      return in == null ? null : parse(in.readAllBytes());
     } catch (IOException e) {
-      throw new UncheckedIOException("cannot read the class file of " + type.getName(), e);
+      throw new UncheckedIOException("cannot read the class file of " + name, e);
     }
   }
 
@@ -53,10 +60,13 @@ public record OwnCode(List<ClassNode> classes) {
     return node;
   }
 
-  /** Tells whether a class has {@link Object}'s {@code hashCode}. */
+  /** Tells whether a class has {@link Object}'s {@code hashCode}, or the agent's stand-in. */
   public static boolean hashesByIdentity(Class<?> type) {
     try {
-      return type.getMethod("hashCode").getDeclaringClass() == Object.class;
+      Method hashCode = type.getMethod("hashCode");
+      Class<?> declarer = hashCode.getDeclaringClass();
+      return declarer == Object.class
+          || (hashCode.isSynthetic() && declarer.isAnnotationPresent(Woven.class));
     } catch (NoSuchMethodException e) {
       throw new LinkageError(type + " has no hashCode method", e);
     }

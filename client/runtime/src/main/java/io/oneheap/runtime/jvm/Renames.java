@@ -6,8 +6,10 @@ import io.oneheap.HeapSetupException;
 import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.Reader;
+import java.lang.reflect.Modifier;
 import java.net.URL;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The names that the heap knows renamed packages, classes, fields and enum constants by. The heap
@@ -78,8 +81,14 @@ public final class Renames {
   public Map<String, String> ofMembers(Class<?> type, Collection<String> names) {
     String prefix = type.getName() + "#";
     for (String key : heapNames.keySet()) {
-      if (key.startsWith(prefix) && !names.contains(key.substring(prefix.length()))) {
+      String member = key.substring(key.indexOf('#') + 1);
+      if (key.startsWith(prefix) && !names.contains(member) && !isOtherMember(type, member)) {
         throw flaw(key + " is not a shared field or an enum constant");
+      } else if (names.contains(member)
+          && !heapNames.containsKey(prefix + member)
+          && namesEarlierClass(key, type)) {
+        // Obeying it would hide what a version that ignored it has written since.
+        throw flaw(key + " has the class's old name. Write it as " + prefix + member);
       }
     }
     Map<String, String> translated = new HashMap<>();
@@ -91,6 +100,24 @@ public final class Renames {
       translated.put(name, heapName);
     }
     return translated;
+  }
+
+  /** Returns the first name of any member that has a line, or else null. */
+  public @Nullable String ofMember(Class<?> type, String name) {
+    return heapNames.get(type.getName() + "#" + name);
+  }
+
+  /** A line may also name a static constant, or the origin of an anonymous class. */
+  private static boolean isOtherMember(Class<?> type, String member) {
+    return member.contains("-")
+        || Arrays.stream(type.getDeclaredFields())
+            .anyMatch(
+                each -> each.getName().equals(member) && Modifier.isStatic(each.getModifiers()));
+  }
+
+  private boolean namesEarlierClass(String key, Class<?> type) {
+    int mark = key.indexOf('#');
+    return mark >= 0 && ofType(key.substring(0, mark)).equals(ofType(type.getName()));
   }
 
   /** Replaces a class's name, or that of a package or class that it is in. */

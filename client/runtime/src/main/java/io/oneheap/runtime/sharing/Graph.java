@@ -157,7 +157,7 @@ final class Graph {
     }
     Handle handle = Shared.handleOf(value);
     if (handle != null) {
-      return PendingMapEntries.saveFor(handle);
+      return Shared.referenceTo(value, handle);
     }
     Object verdict = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
     if (verdict instanceof Kind kind) {

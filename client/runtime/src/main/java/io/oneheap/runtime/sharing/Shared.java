@@ -9,6 +9,8 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.spi.ExecutorThread;
+import io.oneheap.runtime.spi.Kind;
+import io.oneheap.runtime.spi.KindWithFields;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.types.EnumKind;
@@ -106,8 +108,23 @@ public final class Shared {
     }
     Handle handle = handleOf(value);
     return handle != null
-        ? PendingMapEntries.saveFor(handle)
+        ? referenceTo(value, handle)
         : encodeAll(new @Nullable Object[] {value}, partition, where)[0];
+  }
+
+  /** Returns the slot value for a shared object. A tool can give its handle to another instance. */
+  static Handle referenceTo(@Nullable Object object, Handle handle) {
+    Object instance = handle.instance();
+    if (instance != object
+        && object != null
+        && instance instanceof Shareable
+        && Kinds.of(instance.getClass()) instanceof KindWithFields) {
+      throw new UnshareableException(
+          ("Cannot store this %s: it is a proxy or a field-by-field copy of a shared object, which"
+                  + " would be stored in its place. Store the original, or a new object.")
+              .formatted(object.getClass().getName()));
+    }
+    return PendingMapEntries.saveFor(handle);
   }
 
   /** Does {@link #encode} for all the values, or for none. */
@@ -198,9 +215,13 @@ public final class Shared {
 
   private static Object newShell(Handle handle) {
     Slots version = read(handle);
-    Object shell = Kinds.kindOf(handle.type()).newShell(version);
+    Kind kind = Kinds.kindOf(handle.type());
+    Object shell = kind.newShell(version);
     if (!(shell instanceof Shareable shareable)) {
       return Identities.attach(handle, shell, version);
+    }
+    if (kind instanceof KindWithFields withFields) {
+      handle.identityHash = withFields.identityHashIn(handle, version);
     }
     shareable.oneheapHandle(handle);
     return handle.attach(shell);

@@ -2,6 +2,7 @@ package io.oneheap.runtime.shipping;
 
 import io.oneheap.runtime.fields.Hashes;
 import io.oneheap.runtime.fields.Layout;
+import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.spi.Woven;
@@ -32,7 +33,9 @@ final class Identity {
         @Override
         protected Class<?> computeValue(Class<?> type) {
           try {
-            return type.getMethod(method).getDeclaringClass();
+            return method.equals("hashCode") && OwnCode.hashesByIdentity(type)
+                ? Object.class
+                : type.getMethod(method).getDeclaringClass();
           } catch (NoSuchMethodException e) {
             throw new LinkageError(type + " has no " + method + " method", e);
           }

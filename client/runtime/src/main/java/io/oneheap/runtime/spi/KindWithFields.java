@@ -1,5 +1,8 @@
 package io.oneheap.runtime.spi;
 
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+
 /** The kind of a woven class, whose entry in the type table lists its fields too. */
 public interface KindWithFields extends Kind {
   /** Returns the type, after adding to the type table whatever it lacks of this class. */
@@ -10,4 +13,7 @@ public interface KindWithFields extends Kind {
 
   /** Throws unless every hash that an unshared instance keeps would hold on other nodes. */
   void requireStableHashes(Object instance);
+
+  /** Returns the identity hash that all instances of a shared object have. */
+  int identityHashIn(Handle handle, Slots version);
 }

@@ -79,7 +79,7 @@ public final class Kinds {
       throw new IllegalArgumentException(
           "Cannot register " + type.getName() + " as a value. " + flaw);
     }
-    REGISTERED.put(value.name(), value);
+    REGISTERED.put(type.getName(), value);
   }
 
   private static @Nullable String remedyFor(Class<?> type) {
@@ -121,7 +121,7 @@ public final class Kinds {
       type =
           JoinedHeap.get()
               .types()
-              .register(Installation.get().renames().ofType(name), List.of())
+              .register(Installation.get().soleHeapNameOf(name), List.of())
               .type();
       TYPES_BY_NAME.put(name, type);
     }
@@ -157,7 +157,18 @@ public final class Kinds {
 
   private static ValueKind registeredAs(String heapName) {
     String className = heapName.substring(RegisteredValue.PREFIX.length());
-    ValueKind kind = REGISTERED.get(heapName);
+    // Earlier agents stored a renamed class's values under its name at the time.
+    String firstName = Installation.get().renames().ofType(className);
+    ValueKind kind =
+        REGISTERED.values().stream()
+            .filter(each -> each.name().equals(heapName))
+            .findFirst()
+            .or(
+                () ->
+                    REGISTERED.values().stream()
+                        .filter(each -> heapNameOf(each.type()).equals(firstName))
+                        .findFirst())
+            .orElse(null);
     if (kind == null) {
       throw new UnshareableException(
           "The heap holds a "

@@ -17,7 +17,7 @@ public record RegisteredValue<T>(
 
   @Override
   public String name() {
-    return PREFIX + type.getName();
+    return PREFIX + Kinds.heapNameOf(type);
   }
 
   @Override

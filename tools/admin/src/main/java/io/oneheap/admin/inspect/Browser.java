@@ -1,5 +1,8 @@
 package io.oneheap.admin.inspect;
 
+import static io.oneheap.protocol.TypeTableFormat.IDENTITY_HASH;
+import static java.util.function.Predicate.not;
+
 import io.oneheap.admin.client.Actives;
 import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Composite;
@@ -98,9 +101,10 @@ public final class Browser {
         entries.add(type.equals(CONCURRENT_MAP) ? entry : new Entry(entries.size(), entry.key()));
       }
     } else if (!fields.isEmpty()) {
-      size = fields.size();
-      for (int slot = 0; slot < Math.min(size, limit); slot++) {
-        Field field = fields.get(slot);
+      List<Field> shown = fields.stream().filter(not(IDENTITY_HASH::equals)).toList();
+      size = shown.size();
+      for (Field field : shown.subList(0, Math.min(shown.size(), limit))) {
+        int slot = fields.indexOf(field);
         Object value = stored.slot(slot); // A field that nobody has written has its default.
         entries.add(
             new Entry(field.name(), value != null ? value : Stored.primitive(field.type(), 0)));

@@ -1,0 +1,8 @@
+# Two harmless edits made a release read old objects as something else
+
+- **How it showed:** A new anonymous class took a stored one's number, and so its objects. A superclass's new field took the slot of a subclass's field of the same name.
+- **Cause:** Both were matched by a name that an edit elsewhere can move.
+- **Fix:** `LocalClasses` keeps each numbered class's method, supertype and place in the type table, and throws if they differ. `FieldNames` throws when a field starts or stops hiding another. Each error names the line that settles it.
+- **Test:** `EditedNamesIT`.
+
+An older heap has no origins, so the first node that uses a class records its own. Two classes that swap places in one method, with one supertype, are still not seen.

@@ -1,0 +1,179 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.Heap;
+import io.oneheap.HeapException;
+import io.oneheap.junit.TestNode;
+import java.util.function.Supplier;
+import org.junit.jupiter.api.Test;
+
+/** An edit that moves a name throws, and the line that the error asks for settles it. */
+class EditedNamesIT extends TwoVersions {
+  private static Object make() throws ReflectiveOperationException {
+    Object made = deployed.getConstructor().newInstance();
+    return made instanceof Supplier<?> supplier ? supplier.get() : made;
+  }
+
+  private Root<Box> store(String name, String body, String... renames) throws Exception {
+    deploy(alice, name, body, renames);
+    Root<Box> root = share(Box::new);
+    root.locked(alice, box -> box.value = make());
+    return root;
+  }
+
+  private static void assertReads(TestNode node, Root<Box> root, String text) {
+    root.on(node, box -> assertThat(box.value).hasToString(text));
+  }
+
+  private static void assertRefused(Root<Box> root, String... parts) {
+    assertThatThrownBy(() -> root.on(bob, Box::get))
+        .isInstanceOf(HeapException.class)
+        .hasMessageContainingAll(parts);
+  }
+
+  /** Bob keeps every version that he has been given, so a corrected one needs another node. */
+  private void assertSettled(Root<Box> root, String text, String name, String body, String... lines)
+      throws Exception {
+    TestNode corrected = CLUSTER.node();
+    deploy(corrected, name, body, lines);
+    assertReads(corrected, root, text);
+  }
+
+  private static String supplying(String members) {
+    return "implements java.util.function.Supplier<Object> { " + members + " }";
+  }
+
+  private static String showing(String text) {
+    return "public String toString() { return \"\" + " + text + "; }";
+  }
+
+  @Test
+  void aFieldsLineWithTheClasssOldName() throws Exception {
+    Root<Box> root = store("Till", "{ int sum = 250; }");
+    String body = "{ int total; " + showing("total") + " }";
+    deploy(bob, "Drawer", body, "~Till#total = sum", "~Drawer = ~Till");
+    assertRefused(root, "Till#total", "Drawer#total");
+    assertSettled(root, "250", "Drawer", body, "~Drawer#total = sum", "~Drawer = ~Till");
+  }
+
+  @Test
+  void aNewClassWithARenamedOnesName() throws Exception {
+    Root<Box> root =
+        store(
+            "Reuse", supplying("enum Status { OPEN } public Object get() { return Status.OPEN; }"));
+    String body =
+        supplying(
+            "enum Status { OPEN } enum Payment { OPEN; %s } public Object get() { return Status.OPEN; }"
+                .formatted(showing("\"payment\"")));
+    String rename = "~Reuse$Payment = ~Reuse$Status";
+    deploy(bob, "Reuse", body, rename);
+    assertRefused(root, "Reuse$Payment", "Reuse$Status2");
+    assertThatThrownBy(() -> root.locked(bob, box -> box.value = make()))
+        .hasMessageContaining("Reuse$Status2");
+    assertSettled(root, "payment", "Reuse", body, rename, "~Reuse$Status = ~Reuse$Status2");
+  }
+
+  @Test
+  void aRenamedCapturedVariable() throws Exception {
+    String body =
+        supplying(
+            "public Object get() { int percent = \"ab\".length(); return new Object() { %s }; }"
+                .formatted(showing("percent")));
+    Root<Box> root = store("Tax", body);
+    String renamed = body.replace("percent", "share");
+    deploy(bob, "Tax", renamed);
+    assertRefused(root, "Tax$1#val$share", "val$percent");
+    assertSettled(root, "2", "Tax", renamed, "~Tax$1#val$share = val$percent");
+  }
+
+  @Test
+  void aRenumberedAnonymousClass() throws Exception {
+    String student = "public Object get() { return new Object() { " + showing("20") + " }; }";
+    String staff = "Object staff() { return new Object() { " + showing("0") + " }; }";
+    Root<Box> root = store("Rules", supplying(student));
+    deploy(bob, "Rules", supplying(staff + student));
+    assertRefused(root, "staff-Object-1of1", "get-Object-1of1");
+    assertSettled(
+        root,
+        "20",
+        "Rules",
+        supplying(staff + student),
+        "~Rules$2 = ~Rules$1",
+        "~Rules$1 = ~Staff");
+
+    Root<Box> appended = store("Appended", supplying(student));
+    deploy(bob, "Appended", supplying(student + staff));
+    assertReads(bob, appended, "20");
+
+    Root<Box> moved = store("Method", supplying(student));
+    String body = "{ " + student.replace("get", "student") + " }";
+    deploy(bob, "Method", body, "~Method$1#student-Object-1of1 = get-Object-1of1");
+    assertReads(bob, moved, "20");
+  }
+
+  @Test
+  void aFieldThatStartsOrStopsHidingAnother() throws Exception {
+    String body = "extends %1$s { private int count = 250; %3$s } class %1$s { %2$s }";
+    String hidden = "private int count = 7;";
+    Root<Box> gains = store("Gains", body.formatted("GainsBase", "", ""));
+    String grown = body.formatted("GainsBase", hidden, showing("count"));
+    deploy(bob, "Gains", grown);
+    assertRefused(gains, "GainsBase#count", "Gains#count");
+    assertSettled(gains, "250", "Gains", grown, "~GainsBase#count = baseCount");
+
+    Root<Box> loses = store("Loses", body.formatted("LosesBase", hidden, ""));
+    String shrunk = body.formatted("LosesBase", "", showing("count"));
+    deploy(bob, "Loses", shrunk);
+    assertRefused(loses, "Loses#count", "Loses.count");
+    assertSettled(loses, "250", "Loses", shrunk, "~Loses#count = ~Loses.count");
+  }
+
+  @Test
+  void aRenamedRegisteredValueIsReadByBothVersions() throws Exception {
+    // An unwoven superclass with a field keeps the class from being shared as an object.
+    String body =
+        """
+        extends java.util.EventObject {
+          %1$s(String text) { super(text); }
+          public String toString() { return (String) source; }
+          public static Object of(String text) { return new %1$s(text); }
+        }
+        """;
+    deploy(alice, "Money", body.formatted("Money"));
+    deploy(bob, "Cash", body.formatted("Cash"), "~Cash = ~Money");
+    alice.run(heap -> register(heap, deployed));
+    bob.run(heap -> register(heap, deployed));
+    Root<Box> root = share(() -> new Box(valueOf("old")));
+    assertReads(bob, root, "old");
+    root.locked(bob, box -> box.value = valueOf("new"));
+    assertReads(alice, root, "new");
+  }
+
+  private static <T> void register(Heap heap, Class<T> type) {
+    heap.registerValue(type, Object::toString, text -> type.cast(valueOf(text)));
+  }
+
+  private static Object valueOf(String text) {
+    try {
+      return deployed.getMethod("of", String.class).invoke(null, text);
+    } catch (ReflectiveOperationException e) {
+      throw new IllegalStateException(e);
+    }
+  }
+
+  @Test
+  void aRootFromAnEarlierClassLoaderNamesTheLoaders() throws Exception {
+    String body = supplying("public Object get() { return this; }");
+    for (int start = 1; start <= 2; start++) {
+      deploy(alice, "Restarted", body);
+      Runnable naming = () -> alice.run(heap -> heap.root("restarted", (Supplier<?>) make()));
+      if (start == 1) {
+        naming.run();
+      } else {
+        assertThatThrownBy(naming::run).hasMessageContaining("Two class loaders");
+      }
+    }
+  }
+}

@@ -1,0 +1,78 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.UnshareableException;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.MethodType;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** What a program attaches to an object's identity holds for each instance that a node makes. */
+class IdentityIT extends TwoNodes {
+  static class Flight {}
+
+  static class Charter extends Flight {
+    @Override
+    public boolean equals(Object other) {
+      return other == this;
+    }
+
+    @Override
+    public int hashCode() {
+      return super.hashCode() + 1;
+    }
+  }
+
+  record Seat(Flight flight, int number) {}
+
+  @SuppressWarnings("serial")
+  static class Delay extends Exception {}
+
+  private static List<Integer> hashesOf(List<Object> objects) {
+    return objects.stream()
+        .flatMap(each -> List.of(each.hashCode(), System.identityHashCode(each)).stream())
+        .toList();
+  }
+
+  @Test
+  void anObjectKeepsTheHashThatItHadBeforeItWasShared() {
+    List<Integer> before =
+        alice.call(
+            heap -> {
+              List<Object> objects =
+                  List.of(new Flight(), new Charter(), new Seat(new Flight(), 1), new Delay());
+              List<Integer> hashes = hashesOf(objects);
+              assertThat(hashesOf(heap.root("hashed", () -> objects))).isEqualTo(hashes);
+              return hashes;
+            });
+    bob.run(
+        heap -> {
+          List<Object> objects = heap.root("hashed", List::of);
+          assertThat(hashesOf(objects)).isEqualTo(before);
+          assertThat(objects.stream().map(System::identityHashCode).findFirst())
+              .contains(before.get(1));
+        });
+  }
+
+  static class Page implements Cloneable {
+    Object copy() {
+      try {
+        return MethodHandles.lookup()
+            .findSpecial(Object.class, "clone", MethodType.methodType(Object.class), Page.class)
+            .invoke(this);
+      } catch (Throwable e) {
+        throw new IllegalStateException(e);
+      }
+    }
+  }
+
+  @Test
+  void aCopyThatHasItsOriginalsHandleIsNotStoredAsTheOriginal() {
+    Root<Box> root = share(() -> new Box(new Page()));
+    assertThatThrownBy(() -> root.locked(alice, box -> box.value = box.<Page>get().copy()))
+        .isInstanceOf(UnshareableException.class)
+        .hasMessageContaining("field-by-field copy");
+  }
+}
