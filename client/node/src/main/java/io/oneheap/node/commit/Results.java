@@ -15,7 +15,6 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Dependents;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Strand;
-import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Refusal;
 import java.util.List;
 import java.util.function.Supplier;
@@ -78,26 +77,6 @@ public final class Results {
 
   void date(Batch batch) {
     recent.settled(batch);
-  }
-
-  /**
-   * Fills in {@link Batch#foldedIds} for a batch that lies on one of several stripes, and is about
-   * to be folded. A batch that changes a bucket has none, since a scan would miss that.
-   */
-  void noteFolded(Batch batch, Share share) {
-    if (memberships.count() == 1 || !share.created.isEmpty()) {
-      return;
-    }
-    long[] ids = new long[share.edited.size()];
-    for (int i = 0; i < ids.length; i++) {
-      Handle handle = share.edited.get(i);
-      if (!handle.followed || Ids.isBucket(handle.id())) {
-        return;
-      }
-      ids[i] = handle.id();
-      batch.foldedOver = Math.max(batch.foldedOver, handle.since);
-    }
-    batch.foldedIds = ids;
   }
 
   void fold(Batch batch, Share share) {

@@ -30,9 +30,6 @@ final class SentBatch extends Sent {
   /** With {@code followed}, the stripe now follows this node's copies of what it created. */
   void onSaved(long stamp, boolean followed) {
     batch.stamp = stamp;
-    if (followed) {
-      results.noteFolded(batch, share);
-    }
     results.create(batch, share, followed);
     results.date(batch);
     results.fold(batch, share);

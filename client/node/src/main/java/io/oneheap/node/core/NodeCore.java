@@ -8,7 +8,6 @@ import io.oneheap.node.conflicts.Names;
 import io.oneheap.node.delegation.Outcome;
 import io.oneheap.node.delegation.Run;
 import io.oneheap.node.link.Memberships;
-import io.oneheap.node.link.Stamps;
 import io.oneheap.node.locks.HotLocks;
 import io.oneheap.node.locks.Occupants;
 import io.oneheap.node.moments.MomentLostException;
@@ -393,10 +392,6 @@ public final class NodeCore {
 
   public NodeStatistics statistics() {
     return node.statistics();
-  }
-
-  public Stamps stamps() {
-    return memberships.stamps;
   }
 
   public TaskMoments taskMoments() {

@@ -120,7 +120,7 @@ public final class Run {
 
   private boolean begin(ServedCall call, long nowNanos) {
     isInCall = true;
-    strand.viewpoint().raiseFloor(call.floor());
+    strand.viewpoint().serve(call.floor());
     strand.drafts.beginUndoable();
     Shipment shipment = call.shipment;
     if (shipment != null) {

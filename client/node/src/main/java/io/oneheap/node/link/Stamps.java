@@ -6,7 +6,7 @@ import java.util.concurrent.atomic.AtomicLong;
 public final class Stamps {
   private volatile long highest;
   private volatile long renewed;
-  private final AtomicLong handedOver = new AtomicLong();
+  private final AtomicLong floor = new AtomicLong();
 
   /** Returns a stamp that is at or above every thread's floor. */
   public long highest() {
@@ -35,15 +35,15 @@ public final class Stamps {
     }
   }
 
-  /** Returns the highest floor of a thread that has handed over a task. */
-  public long handedOver() {
-    return handedOver.get();
+  /** Returns the highest floor of the node's threads. On one stripe none is needed, and it is 0. */
+  public long floor() {
+    return floor.get();
   }
 
   /** Any thread may call this. */
-  public void handOver(long floor) {
-    if (floor > handedOver.get()) {
-      handedOver.accumulateAndGet(floor, Math::max);
+  public void raiseFloor(long seen) {
+    if (seen > floor.get()) {
+      floor.accumulateAndGet(seen, Math::max);
     }
   }
 }

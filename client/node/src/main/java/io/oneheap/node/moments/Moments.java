@@ -18,13 +18,10 @@ import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.message.ToStripe;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
@@ -97,6 +94,7 @@ public final class Moments {
     cache.use(handle);
     copies.refresh(handle);
     if (!strand.viewpoint().isInMoment()) {
+      takeFloorOnce(strand);
       Slots latest = known(strand, handle);
       version = latest == null ? version : latest;
     } else {
@@ -113,6 +111,13 @@ public final class Moments {
       askFor(strand, handle);
     }
     return version;
+  }
+
+  /** A read that is repeated keeps its floor, since the node's may rise as fast as it can wait. */
+  static void takeFloorOnce(Strand strand) {
+    if (!strand.stall.isWaiting()) {
+      strand.viewpoint().takeFloor();
+    }
   }
 
   private void askFor(Strand strand, Handle handle) {
@@ -384,14 +389,7 @@ public final class Moments {
   }
 
   private void send(Moment moment, Collection<Handle> handles) {
-    Map<Long, LongList> byStamp = new TreeMap<>();
-    for (Handle handle : handles) {
-      long id = handle.id();
-      byStamp.computeIfAbsent(moment.stampFor(id), unused -> new LongArrayList()).add(id);
-    }
-    byStamp.forEach(
-        (stamp, ids) ->
-            memberships.sendIds(
-                ids.toLongArray(), (stripe, part) -> stripe.fetchAt(moment.number, stamp, part)));
+    long[] ids = handles.stream().mapToLong(Handle::id).toArray();
+    memberships.sendIds(ids, (stripe, part) -> stripe.fetchAt(moment.number, moment.stamp, part));
   }
 }

@@ -86,8 +86,11 @@ public final class Scans {
     if (scan == null) {
       if (view.isInMoment()) {
         moments.prepare(strand, all);
-      } else if (!memberships.haveReached(all, view.floor(), strand.waiter)) {
-        return null;
+      } else {
+        Moments.takeFloorOnce(strand);
+        if (!memberships.haveReached(all, view.limit(), strand.waiter)) {
+          return null;
+        }
       }
       scan = new Scan(++requests, strand, map.id(), afterBucket, limit);
       if (view.isInMoment()) {

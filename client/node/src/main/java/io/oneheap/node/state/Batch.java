@@ -23,15 +23,6 @@ public final class Batch {
   /** Once it is known to be saved: its stamp, or a later one if that was lost with a connection. */
   public long stamp;
 
-  /**
-   * The objects that it edited, if it did nothing else and was folded into a followed copy of each.
-   * Its thread's floor then need not rise to it.
-   */
-  public long @Nullable [] foldedIds;
-
-  /** With those, the highest stamp of the versions that it replaced. */
-  public long foldedOver;
-
   /** Stands for its strand, which sees it whatever it has read. */
   public @Nullable Object author;
 

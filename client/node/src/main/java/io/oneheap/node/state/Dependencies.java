@@ -86,10 +86,6 @@ public final class Dependencies {
     return index < batches.length && batches[index] == batch;
   }
 
-  public @Nullable Batch newest() {
-    return batches.length == 0 ? null : batches[batches.length - 1];
-  }
-
   public @Nullable Batch newestUnsettled() {
     for (int i = batches.length - 1; i >= 0; i--) {
       if (!batches[i].isSettled()) {
@@ -143,13 +139,9 @@ public final class Dependencies {
 
   /** Returns the highest stamp of the batches that are saved, forgotten ones too. */
   public long stamp() {
-    return stampApartFrom(null);
-  }
-
-  public long stampApartFrom(@Nullable Batch excluded) {
     long highest = forgottenStamp;
     for (Batch batch : batches) {
-      highest = Math.max(highest, batch == excluded ? 0 : batch.stamp);
+      highest = Math.max(highest, batch.stamp);
     }
     return highest;
   }

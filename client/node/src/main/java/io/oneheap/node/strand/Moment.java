@@ -2,7 +2,6 @@ package io.oneheap.node.strand;
 
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -49,9 +48,6 @@ public final class Moment {
 
   public final Set<Handle> asked = new LinkedHashSet<>();
 
-  /** See {@link OwnWrites#after}. */
-  private final Long2LongMap laterWrites;
-
   private long bytes;
 
   public Moment(long number, Strand strand, long stamp) {
@@ -60,12 +56,6 @@ public final class Moment {
     this.stamp = stamp;
     this.leased = strand.viewpoint().leased;
     this.generation = strand.viewpoint().generation;
-    this.laterWrites = strand.viewpoint().ownWrites.after(stamp);
-  }
-
-  /** Returns as of which stamp it shows an object: its own, unless its thread wrote that later. */
-  public long stampFor(long id) {
-    return Math.max(stamp, origin.laterWrites.get(id));
   }
 
   public void keep(Handle handle, Slots version) {

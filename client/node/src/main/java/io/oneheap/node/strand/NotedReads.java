@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import io.oneheap.node.link.Stamps;
 import io.oneheap.node.link.Timeline;
 import io.oneheap.node.state.Handle;
 
@@ -30,8 +31,11 @@ public final class NotedReads {
   /** The set of the stripes that have reached that stamp, and whose leases were checked. */
   private long stripes;
 
-  /** Whether a lock or a snapshot answers for the lease, even outside a call. */
-  private boolean isVouched;
+  /** The set of the stripes for whose leases a lock or a snapshot answers, even outside a call. */
+  private long vouched;
+
+  /** That holds until the node's floor passes this. */
+  private long highestFloor;
 
   /** Whether the first read of each object must go into a section's list. */
   private boolean isListing;
@@ -41,6 +45,12 @@ public final class NotedReads {
 
   private int used;
 
+  private final Stamps stamps;
+
+  NotedReads(Stamps stamps) {
+    this.stamps = stamps;
+  }
+
   /** Notes the read of the copy that was just loaded, or returns false if that takes more. */
   public boolean tryToAdd(Handle handle) {
     long id = handle.id();
@@ -48,7 +58,7 @@ public final class NotedReads {
         handle.since <= limit
             && !handle.watched
             && (stripes >>> handle.stripe & 1) != 0
-            && (isVouched || inCall[0] || inRendering[0])
+            && (inCall[0] || inRendering[0] || isVouchedFor(handle))
             && (!isListing || isListed(id));
     if (suits) {
       shown |= Timeline.bitOf(id);
@@ -56,15 +66,23 @@ public final class NotedReads {
     return suits;
   }
 
+  private boolean isVouchedFor(Handle handle) {
+    return (vouched >>> handle.stripe & 1) != 0 && stamps.floor() <= highestFloor;
+  }
+
   public boolean isInCall() {
     return inCall[0];
   }
 
   /** Notes a read that took the full path. */
-  void add(Handle handle, long newest, boolean vouched, boolean listing) {
+  void add(Handle handle, long newest, long vouchedStripes, long floor, boolean listing) {
+    if (newest != limit) {
+      forgetStripes(); // They were checked against another stamp.
+    }
     limit = newest;
     stripes |= 1L << handle.stripe;
-    isVouched = vouched;
+    vouched = vouchedStripes;
+    highestFloor = floor;
     isListing = listing;
     int place = placeOf(handle.id());
     listed[place] = handle.id();

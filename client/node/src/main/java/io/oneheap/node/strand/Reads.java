@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import io.oneheap.node.link.Stamps;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
@@ -19,7 +20,7 @@ import org.jspecify.annotations.Nullable;
 public final class Reads {
   private static final TaskReads.Task[] NO_TASKS = {};
 
-  public final NotedReads noted = new NotedReads();
+  public final NotedReads noted;
   public final ReadList own = new ReadList();
   public final EarlyReads early = new EarlyReads();
   public final ShippedWrites shippedWrites = new ShippedWrites();
@@ -41,6 +42,10 @@ public final class Reads {
 
   /** A read of a good copy now shows every change up to this time. */
   private long time;
+
+  Reads(Stamps stamps) {
+    noted = new NotedReads(stamps);
+  }
 
   public void begin(ChangeClock clock) {
     noted.forget();
@@ -128,8 +133,7 @@ public final class Reads {
     if (!view.isInMoment() || (handle.hasGoodCopy() && handle.since <= view.stamp)) {
       return;
     }
-    long stamp = view.moment == null ? view.stamp : view.moment.stampFor(handle.id());
-    ReadList.Older older = new ReadList.Older(new KeptVersion(version), stamp);
+    ReadList.Older older = new ReadList.Older(new KeptVersion(version), view.stamp);
     if (inSection) {
       own.showed(handle.id(), older);
     }

@@ -24,7 +24,7 @@ public final class Strand {
   public final Stall stall = new Stall();
   public final Holds holds = new Holds();
   public final Section section = new Section();
-  public final Reads reads = new Reads();
+  public final Reads reads;
   public final Drafts drafts = new Drafts();
   public final Parents parents = new Parents(this);
   public final Inheritance inherited = new Inheritance();
@@ -62,6 +62,7 @@ public final class Strand {
 
   public Strand(Runnable wake, Memberships memberships, NotedUses uses) {
     this.waiter = new Waiter(wake);
+    this.reads = new Reads(memberships.stamps);
     this.viewpoint = new Viewpoint(memberships, uses, reads, holds, section);
   }
 

@@ -3,7 +3,6 @@ package io.oneheap.node.strand;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.link.Timeline;
-import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.NotedUses;
@@ -16,10 +15,10 @@ import org.jspecify.annotations.Nullable;
  * rendering or a snapshot they all show one <i>moment</i>, which is just a stamp. Any other read
  * shows the latest copy.
  *
- * <p>Each stripe's stream comes at its own pace. So a thread has a <i>floor</i>, the highest stamp
- * that it has seen or is ordered after, and reads a copy only once its stripe has reached that. A
- * moment starts at the floor, and moves up as it meets newer copies. The floor leaves out the
- * thread's {@link OwnWrites}.
+ * <p>Each stripe's stream comes at its own pace. So the node has a <i>floor</i>, the highest stamp
+ * that any of its threads has seen or is ordered after, and a thread reads a copy only once its
+ * stripe has reached that. It takes the floor as each read begins, so that a wait for it ends. A
+ * moment starts at the floor, and moves up as it meets newer copies.
  *
  * <p>The methods that begin a call or read a copy are for the strand's own thread. They take no
  * lock and send nothing. The core uses the rest, while that thread is in a call on it.
@@ -37,11 +36,14 @@ public final class Viewpoint {
   private final Section section;
 
   public final ShownStripes shown;
-  final OwnWrites ownWrites = new OwnWrites();
 
+  /** The node's floor, as the thread last took or raised it. */
   private long floor;
 
-  /** The set of the stripes whose leases were found good in this moment or section. */
+  /** Whether the strand runs the calls of other threads, each of which brings its own floor. */
+  private boolean servesCalls;
+
+  /** The set of the stripes whose leases were found good in this moment. */
   long leased;
 
   public boolean inSnapshot;
@@ -83,25 +85,26 @@ public final class Viewpoint {
     this.section = section;
   }
 
-  /** Returns the floor for a thread that is ordered after this one, and so after its writes. */
+  /** Returns the floor for whoever is ordered after this thread. */
   public long floor() {
-    return Math.max(floor, ownWrites.newestStamp());
+    return servesCalls ? floor : Math.max(floor, memberships.stamps.floor());
   }
 
-  /** Has later reads show those of these batches that are saved. */
+  /** Precedes a read. Any thread of the node may have told this one of what it has seen. */
+  public void takeFloor() {
+    raiseFloor(floor());
+  }
+
+  /** Begins a call that the strand runs for another thread. */
+  public void serve(long callersFloor) {
+    servesCalls = true;
+    raiseFloor(callersFloor);
+  }
+
+  /** Ends a release. Later reads show those of these batches that are saved. */
   public void follow(Dependencies batches) {
-    Batch last = batches.newest();
-    long[] written = last == null || last.author != reads ? null : last.foldedIds;
-    if (last == null || written == null || stamp != NOT_OPEN) {
-      raiseFloor(batches.stamp());
-      return;
-    }
-    raiseFloor(Math.max(batches.stampApartFrom(last), last.foldedOver));
-    if (last.stamp != ownWrites.newestStamp()) {
-      for (long id : written) {
-        raiseFloor(ownWrites.add(id, last.stamp));
-      }
-    }
+    raiseFloor(batches.stamp());
+    reads.noted.forgetStripes(); // A lock that has been left vouches for no more reads.
   }
 
   /** Has later reads show nothing older than a stamp, once any open moment has ended. */
@@ -109,19 +112,15 @@ public final class Viewpoint {
     if (seen > floor) {
       floor = seen;
       reads.noted.forgetStripes();
+      if (memberships.count() > 1) {
+        memberships.stamps.raiseFloor(seen);
+      }
     }
   }
 
-  /** Follows a wait for another thread, which may have seen anything that the node has. */
+  /** Follows something that may have shown the thread anything that the node has heard. */
   public void afterWait() {
     raiseFloor(memberships.stamps.highest());
-  }
-
-  /** Lets the tasks that start from now on see all that this thread has. */
-  public void handOverFloor() {
-    if (memberships.count() > 1) {
-      memberships.stamps.handOver(floor());
-    }
   }
 
   /**
@@ -166,7 +165,6 @@ public final class Viewpoint {
 
   /** Follows a parallel stream, after which the call must see what its forks did under locks. */
   public void afterForks() {
-    afterWait();
     Viewpoint whole = caller == null ? this : caller;
     if (whole.forkHasLocked && !inSnapshot) {
       forkHasLocked = false;
@@ -220,8 +218,9 @@ public final class Viewpoint {
 
   private void noteForLaterReads(Handle handle) {
     // What is noted outlives a call, and then serves its section only if it was at the floor.
-    boolean vouched = inSnapshot || (holds.count() > 0 && limit() == floor);
-    reads.noted.add(handle, limit(), vouched, reads.isListing());
+    long vouched = inSnapshot ? -1L : limit() == floor ? holds.stripes() : 0;
+    long highestFloor = inSnapshot || servesCalls ? Long.MAX_VALUE : floor;
+    reads.noted.add(handle, limit(), vouched, highestFloor, reads.isListing());
   }
 
   /** Starts a new moment, and does {@link #clean} in it. It always checks the lease. */
@@ -281,6 +280,9 @@ public final class Viewpoint {
   /** Opens a moment, or moves on one that has shown nothing. */
   public void open() {
     catchUp();
+    if (stamp == NOT_OPEN) {
+      takeFloor();
+    }
     long wallNanos = memberships.wallNanos();
     // The leases come before the stamp, which a renewal raises first.
     leased = memberships.leasedAt(openedNanos, wallNanos);
@@ -348,7 +350,7 @@ public final class Viewpoint {
 
   private void moveTo(long later) {
     stamp = later;
-    floor = Math.max(floor, later);
+    raiseFloor(later);
     reads.noted.forgetStripes();
   }
 
@@ -386,6 +388,7 @@ public final class Viewpoint {
       return NOT_OPEN; // The thread must first learn what became of its last batch.
     } else if (!isInMoment()) {
       reads.catchUp();
+      takeFloor();
       return hasLease(owner) && !reads.isEarlyDue() ? owner.timeline.through() : NOT_OPEN;
     } else if (stamp == NOT_OPEN) {
       if (reads.isEarlyDue()) {
@@ -400,12 +403,7 @@ public final class Viewpoint {
 
   /** The release of a lock checks its stripe's lease, and so vouches for what was read there. */
   private boolean hasLease(Membership owner) {
-    if (holds.count() > 0 && ((holds.stripes() | leased) & owner.bit()) != 0) {
-      return true;
-    }
-    boolean valid = owner.lease.isValid();
-    leased |= valid ? owner.bit() : 0;
-    return valid;
+    return (holds.stripes() & owner.bit()) != 0 || owner.lease.isValid();
   }
 
   /** Call it after loading the copy. The handle's stamp is then that copy's, or a later one. */

@@ -50,7 +50,6 @@ public final class Tasks {
   }
 
   private void handOver(Strand strand, Object task) {
-    strand.viewpoint().handOverFloor();
     if ((strand.holds.count() > 0 || strand.isTask()) && strand.shipped == null) {
       List<Link> own = strand.holds.count() == 0 ? List.of() : List.of(new Link(asParent(strand)));
       handedOver.merge(task, Parents.union(strand.parents.links(), own), Parents::union);
@@ -77,7 +76,6 @@ public final class Tasks {
 
   /** Makes the current thread a task of the sections that have handed an item over. */
   public void receive(Object item) {
-    inheritFloor();
     List<Link> links = linksOf(item);
     if (links.isEmpty()) {
       return;
@@ -94,14 +92,12 @@ public final class Tasks {
   /** Gives a thread's new strand what the thread inherited when it was started. */
   Strand forStartedThread(Strand strand) {
     strand.holds.endWithThread = true;
-    strand.viewpoint().raiseFloor(runner.core().stamps().handedOver());
     inherit(strand, linksOf(Thread.currentThread()), null);
     return strand;
   }
 
   /** Runs a task on a pool's thread, which keeps nothing from whoever happened to start it. */
   public void runInPool(Runnable task) {
-    inheritFloor();
     if (openParents.get() == 0) {
       task.run();
       return;
@@ -121,7 +117,6 @@ public final class Tasks {
    * of another. Returns what to run when the task ends, if anything.
    */
   public @Nullable Runnable begin(Object task) {
-    inheritFloor();
     List<Link> links = linksOf(task);
     Fork fork = forked.remove(task);
     if (links.isEmpty() && fork == null) {
@@ -133,7 +128,6 @@ public final class Tasks {
       return begin(strand, links, fork);
     }
     Strand apart = runner.newStrand();
-    apart.viewpoint().raiseFloor(strand.viewpoint().floor());
     apart.thread = Thread.currentThread();
     Runnable end = begin(apart, links, fork);
     Runnable endApart =
@@ -181,14 +175,6 @@ public final class Tasks {
   /** Follows a task that the current thread has invoked, and so waited for with all its forks. */
   public void invoked() {
     current.get().viewpoint().afterForks();
-  }
-
-  /** All tasks share the highest floor that was handed over, which spares each an entry. */
-  private void inheritFloor() {
-    long floor = runner.core().stamps().handedOver();
-    if (floor > 0) {
-      current.get().viewpoint().raiseFloor(floor);
-    }
   }
 
   /** Returns whether the strand has entered the moment. */
