@@ -35,9 +35,6 @@ final class PauseWeaver {
   private static final String CONCURRENT = "java/util/concurrent/";
   private static final Set<String> THREAD_PAUSES = Set.of("sleep", "yield", "onSpinWait", "join");
 
-  /** The pauses that no other thread ends, as a rule. */
-  private static final Set<String> SLEEPS = Set.of("sleep", "yield", "onSpinWait", "parkNanos");
-
   private static final Set<String> WAITS = Set.of("()V", "(J)V", "(JI)V");
 
   /** How the names of the methods that wait begin, in {@code java.util.concurrent}. */
@@ -131,10 +128,7 @@ final class PauseWeaver {
 
   private static void weavePause(MethodNode method, MethodInsnNode call, String declarer) {
     if (pauses(declarer, call.name, call.desc)) {
-      method.instructions.insertBefore(call, renewal());
-      if (!SLEEPS.contains(call.name)) {
-        method.instructions.insert(call, Code.hook(CallMoments.class, "waited", Type.VOID_TYPE));
-      }
+      method.instructions.insertBefore(call, Code.hook(CallMoments.class, "pause", Type.VOID_TYPE));
     }
     if (joinsTask(declarer, call.name)) {
       // A thread that joins a task may run others meanwhile, whose reads open a moment.

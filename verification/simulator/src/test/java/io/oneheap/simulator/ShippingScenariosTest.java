@@ -307,7 +307,7 @@ class ShippingScenariosTest extends Story {
     unlucky.look(far);
     sim.world.runFor(100 * MILLISECOND);
 
-    assertThat(lucky.timed(() -> lucky.takeSeat(near))).isEqualTo(6);
+    assertThat(lucky.timed(() -> lucky.takeSeat(near))).isEqualTo(7);
     assertThat(unlucky.steps.isEmpty()).isFalse();
     silence.heal();
     sim.await("the other seat", unlucky.steps::isEmpty);

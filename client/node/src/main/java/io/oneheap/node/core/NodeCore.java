@@ -138,7 +138,10 @@ public final class NodeCore {
     }
     try {
       return checks.finish(
-          strand, checks.mayGoOn(strand, handle) && sections.enter(strand, handle, mode));
+          strand,
+          checks.mayGoOn(strand, handle)
+              && node.moments.mayLock(strand)
+              && sections.enter(strand, handle, mode));
     } catch (HeapException e) {
       cancel(strand, handle);
       throw e;

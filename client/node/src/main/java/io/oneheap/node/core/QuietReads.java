@@ -24,6 +24,12 @@ public final class QuietReads {
     checks = node.checks;
   }
 
+  /** Returns whether a rendering may read an object's volatile state, or must repeat this call. */
+  public boolean mayRender(Strand strand, Handle object) {
+    node.innerLocks.trap(strand, "renders volatile state");
+    return checks.finish(strand, checks.mayGoOn(strand, object) && node.moments.mayLock(strand));
+  }
+
   /**
    * Does the work of taking a read lock, reading an object and releasing the lock, if none of them
    * would wait or leave a trace. Otherwise it returns null, and need not be repeated.

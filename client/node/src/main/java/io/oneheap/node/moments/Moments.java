@@ -39,6 +39,7 @@ public final class Moments {
   private final Cache cache;
   private final Copies copies;
   private final SectionChecks checks;
+  private final Soundings soundings;
 
   /** The moments that wait for an answer, by number. */
   private final Map<Long, Moment> asking = new LinkedHashMap<>();
@@ -51,11 +52,18 @@ public final class Moments {
     this.cache = cache;
     this.copies = copies;
     this.checks = checks;
+    soundings = new Soundings(memberships, () -> ++lastNumber);
     tick();
   }
 
   public void tick() {
     tickedAtNanos = memberships.nowNanos();
+    soundings.tick();
+  }
+
+  /** Returns whether the strand may take a lock, which a rendering may only after a round trip. */
+  public boolean mayLock(Strand strand) {
+    return !strand.viewpoint().mustSound() || soundings.sound(strand);
   }
 
   /** Returns whether the strand's snapshot is open, after asking for its stamp if need be. */
@@ -140,8 +148,9 @@ public final class Moments {
         stripes |= view.shown.stripes();
       }
       memberships.haveReached(stripes, needed, strand.waiter);
+      owner.stampWaits.hasReached(view.needed(), strand.waiter);
     } else {
-      owner.stampWaits.ask(view.limit());
+      owner.stampWaits.ask(view.needed());
       copies.fetchFor(strand, handle);
     }
   }
@@ -259,6 +268,7 @@ public final class Moments {
 
   /** Requests die with their connection. Moments do not, since every server has their past. */
   public void onCheckIn(Membership owner) {
+    soundings.askAgain(owner);
     for (Moment moment : asking.values()) {
       if ((moment.unheard & owner.bit()) != 0) {
         owner.link.send(stripe -> stripe.openMoment(moment.number));
@@ -270,6 +280,7 @@ public final class Moments {
   }
 
   public void onOpened(Membership from, long number) {
+    soundings.onOpened(from, number);
     Moment moment = asking.get(number);
     if (moment != null && moment.unheard != 0) {
       moment.unheard &= ~from.bit();
@@ -327,11 +338,18 @@ public final class Moments {
     if (moveOn(strand) && view.awaitedStamp != 0 && view.awaitedStamp <= view.shown.lowest()) {
       view.pin(); // The object changes faster than the other stripes can catch up with it.
     }
+    if (view.isOverdue()) {
+      if (!isTooNew(view, handle)) {
+        return null;
+      }
+      view.giveWay();
+      return known(strand, handle);
+    }
     Slots past = view.isPinned ? past(strand, handle) : null;
     if (past == null) {
       return null;
     }
-    strand.holds.showedOld();
+    showedOld(strand);
     return withOverlays(strand, handle, strand.inherited.over(past, handle, view.stamp));
   }
 
@@ -339,8 +357,14 @@ public final class Moments {
     if (!strand.isBehindLock() || !handle.hasOverlays || saved == Slots.COLLECTED) {
       return copies.withOverlays(strand, handle, saved);
     }
-    strand.holds.showedOld();
+    showedOld(strand);
     return copies.overlays(handle).over(saved, strand.shownBatches());
+  }
+
+  /** Notes a read of something other than the latest, on which a fork's caller may build too. */
+  static void showedOld(Strand strand) {
+    strand.holds.showedOld();
+    strand.parents.strands().forEach(parent -> parent.holds.showedOld());
   }
 
   private boolean suits(Strand strand, Handle handle) {

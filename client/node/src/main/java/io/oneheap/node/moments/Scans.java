@@ -94,7 +94,7 @@ public final class Scans {
       }
       scan = new Scan(++requests, strand, map.id(), afterBucket, limit);
       if (view.isInMoment()) {
-        scan.moment = moments.moveOn(strand) ? null : moments.pin(strand);
+        scan.moment = moments.moveOn(strand) ? null : pin(strand);
         scan.asksOnlyForStamps = scan.moment == null && memberships.count() > 1;
       }
       byStrand.put(strand, scan);
@@ -105,7 +105,7 @@ public final class Scans {
           && memberships.haveReached(view.shown.stripes(), scan.latestStamp, strand.waiter)) {
         scan.asksOnlyForStamps = false;
         moments.moveOn(strand);
-        scan.moment = moments.pin(strand);
+        scan.moment = pin(strand);
         send(scan);
       }
     } else if (scan.page != null) {
@@ -115,10 +115,19 @@ public final class Scans {
         view.afterWait();
       }
       if (scan.isOld) {
-        strand.holds.showedOld();
+        Moments.showedOld(strand);
       }
     }
     return scan.page;
+  }
+
+  private Moment pin(Strand strand) {
+    Viewpoint view = strand.viewpoint();
+    view.pin();
+    if (view.isOverdue()) {
+      view.giveWay();
+    }
+    return moments.pin(strand);
   }
 
   public void stopWaiting(Strand strand) {
@@ -159,7 +168,7 @@ public final class Scans {
     if (scan.moment == null && scan.strand.viewpoint().isInMoment()) {
       // Nothing follows a page, so the moment must be this one, and can move no further.
       boolean suits = moments.moveOn(scan.strand);
-      scan.moment = moments.pin(scan.strand);
+      scan.moment = pin(scan.strand);
       if (!suits) {
         send(scan);
         return;

@@ -72,6 +72,9 @@ public final class Sections {
     if (entered && keepsMoment) {
       strand.holds.keepMoment(handle);
     }
+    if (entered) {
+      view.synchronizes();
+    }
     return entered;
   }
 

@@ -90,7 +90,6 @@ public final class Holds {
   }
 
   public void add(Hold hold) {
-
     anyKeptMoment &= !holds.isEmpty();
     stripes = stripes() | hold.stripes;
     holds.add(hold);
@@ -142,6 +141,15 @@ public final class Holds {
   /** Returns the holds, or none if it is sure that none has kept a moment. */
   public List<Hold> mayHaveKeptMoment() {
     return anyKeptMoment ? holds : List.of();
+  }
+
+  boolean keepsMoment() {
+    for (int i = 0; anyKeptMoment && i < holds.size(); i++) {
+      if (holds.get(i).keptMoment) {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** Notes a read of something other than the latest version. */

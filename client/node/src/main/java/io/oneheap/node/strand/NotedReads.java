@@ -74,6 +74,10 @@ public final class NotedReads {
     return inCall[0];
   }
 
+  public boolean isInRendering() {
+    return inRendering[0];
+  }
+
   /** Notes a read that took the full path. */
   void add(Handle handle, long newest, long vouchedStripes, long floor, boolean listing) {
     if (newest != limit) {

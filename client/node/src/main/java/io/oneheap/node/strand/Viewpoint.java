@@ -65,6 +65,9 @@ public final class Viewpoint {
    */
   public @Nullable Dependencies shownBatches;
 
+  /** What a rendering's locks ask of its moment. */
+  public final Freshness freshness = new Freshness();
+
   /** Rises when the moments so far become of no use to forks that have yet to start. */
   int generation;
 
@@ -136,7 +139,10 @@ public final class Viewpoint {
     return inCall;
   }
 
-  /** Like {@link #enterCall}, but neither a wait nor a lock ends a rendering's moment. */
+  /**
+   * Like {@link #enterCall}, but neither a wait nor a lock ends a rendering's moment, unless {@link
+   * Freshness} demands it.
+   */
   public boolean @Nullable [] enterRendering() {
     if (inRendering[0] || inSnapshot) {
       return null;
@@ -144,6 +150,7 @@ public final class Viewpoint {
     if (!inCall[0]) {
       beginOutermost();
     }
+    freshness.reset();
     inRendering[0] = true;
     return inRendering;
   }
@@ -161,6 +168,55 @@ public final class Viewpoint {
     if (!keepsItsMoment()) {
       close();
     }
+  }
+
+  /** Follows a sleep or a wait, in which the thread may have learnt of any change. */
+  public void paused() {
+    if (inRendering[0]) {
+      freshness.expire();
+    }
+  }
+
+  /** Returns whether a rendering must hear from the stripes before it takes a lock. */
+  public boolean mustSound() {
+    return isRendering() && !freshness.hasSounded;
+  }
+
+  /** Notes that the thread has taken a lock, or is about to read volatile state. */
+  public void synchronizes() {
+    if (isRendering()) {
+      freshness.locked(floor());
+      takeFloor();
+      reads.noted.forgetStripes();
+    }
+  }
+
+  /** Returns whether a rendering is reading under a lock that it took without a new moment. */
+  public boolean isUnderLock() {
+    return isRendering() && (freshness.isAsIfLocked || holds.keepsMoment());
+  }
+
+  /** Returns whether the moment may have only those copies to show there that are the latest. */
+  public boolean isOverdue() {
+    return stamp < freshness.due && isUnderLock();
+  }
+
+  /**
+   * Replaces a moment that {@link #isOverdue} with the oldest that is not. All that the rendering
+   * has read under a lock is a part of that one too.
+   */
+  public void giveWay() {
+    Dependencies batches = shownBatches;
+    long checked = leased;
+    restart();
+    shownBatches = batches;
+    leased = checked;
+    isPinned = true;
+    moveTo(freshness.due);
+  }
+
+  private boolean isRendering() {
+    return inRendering[0] && !inSnapshot;
   }
 
   /** Follows a parallel stream, after which the call must see what its forks did under locks. */
@@ -263,9 +319,11 @@ public final class Viewpoint {
     inCall[0] = other.inCall[0];
     inRendering[0] = other.inRendering[0];
     inSnapshot = other.inSnapshot;
+    freshness.copy(other.freshness, other.isUnderLock());
     openedNanos = other.openedNanos;
     leased = shared.leased;
     isPinned = true;
+    takeFloor();
     moveTo(shared.stamp);
   }
 
@@ -273,6 +331,7 @@ public final class Viewpoint {
   public void leave(boolean backInCall) {
     inCall[0] = backInCall;
     inRendering[0] = false;
+    freshness.reset();
     inSnapshot = false;
     close();
   }
@@ -328,7 +387,7 @@ public final class Viewpoint {
    * through}. If so, its floor and its moment have risen to that copy.
    */
   public boolean admits(int stripe, long since, long through) {
-    if (Math.max(limit(), since) > through) {
+    if (Math.max(needed(), since) > through) {
       return false;
     } else if (!isInMoment()) {
       raiseFloor(since);
@@ -341,6 +400,14 @@ public final class Viewpoint {
     }
     shown.add(stripe, through);
     return true;
+  }
+
+  /**
+   * Returns the stamp that a copy's stripe must have reached. Under a lock that is at least the
+   * floor, or a copy whose invalidation is on its way would pass for the latest.
+   */
+  public long needed() {
+    return isUnderLock() ? floor : limit();
   }
 
   /** Returns the newest stamp that a read may show with no more ado. */

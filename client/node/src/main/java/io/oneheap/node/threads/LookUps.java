@@ -6,6 +6,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.Viewpoint;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import java.util.List;
@@ -26,11 +27,11 @@ public final class LookUps {
 
   /**
    * Returns the latest version of a map's bucket, as read under its read lock. A snapshot or a
-   * rendering reads its moment instead.
+   * rendering takes no lock, and reads a moment that is as fresh as its locks would make it.
    */
   public Slots lookUp(Strand strand, Handle map, long id) {
     if (strand.viewpoint().isFixed()) {
-      return node.read(strand, node.handle(id));
+      return readInMoment(strand, node.handle(id));
     }
     Slots quiet = core.quietReads.readIfQuiet(strand, id, null);
     return quiet != null
@@ -41,10 +42,25 @@ public final class LookUps {
   /** Reads as {@link #lookUp} does, under an object's guard. */
   public Slots readGuarded(Strand strand, Handle object) {
     if (strand.viewpoint().isFixed()) {
-      return node.read(strand, object);
+      return readInMoment(strand, object);
     }
     Slots quiet = core.quietReads.readIfQuiet(strand, Ids.guard(object.id()), object);
     return quiet != null ? quiet : readLocked(strand, () -> core.guardOf(object), lock -> object);
+  }
+
+  private Slots readInMoment(Strand strand, Handle object) {
+    Viewpoint view = strand.viewpoint();
+    if (view.mustSound()) {
+      runner.blockUntil(() -> core.quietReads.mayRender(strand, object));
+    }
+    view.synchronizes();
+    boolean wasAsIfLocked = view.freshness.isAsIfLocked;
+    view.freshness.isAsIfLocked = true;
+    try {
+      return node.read(strand, object);
+    } finally {
+      view.freshness.isAsIfLocked = wasAsIfLocked;
+    }
   }
 
   private Slots readLocked(Strand strand, Supplier<Handle> locks, UnaryOperator<Handle> objects) {

@@ -93,11 +93,15 @@ public final class CallMoments {
         });
   }
 
-  /** Follows a wait, after which the thread must see what the one it waited for has seen. */
-  public static void waited() {
+  /** Precedes a sleep or a wait, after which even a rendering's locks must show what is new. */
+  public static void pause() {
     Node joined = node;
     if (joined != null) {
-      joined.strand().viewpoint().afterWait();
+      renew();
+      NotedReads noted = ThreadReads.current();
+      if (noted == null || noted.isInRendering()) {
+        joined.strand().viewpoint().paused();
+      }
     }
   }
 

@@ -261,6 +261,45 @@ class OneMomentIT {
     assertThat(whileSelling(reader, true, read)).containsExactly(100, 1, 1);
   }
 
+  /** A synchronized list's stream reads with no lock, as in the JDK. */
+  @ParameterizedTest
+  @EnumSource(names = "LIST_STREAM", mode = EnumSource.Mode.EXCLUDE)
+  void aRenderingSeesACompletedAddAndAllThatCameBefore(Query query) {
+    Read read =
+        rendered(
+            shop -> {
+              String free = shop.stock.free.value + Gap.cross();
+              return free + " " + query.read.of(shop) + " " + shop.stock.sold.value;
+            });
+    assertThat(whileSelling(other, true, read)).containsExactly(100, 1, 1);
+    assertThat(whileSelling(reader, true, read)).containsExactly(100, 1, 1);
+  }
+
+  @Test
+  void aRenderingsFirstLockShowsEverySavedChange_andSoDoesOneAfterAPause() {
+    Read first = rendered(shop -> shop.stock.free.value + Gap.cross() + " " + shop.stock.soldNow());
+    assertThat(whileSelling(other, first)).isEqualTo(SOLD_IS_NEW);
+    Read later =
+        rendered(
+            shop -> {
+              shop.unrelated.enter();
+              String free = shop.stock.free.value + Gap.cross();
+              Thread.sleep(1);
+              return free + " " + shop.stock.soldNow();
+            });
+    assertThat(whileSelling(other, later)).isEqualTo(SOLD_IS_NEW);
+  }
+
+  @Test
+  void aRenderingWritesFromWhatItsFirstLockShows() {
+    Read read =
+        shop -> {
+          rendered(same -> around(same, still -> still.stock.sell())).of(shop);
+          return shop.stock.free.value + " " + shop.stock.soldNow();
+        };
+    assertThat(whileSelling(other, read)).containsExactly(98, 2);
+  }
+
   @Test
   void aStreamReadsItsElementsInTheTerminalOperation() {
     reader.run(
@@ -290,7 +329,12 @@ class OneMomentIT {
   void aRenderingThatWouldWriteOverAChangeIsRefused() {
     Read read =
         shop -> {
-          Read sells = rendered(same -> around(same, still -> still.stock.sell()));
+          Read sells =
+              rendered(
+                  same -> {
+                    same.unrelated.enter();
+                    return around(same, still -> still.stock.sell());
+                  });
           assertThatThrownBy(() -> sells.of(shop))
               .hasStackTraceContaining("Hold that lock around the whole rendering");
           return shop.stock.free.value + " " + shop.stock.soldNow();
@@ -316,6 +360,7 @@ class OneMomentIT {
           Read total =
               rendered(
                   same -> {
+                    same.unrelated.enter(); // Its first lock settles the moment.
                     int free = same.stock.free.value;
                     int sold = same.stock.soldNow();
                     return (free + sold) + " " + (free + same.stock.sold.value);

@@ -1,0 +1,87 @@
+package io.oneheap.node.moments;
+
+import io.oneheap.node.link.Membership;
+import io.oneheap.node.link.Memberships;
+import io.oneheap.node.strand.Freshness;
+import io.oneheap.node.strand.Moment;
+import io.oneheap.node.strand.Strand;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.LongSupplier;
+
+/**
+ * Learns the stripes' latest stamps for a rendering's {@link Freshness}, by opening a moment on each
+ * and closing it again. It waits for no stripe whose lease has lapsed.
+ */
+final class Soundings {
+  private final Memberships memberships;
+  private final LongSupplier numbers;
+  private final Map<Long, Moment> unanswered = new LinkedHashMap<>();
+
+  Soundings(Memberships memberships, LongSupplier numbers) {
+    this.memberships = memberships;
+    this.numbers = numbers;
+  }
+
+  /** Returns whether the strand's floor covers all that was saved when it first asked. */
+  boolean sound(Strand strand) {
+    Freshness freshness = strand.viewpoint().freshness;
+    Moment question = freshness.sounding;
+    if (question == null) {
+      question = new Moment(numbers.getAsLong(), strand, 0);
+      question.unheard = memberships.leased();
+      freshness.sounding = question;
+      unanswered.put(question.number, question);
+      for (Membership member : memberships.all()) {
+        ask(question, member);
+      }
+    }
+    if (question.unheard == 0) {
+      unanswered.remove(question.number);
+      strand.viewpoint().raiseFloor(memberships.stamps.highest());
+      freshness.sounding = null;
+      freshness.hasSounded = true;
+    }
+    return freshness.hasSounded;
+  }
+
+  /** Repeats the questions that died with a connection. */
+  void askAgain(Membership member) {
+    unanswered.values().forEach(question -> ask(question, member));
+  }
+
+  void onOpened(Membership from, long number) {
+    Moment question = unanswered.get(number);
+    if (question != null) {
+      stopAsking(question, from);
+    }
+  }
+
+  void tick() {
+    if (!unanswered.isEmpty()) {
+      for (Membership member : memberships.all()) {
+        if (!member.lease.isValid()) {
+          List.copyOf(unanswered.values()).forEach(question -> stopAsking(question, member));
+        }
+      }
+    }
+  }
+
+  private static void ask(Moment question, Membership member) {
+    if ((question.unheard & member.bit()) != 0) {
+      member.link.send(stripe -> stripe.openMoment(question.number));
+    }
+  }
+
+  private void stopAsking(Moment question, Membership member) {
+    if ((question.unheard & member.bit()) != 0) {
+      member.link.send(stripe -> stripe.closeMoment(question.number));
+      question.unheard &= ~member.bit();
+      if (question.unheard == 0) {
+        unanswered.remove(question.number);
+        question.strand.wake();
+      }
+    }
+  }
+}

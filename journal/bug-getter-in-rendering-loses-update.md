@@ -1,0 +1,13 @@
+# A getter that a rendering ran lost an update under the right lock
+
+Fixed.
+
+**How it showed.** `toString` called `synchronized next() { return ++counter.last; }`. The counter's stripe was late, and two nodes drew the same number.
+
+**Cause.** A rendering that kept its moment across a lock needed a copy's stripe to reach only that moment, not the lock's floor. So a copy whose invalidation
+was on its way passed for the latest, and the write was not refused.
+
+**Fix.** Under such a lock the stripe must reach the floor. The [first lock](bug-rendering-misses-saved-change.md) then shows the change, and under a later one the write throws.
+A fork's old read counts against its caller's locks too.
+
+**Test.** `RenderingScenariosTest`.

@@ -1,0 +1,128 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.workload.TillWorker;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** A rendering's getter takes a lock on stripe 1, which guards a counter on stripe 0. */
+class RenderingScenariosTest extends StripesStory {
+  private static final long LOCK = Ids.named(1L << 40 | 1);
+  private static final long EARLIER = Ids.named(2L << 40 | 1);
+
+  @Test
+  void itsFirstLockShowsAChangeWhoseInvalidationIsLate() {
+    Getter getter = new Getter(a).readCounter().finish();
+    Faults.Fault late = holdMessagesTo(a, 0);
+    new Getter(b).increment().finish();
+
+    getter.render().increment();
+    aWhile();
+    late.heal();
+    getter.finish();
+
+    assertThat(getter.failures).isEmpty();
+    assertThat(new Getter(join("c")).readCounter().finish().seen).isEqualTo(2);
+  }
+
+  @Test
+  void aWriteUnderALaterLockLosesNoUpdate() {
+    Getter getter = new Getter(a).render().lock(EARLIER).readCounter().unlock(EARLIER).finish();
+    Faults.Fault late = holdMessagesTo(a, 0);
+    new Getter(b).increment().finish();
+
+    getter.increment();
+    aWhile();
+    late.heal();
+    getter.finish();
+
+    assertThat(getter.failures).allMatch(HeapUnavailableException.class::isInstance);
+    assertThat(new Getter(join("c")).readCounter().finish().seen)
+        .isEqualTo(2 - getter.failures.size());
+  }
+
+  @Test
+  void aStripeThatItDoesNotReadHoldsItUpForALeaseAtMost() {
+    Getter getter = new Getter(a);
+    Faults.Fault cut = sim.faults.cutOff(a, 0);
+
+    getter.render().lock(LOCK).unlock(LOCK);
+    sim.world.runFor(4 * SECOND);
+
+    assertThat(getter.steps.isEmpty()).isTrue();
+    assertThat(getter.failures).isEmpty();
+    cut.heal();
+  }
+
+  private final class Getter extends TillWorker {
+    final List<HeapException> failures = new ArrayList<>();
+    int seen;
+
+    private final SimulatedNode home;
+    private final Handle counter;
+
+    Getter(SimulatedNode node) {
+      super(sim, node, sim.tills);
+      home = node;
+      counter = node.handle(sim.layout.racedList);
+    }
+
+    Getter render() {
+      run(() -> strand.viewpoint().enterRendering());
+      read(strand, two.detail().object, version -> {});
+      return this;
+    }
+
+    Getter lock(long lock) {
+      run(() -> strand.mayOnlyRead = true);
+      steps.add(() -> core.acquire(strand, home.handle(lock), Mode.WRITE));
+      return this;
+    }
+
+    Getter unlock(long lock) {
+      steps.add(() -> core.release(strand, home.handle(lock)));
+      return this;
+    }
+
+    Getter readCounter() {
+      read(strand, counter.id(), version -> seen = version.get(0) instanceof Integer n ? n : 0);
+      return this;
+    }
+
+    Getter increment() {
+      lock(LOCK).readCounter().steps.add(() -> core.set(strand, counter, 0, seen + 1));
+      return unlock(LOCK);
+    }
+
+    Getter finish() {
+      sim.await("a program", steps::isEmpty);
+      return this;
+    }
+
+    @Override
+    public void failed(HeapException failure, long sinceNanos) {
+      failures.add(failure);
+      if (failures.size() == 1 && strand.holds(home.handle(LOCK))) {
+        steps.add(this::leaveFailedSection);
+      }
+    }
+
+    private boolean leaveFailedSection() {
+      try {
+        return core.release(strand, home.handle(LOCK));
+      } catch (HeapException again) {
+        return true;
+      }
+    }
+  }
+}
