@@ -23,7 +23,7 @@ public record Premises(
   /** Stands for the stamp of a copy that the node knows to be out of date. */
   public static final long OUTDATED = -1;
 
-  /** The {@link #bitOf bits} of every slot. */
+  /** Stands for all of an object's slots. It is above the number of any one. */
   public static final int ALL_SLOTS = (1 << 28) - 1;
 
   public Premises(List<Long> dependencies, List<Base> bases) {
@@ -66,21 +66,14 @@ public record Premises(
    * @param stamp the node has checked the writes against every change up to this stamp, and against
    *     all of its own batches; or {@link #OUTDATED}
    * @param digest of what the writer saw in the scope; 0 for {@link Scope#WHOLE}
-   * @param slots the {@link #bitOf bits} of the slots that the batch changes
    */
-  public record Base(long id, long stamp, Scope scope, int digest, int slots) {
-    public Base(long id, long stamp, Scope scope, int digest) {
-      this(id, stamp, scope, digest, ALL_SLOTS);
-    }
-  }
+  public record Base(long id, long stamp, Scope scope, int digest) {}
 
-  /** A change to one of these slots, after a stamp. It must have been made under such a lock. */
-  public record Unseen(long id, int slots, long afterStamp, List<Long> locks) {}
-
-  /** Returns a slot's bit, so that a set of slots fits in a number, though roughly. */
-  public static int bitOf(int slot) {
-    return 1 << (slot % Integer.bitCount(ALL_SLOTS));
-  }
+  /**
+   * Changes to a slot, or to {@link #ALL_SLOTS}, after a stamp. The one that the batch overwrites
+   * must have been made under such a lock.
+   */
+  public record Unseen(long id, int slot, long afterStamp, List<Long> locks) {}
 
   /** Returns whether a batch with the first locks was made under one of the second. */
   public static boolean shareALock(List<Long> ofBatch, List<Long> held) {
@@ -107,7 +100,7 @@ public record Premises(
     for (Base base : bases) {
       out.writeVar(base.id).writeVar(base.stamp - OUTDATED).writeChoice(base.scope);
       if (base.scope != Scope.WHOLE) {
-        out.writeVar(base.slots);
+        out.writeVar(0); // Unused. Stored logs have a number here.
         for (int i = 0; i < Integer.BYTES; i++) {
           out.writeByte(base.digest >> (i * Byte.SIZE));
         }
@@ -121,7 +114,7 @@ public record Premises(
       out.writeVar(unseen.size());
     }
     for (Unseen change : unseen) {
-      out.writeVar(change.id).writeVar(change.slots).writeVar(change.afterStamp);
+      out.writeVar(change.id).writeVar(change.slot).writeVar(change.afterStamp);
       writeAll(out, change.locks);
     }
     return out;
@@ -156,12 +149,14 @@ public record Premises(
       long id = Ids.read(in);
       long stamp = in.readVar() + OUTDATED;
       Scope scope = in.readChoice(Scope.ALL);
-      int slots = scope == Scope.WHOLE ? ALL_SLOTS : in.readInt(ALL_SLOTS);
+      if (scope != Scope.WHOLE) {
+        in.readInt(ALL_SLOTS);
+      }
       int digest = 0;
       for (int i = 0; scope != Scope.WHOLE && i < Integer.BYTES; i++) {
         digest |= in.readByte() << (i * Byte.SIZE);
       }
-      bases.add(new Base(id, stamp, scope, digest, slots));
+      bases.add(new Base(id, stamp, scope, digest));
     }
     int locksAndFlag = in.readInt(Limits.BATCH_BYTES);
     List<Long> locks = new ArrayList<>(2);

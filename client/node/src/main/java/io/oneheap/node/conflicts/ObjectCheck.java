@@ -87,7 +87,7 @@ final class ObjectCheck implements Edit.Finder {
     strand.reads.forEachTask(this::addTask);
     for (Strand parent : strand.parents.strands()) {
       Read read = parent.reads.own.first(handle.id());
-      if (read != null && read.presumedAt() == Read.LISTED) {
+      if (read != null) {
         readers.add(new Reader(read, parent.reads));
       }
     }
@@ -115,7 +115,7 @@ final class ObjectCheck implements Edit.Finder {
       }
       missed = findUndated(reader, slot, basis);
       boolean presumed = reader.read.presumedAt() != Read.LISTED;
-      if (missed != null && !isExcused(missed, presumed ? Edit.ANY_SLOT : slot, basis)) {
+      if (missed != null && !cover(slot, missed, basis) && !isExcused(missed, slot, basis)) {
         return new Conflict(slot, null, presumed);
       }
     }
@@ -139,18 +139,45 @@ final class ObjectCheck implements Edit.Finder {
     }
     ReadList.Older older = read.older();
     if (older == null
-        || findDated(slot, read.seen()::covers) != null // That one has been judged.
+        || isJudged(read, slot)
         || isSame(older.version().get(cache.handles::find), basis.version(), slot, handle.scope)) {
       return null;
     }
     return new Change(justAfter, null, older.stamp());
   }
 
+  /** Returns whether the slot's last change is a dated one that the read missed. */
+  private boolean isJudged(Read read, int slot) {
+    return findDated(slot, read.seen()::covers) != null && !recent.mayLackLater(handle);
+  }
+
   private boolean isAllowed(Reader reader, Change change, int slot, Edit.Basis basis) {
     return reader.saw(change)
         || strand.reads.knows(change.batch())
-        || strand.reads.shippedWrites.cover(handle.id(), slot, change)
-        || isExcused(change, recent.isResize(handle, change) ? Edit.ANY_SLOT : slot, basis);
+        || cover(slot, change, basis)
+        || isExcused(change, slot, basis);
+  }
+
+  /**
+   * Returns whether the shipped writes of the section, or of one whose task it is, are or have
+   * replaced a change. Stamps decide, since the node may hear of it at any time.
+   */
+  private boolean cover(int slot, Change change, Edit.Basis basis) {
+    Horizon answered = strand.reads.shippedWrites.lastAnswer(handle.id(), slot);
+    for (Strand parent : strand.parents.strands()) {
+      answered =
+          answered != null ? answered : parent.reads.shippedWrites.lastAnswer(handle.id(), slot);
+    }
+    Batch batch = change.batch();
+    if (answered == null) {
+      return false;
+    } else if (batch != null) {
+      return batch.isSettled() && batch.stamp <= answered.stamp();
+    } else if (!handle.hasGoodCopy() || handle.stamp > answered.stamp()) {
+      // One invalidation may stand for that write and for later ones.
+      askStripe(slot, answered.stamp(), HeldLock.ids(basis.locks(), lock -> true));
+    }
+    return true;
   }
 
   private boolean isExcused(Change change, int slot, Edit.Basis basis) {
@@ -160,9 +187,13 @@ final class ObjectCheck implements Edit.Finder {
     } else if (change.batch() != null) {
       return Premises.shareALock(change.batch().writeLocks, locks);
     }
-    int slots = slot == Edit.ANY_SLOT ? Premises.ALL_SLOTS : Premises.bitOf(slot);
-    unseen.add(new Unseen(handle.id(), slots, change.afterStamp(), locks));
+    askStripe(slot, change.afterStamp(), locks);
     return true;
+  }
+
+  private void askStripe(int slot, long afterStamp, List<Long> locks) {
+    int named = slot == Edit.ANY_SLOT ? Premises.ALL_SLOTS : slot;
+    unseen.add(new Unseen(handle.id(), named, afterStamp, locks));
   }
 
   /** Returns whether two versions agree in all that a write to the slot relies on. */

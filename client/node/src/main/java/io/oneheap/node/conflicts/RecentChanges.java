@@ -50,6 +50,9 @@ public final class RecentChanges {
     @Nullable Change outdating;
 
     @Nullable KeptVersion expected;
+
+    /** Whether the node had no version, after its own last change, to compare the next with. */
+    boolean mayLackLater;
   }
 
   /** By object, in the order of their last changes. */
@@ -112,6 +115,7 @@ public final class RecentChanges {
         entry.bySlot.put(slot, change);
       }
     }
+    entry.mayLackLater = entry.expected == null && !handle.hasGoodCopy();
     if (entry.expected != null) {
       entry.expected = new KeptVersion(edit.over(entry.expected.get(cache.handles::find)));
     }
@@ -139,7 +143,7 @@ public final class RecentChanges {
         handle -> {
           if (handle.followed
               && memberships.of(handle.id()) == owner
-              && (!listed || read.contains(handle.id()))) {
+              && (!listed || read.contains(handle.id()) || hasAny(handle))) {
             outdating(handle);
           }
         });
@@ -176,9 +180,10 @@ public final class RecentChanges {
     return entries.containsKey(handle.id());
   }
 
-  boolean isResize(Handle handle, Change change) {
+  /** Returns whether another node may have changed an object, undated, after its dated changes. */
+  boolean mayLackLater(Handle handle) {
     Entry entry = entries.get(handle.id());
-    return entry != null && change.equals(entry.resize);
+    return entry != null && entry.mayLackLater;
   }
 
   /** Returns the time of the last change that was forgotten though a section may have missed it. */

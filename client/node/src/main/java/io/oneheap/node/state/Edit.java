@@ -124,19 +124,14 @@ public final class Edit {
     if (scope != Scope.FIELDS) {
       seen.writeVar(((Write) steps.get(0)).basis.version.length());
     }
-    int[] written = slots();
-    int bits = 0;
-    for (int slot : written) {
-      bits |= Premises.bitOf(slot);
-    }
-    for (int slot : scope.slotsBehind(written)) {
+    for (int slot : scope.slotsBehind(slots())) {
       Write write = earlierWrite(slot);
       Objects.requireNonNull(write == null ? earlierWrite(slot + 1) : write)
           .basis
           .version
           .write(seen, slot);
     }
-    return new Base(id, stamp, scope, Premises.digest(seen), bits);
+    return new Base(id, stamp, scope, Premises.digest(seen));
   }
 
   /** Returns the length of the last result. */

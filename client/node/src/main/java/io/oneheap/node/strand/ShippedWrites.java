@@ -1,10 +1,10 @@
 package io.oneheap.node.strand;
 
-import io.oneheap.node.state.Change;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Horizon;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a section has written through its shipped calls. Its node hears of those writes as it does
@@ -21,15 +21,16 @@ public final class ShippedWrites {
     writes.add(new Write(id, slot, answered));
   }
 
-  /** Returns whether the section's own write is, or has replaced, this change to a slot. */
-  public boolean cover(long id, int slot, Change change) {
-    for (Write write : writes) {
+  /** Returns what came before the answer to the last call that wrote a slot, or null. */
+  public @Nullable Horizon lastAnswer(long id, int slot) {
+    for (int i = writes.size() - 1; i >= 0; i--) {
+      Write write = writes.get(i);
       boolean same = write.slot == slot || write.slot == Edit.ANY_SLOT || slot == Edit.ANY_SLOT;
-      if (write.id == id && same && write.answered.covers(change)) {
-        return true;
+      if (write.id == id && same) {
+        return write.answered;
       }
     }
-    return false;
+    return null;
   }
 
   void clear() {

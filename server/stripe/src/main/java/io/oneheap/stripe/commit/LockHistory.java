@@ -1,13 +1,14 @@
 package io.oneheap.stripe.commit;
 
+import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Premises;
-import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Unseen;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,7 +20,7 @@ final class LockHistory {
   private static final int MAX_NUMBERS = 1 << 19;
 
   /**
-   * For each batch: its locks, an id and slots for each object, both counts, its stamp and the
+   * For each batch: its locks, its {@link ChangedSlots}, both counts, its stamp and the
    * highest stamp so far. So it can be read from the end, though stamps may fall.
    */
   private LongArrayList newer = new LongArrayList();
@@ -32,10 +33,7 @@ final class LockHistory {
   /** How much of {@link #older} is in there too. That is done bit by bit, so nothing pauses. */
   private int summarised;
 
-  /** Batches up to this stamp came before the history began. */
-  private long unknownThrough;
-
-  /** Those up to this one may have left it. */
+  /** Batches up to this stamp came before the history began, or may have left it. */
   private long forgottenThrough;
 
   private long highest;
@@ -46,12 +44,11 @@ final class LockHistory {
     older.clear();
     oldest = null;
     summarised = 0;
-    unknownThrough = stamp;
     forgottenThrough = stamp;
     highest = stamp;
   }
 
-  void add(long stamp, Premises premises) {
+  void add(long stamp, Premises premises, Input changes) {
     if (premises.bases().isEmpty()) {
       return;
     }
@@ -66,11 +63,8 @@ final class LockHistory {
     }
     summarise(Math.min(newer.size(), older.size()));
     newer.addAll(premises.locks());
-    for (Base base : premises.bases()) {
-      newer.add(base.id());
-      newer.add(base.slots());
-    }
-    newer.add((long) premises.locks().size() << Integer.SIZE | premises.bases().size());
+    int pairs = ChangedSlots.addTo(newer, premises.bases(), changes);
+    newer.add((long) premises.locks().size() << Integer.SIZE | pairs);
     newer.add(stamp);
     highest = Math.max(highest, stamp);
     newer.add(highest);
@@ -97,49 +91,51 @@ final class LockHistory {
   }
 
   /**
-   * Returns those of the changes that were not made under any of the locks that they name. One that
-   * may have been passes, since a slot with one lock must never be refused.
+   * Returns those of the changes that were not made under any of the locks that they name.
+   *
+   * @param stampOf gives the stamp of an object's last change
    */
-  List<Unseen> underOtherLocks(List<Unseen> changes) {
-    Long2ObjectMap<List<Unseen>> open = new Long2ObjectOpenHashMap<>();
+  List<Unseen> underOtherLocks(List<Unseen> changes, LongUnaryOperator stampOf) {
+    List<Inquiry> all =
+        changes.stream()
+            .filter(change -> stampOf.applyAsLong(change.id()) > change.afterStamp())
+            .map(Inquiry::new)
+            .toList();
+    Long2ObjectMap<List<Inquiry>> byObject = new Long2ObjectOpenHashMap<>();
     long after = Long.MAX_VALUE;
-    for (Unseen change : changes) {
-      if (change.afterStamp() >= forgottenThrough || !mayBeForgotten(change)) {
-        open.computeIfAbsent(change.id(), first -> new ArrayList<>()).add(change);
-        after = Math.min(after, change.afterStamp());
-      }
+    for (Inquiry inquiry : all) {
+      byObject.computeIfAbsent(inquiry.unseen.id(), first -> new ArrayList<>()).add(inquiry);
+      after = Math.min(after, inquiry.unseen.afterStamp());
     }
-    excuse(open, newer, after);
-    excuse(open, older, after);
-    return open.values().stream().flatMap(List::stream).toList();
+    tell(byObject, newer, after);
+    tell(byObject, older, after);
+    return all.stream().filter(each -> !isExcused(each)).map(each -> each.unseen).toList();
   }
 
-  /** Returns whether a batch that would excuse the change may have left the history. */
-  private boolean mayBeForgotten(Unseen change) {
+  private boolean isExcused(Inquiry inquiry) {
+    Unseen change = inquiry.unseen;
+    if (inquiry.isGuilty || inquiry.hasExcuse) {
+      return !inquiry.isGuilty;
+    } else if (change.afterStamp() >= forgottenThrough) {
+      return inquiry.hasChanged; // Then only other slots have.
+    }
+    // A change that has left the history passes if it may have had the lock.
     OldLocks old = oldest;
-    return old == null
-        || change.afterStamp() < unknownThrough
-        || change.locks().stream()
+    return old != null
+        && change.locks().stream()
             .anyMatch(lock -> old.mayHaveChanged(change.id(), lock, change.afterStamp()));
   }
 
-  private static void excuse(Long2ObjectMap<List<Unseen>> open, LongArrayList log, long after) {
-    for (int end = log.size(); end > 0 && !open.isEmpty() && log.getLong(end - 1) > after; ) {
+  private static void tell(Long2ObjectMap<List<Inquiry>> byObject, LongArrayList log, long after) {
+    for (int end = log.size(); end > 0 && log.getLong(end - 1) > after; ) {
       long stamp = log.getLong(end - 2);
       int objectsAt = objectsAt(log, end);
       int locksAt = locksAt(log, end);
       for (int at = objectsAt; at < end - 3; at += 2) {
-        List<Unseen> changes = open.get(log.getLong(at));
-        if (changes != null) {
-          long slots = log.getLong(at + 1);
-          List<Long> locks = log.subList(locksAt, objectsAt);
-          changes.removeIf(
-              change ->
-                  stamp > change.afterStamp()
-                      && (slots & change.slots()) != 0
-                      && Premises.shareALock(locks, change.locks()));
-          if (changes.isEmpty()) {
-            open.remove(log.getLong(at));
+        for (Inquiry inquiry : byObject.getOrDefault(log.getLong(at), List.of())) {
+          if (stamp > inquiry.unseen.afterStamp()) {
+            List<Long> locks = log.subList(locksAt, objectsAt);
+            inquiry.hear(log.getLong(at + 1), Premises.shareALock(locks, inquiry.unseen.locks()));
           }
         }
       }

@@ -260,7 +260,7 @@ public final class SavedState implements Records.Visitor {
     if (observer != null) {
       observer.beforeChanges(part.changes(), stamp);
     }
-    lockHistory.add(stamp, part.premises());
+    lockHistory.add(stamp, part.premises(), part.changes());
     counters.batches++;
     return store.applyAfterTrial(part.changes(), stamp);
   }
@@ -305,7 +305,7 @@ public final class SavedState implements Records.Visitor {
     if (refusal != null) {
       sender.refuseLast(refusal, isRun);
     } else {
-      lockHistory.add(batch.stamp(), batch.premises());
+      lockHistory.add(batch.stamp(), batch.premises(), batch.changes());
     }
     counters.batches++;
     if (observer != null) {

@@ -2,10 +2,13 @@ package io.oneheap.stripe.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Base;
 import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Premises.Unseen;
+import io.oneheap.protocol.Values;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -24,9 +27,39 @@ class LockHistoryTest {
     add(4, SHOW, 0, LOCK + 1);
 
     assertThat(isExcusedAfter(1)).isFalse();
-    assertThat(isExcusedAfter(0)).isTrue();
+    assertThat(isExcusedAfter(0)).as("an earlier change under the lock").isFalse();
     add(5, SHOW, 0, LOCK);
     assertThat(isExcusedAfter(1)).isTrue();
+  }
+
+  @Test
+  void aLaterChangeToAnyOtherSlotNeitherExcusesNorCondemns() {
+    add(1, SHOW, 0, LOCK);
+    for (int slot = 1; slot < 100; slot++) {
+      add(1 + slot, SHOW, slot, LOCK + 1);
+    }
+    assertThat(isExcusedAfter(0)).isTrue();
+
+    add(200, SHOW, 0, LOCK + 1);
+    for (int slot = 1; slot < 100; slot++) {
+      add(200 + slot, SHOW, slot, LOCK);
+    }
+    assertThat(isExcusedAfter(0)).isFalse();
+  }
+
+  @Test
+  void aResizeAnswersForTheLastChangeToEachSlot_andAWriteForTheLastResize() {
+    Unseen resize = new Unseen(SHOW, Premises.ALL_SLOTS, 0, List.of(LOCK));
+    add(1, SHOW, 40, LOCK + 1);
+    add(2, SHOW, 0, LOCK);
+    assertThat(judge(resize)).containsExactly(resize);
+    add(3, SHOW, 40, LOCK);
+    assertThat(judge(resize)).isEmpty();
+
+    add(4, new Base(SHOW, 0, Scope.WHOLE, 0), 9, List.of(LOCK + 1));
+    add(5, SHOW, 0, LOCK);
+    assertThat(isExcusedAfter(3)).isFalse();
+    assertThat(isExcusedAfter(4)).isTrue();
   }
 
   @Test
@@ -66,8 +99,7 @@ class LockHistoryTest {
   @Test
   void anOldBatchUnderManyLocksExcusesEachOfThem() {
     List<Long> locks = LongStream.range(LOCK, LOCK + 50).boxed().toList();
-    Base base = new Base(SHOW, 0, Scope.FIELDS, 0, Premises.bitOf(0));
-    history.add(1, new Premises(List.of(), List.of(base), locks, List.of()));
+    add(1, new Base(SHOW, 0, Scope.FIELDS, 0), 0, locks);
     add(2, SHOW, 0, LOCK + 1);
     addOthers(3);
 
@@ -76,11 +108,11 @@ class LockHistoryTest {
   }
 
   @Test
-  void aChangeFromBeforeTheHistoryBeganIsExcused() {
+  void aChangeFromBeforeTheHistoryBeganIsNotExcused() {
     history.startAfter(5);
     addOthers(6);
 
-    assertThat(isExcusedAfter(4)).isTrue();
+    assertThat(isExcusedAfter(4)).isFalse();
     assertThat(isExcusedAfter(5)).isFalse();
   }
 
@@ -91,12 +123,24 @@ class LockHistoryTest {
   }
 
   private void add(long stamp, long id, int slot, long lock) {
-    Base base = new Base(id, 0, Scope.FIELDS, 0, Premises.bitOf(slot));
-    history.add(stamp, new Premises(List.of(), List.of(base), List.of(lock), List.of()));
+    add(stamp, new Base(id, 0, Scope.FIELDS, 0), slot, List.of(lock));
+  }
+
+  private void add(long stamp, Base base, int slot, List<Long> locks) {
+    Output changes = new Output();
+    Changes.begin(changes, base.id());
+    Changes.set(changes, slot);
+    Values.write(changes, 1);
+    Changes.end(changes);
+    history.add(stamp, new Premises(List.of(), List.of(base), locks, List.of()), changes.toInput());
   }
 
   private boolean isExcusedAfter(long stamp) {
-    Unseen change = new Unseen(SHOW, Premises.bitOf(0), stamp, List.of(LOCK));
-    return history.underOtherLocks(List.of(change)).isEmpty();
+    Unseen change = new Unseen(SHOW, 0, stamp, List.of(LOCK));
+    return judge(change).isEmpty();
+  }
+
+  private List<Unseen> judge(Unseen change) {
+    return history.underOtherLocks(List.of(change), id -> Long.MAX_VALUE);
   }
 }

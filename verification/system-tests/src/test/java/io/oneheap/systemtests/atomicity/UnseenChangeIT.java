@@ -24,6 +24,7 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.ReentrantLock;
@@ -398,6 +399,27 @@ class UnseenChangeIT {
           seats[seats.length - 1].sold++;
         },
         show -> seats(Heap.connect())[9_999].sold++);
+  }
+
+  @Test
+  void aTaskAnswersForWhatItsSectionHasReadPastItsList() {
+    Section section =
+        (show, rival) -> {
+          Seat[] crowd =
+              Heap.connect()
+                  .root(
+                      "crowd",
+                      () -> Stream.generate(Seat::new).limit(140_000).toArray(Seat[]::new));
+          int sold = Stream.of(crowd).mapToInt(seat -> seat.sold).sum() + show.seat.sold;
+          rival.run();
+          Runnable task = () -> underInner(show, () -> show.seat.sold = sold + 1);
+          try {
+            CompletableFuture.runAsync(task).join();
+          } catch (CompletionException e) {
+            throw (RuntimeException) requireNonNull(e.getCause());
+          }
+        };
+    assertThat(stage(one, section, show -> show.seat.sold++)).contains("never saw");
   }
 
   private static Seat[] seats(Heap heap) {

@@ -1,0 +1,83 @@
+package io.oneheap.stripe.commit;
+
+import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Premises.Base;
+import io.oneheap.protocol.Premises.Scope;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.List;
+
+/**
+ * Lists the slots that a batch changes, as pairs of an id and a <i>group</i>. A group has the number
+ * of a run of 32 slots in its upper half, and a bit for each of those in its lower.
+ */
+final class ChangedSlots implements Changes.Visitor {
+  /** Stands for a change that adds, removes or moves slots. */
+  static final long RESIZE = -1;
+
+  /** Stands for slots that are not listed, because the batch has so many. */
+  static final long UNLISTED = -2;
+
+  private static final int MAX_NUMBERS = 1 << 16;
+
+  private final LongArrayList pairs;
+  private final int start;
+  private long id;
+
+  private ChangedSlots(LongArrayList pairs) {
+    this.pairs = pairs;
+    start = pairs.size();
+  }
+
+  /** Returns how many pairs it has added. */
+  static int addTo(LongArrayList pairs, List<Base> bases, Input changes) {
+    ChangedSlots list = new ChangedSlots(pairs);
+    for (Base base : bases) {
+      if (base.scope() == Scope.WHOLE) {
+        pairs.add(base.id());
+        pairs.add(RESIZE);
+      }
+    }
+    Changes.read(changes.duplicate(), list);
+    return (pairs.size() - list.start) / 2;
+  }
+
+  static long groupOf(int slot) {
+    return (long) (slot / Integer.SIZE) << Integer.SIZE | 1L << (slot % Integer.SIZE);
+  }
+
+  static int runOf(long group) {
+    return (int) (group >> Integer.SIZE);
+  }
+
+  @Override
+  public void begin(long object) {
+    id = object;
+  }
+
+  @Override
+  public void set(int slot, Input value) {
+    if (Ids.isBucket(id)) {
+      return;
+    }
+    int size = pairs.size();
+    long group = size - start < MAX_NUMBERS ? groupOf(slot) : UNLISTED;
+    long last = size > start && pairs.getLong(size - 2) == id ? pairs.topLong() : RESIZE;
+    if (last != RESIZE && runOf(last) == runOf(group)) {
+      pairs.set(size - 1, last | group);
+    } else {
+      pairs.add(id);
+      pairs.add(group);
+    }
+  }
+
+  @Override
+  public void splice(int index, int removed, int inserted) {}
+
+  @Override
+  public void create(int type, Input body) {}
+
+  @Override
+  public void end() {}
+}

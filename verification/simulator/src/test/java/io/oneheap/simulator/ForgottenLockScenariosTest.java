@@ -1,0 +1,118 @@
+package io.oneheap.simulator;
+
+import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.HeapException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.cluster.SimulatedNode;
+import io.oneheap.simulator.cluster.SimulatedServer;
+import io.oneheap.simulator.workload.TillWorker;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The promise {@code counted}. A thread of {@code a} reads a counter under one lock, and later adds
+ * one to what it read, under an inner lock too. In between, {@code b} adds one under a third lock.
+ * So the later update must be refused, whatever the servers have done meanwhile.
+ */
+class ForgottenLockScenariosTest extends Story {
+  private static final long OUTER = Ids.named(1L << 40);
+  private static final long INNER = Ids.named(2L << 40);
+  private static final long RIVALS = Ids.named(3L << 40);
+
+  @Test
+  void theUpdateIsRefusedAfterAFailover() {
+    isRefusedAfter(
+        () -> {
+          fillASnapshot();
+          failOver();
+        });
+  }
+
+  @Test
+  void theUpdateIsRefusedAfterARollingRestart() {
+    isRefusedAfter(
+        () -> {
+          fillASnapshot();
+          for (SimulatedServer server : sim.servers) {
+            sim.faults.kill(server).heal();
+            sim.awaitAllInStep();
+            sim.world.runFor(SECOND);
+          }
+        });
+  }
+
+  private void isRefusedAfter(Runnable meanwhile) {
+    Adder slow = new Adder(a).lock(OUTER).readCounter().finish();
+    Adder rival = new Adder(b).lock(RIVALS).readCounter().addOne().unlock(RIVALS).finish();
+    assertThat(rival.failures).isEmpty();
+    meanwhile.run();
+
+    slow.lock(INNER).addOne().unlock(INNER).unlock(OUTER).finish();
+
+    assertThat(new Adder(join("c")).readCounter().finish().seen)
+        .as("the counter, of which %d updates returned", slow.failures.isEmpty() ? 2 : 1)
+        .isEqualTo(slow.failures.isEmpty() ? 2 : 1);
+    assertThat(slow.failures).allMatch(BatchRefusedException.class::isInstance);
+  }
+
+  /** Other work goes on, until each server has written a snapshot. */
+  private void fillASnapshot() {
+    for (int i = 0; i < 4; i++) {
+      succeeds(b.thread().lock(one.lock()).pad(one.detail(), 20_000 + i).unlock(one.lock()));
+    }
+    sim.world.runFor(SECOND);
+  }
+
+  private final class Adder extends TillWorker {
+    final List<HeapException> failures = new ArrayList<>();
+    int seen;
+
+    private final SimulatedNode home;
+    private final Handle counter;
+
+    Adder(SimulatedNode node) {
+      super(sim, node, sim.tills);
+      home = node;
+      counter = node.handle(sim.layout.racedList);
+    }
+
+    Adder lock(long lock) {
+      steps.add(() -> core.acquire(strand, home.handle(lock), Mode.WRITE));
+      return this;
+    }
+
+    Adder unlock(long lock) {
+      steps.add(() -> core.release(strand, home.handle(lock)));
+      return this;
+    }
+
+    Adder readCounter() {
+      read(strand, counter.id(), version -> seen = version.get(0) instanceof Integer n ? n : 0);
+      return this;
+    }
+
+    Adder addOne() {
+      steps.add(() -> core.set(strand, counter, 0, seen + 1));
+      return this;
+    }
+
+    Adder finish() {
+      sim.await("a program", steps::isEmpty);
+      return this;
+    }
+
+    @Override
+    public void failed(HeapException failure, long sinceNanos) {
+      failures.add(failure);
+      if (strand.holds(home.handle(OUTER))) {
+        unlock(OUTER);
+      }
+    }
+  }
+}
