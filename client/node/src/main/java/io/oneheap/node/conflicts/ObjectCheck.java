@@ -9,6 +9,7 @@ import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.HeldLock;
 import io.oneheap.node.state.Horizon;
+import io.oneheap.node.state.KeptVersion;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.ReadList;
 import io.oneheap.node.strand.ReadList.Read;
@@ -113,6 +114,11 @@ final class ObjectCheck implements Edit.Finder {
       if (missed != null) {
         return new Conflict(slot, missed.batch(), false);
       }
+      for (Change gap : recent.gaps(handle, slot)) {
+        if (!reader.saw(gap) && !cover(slot, gap, basis)) {
+          askStripe(slot, gap.afterStamp(), HeldLock.ids(basis.locks(), lock -> true));
+        }
+      }
       missed = findUndated(reader, slot, basis);
       boolean presumed = reader.read.presumedAt() != Read.LISTED;
       if (missed != null && !cover(slot, missed, basis) && !isExcused(missed, slot, basis)) {
@@ -138,9 +144,14 @@ final class ObjectCheck implements Edit.Finder {
       return unknown ? new Change(justAfter, null, read.presumedAt()) : null;
     }
     ReadList.Older older = read.older();
-    if (older == null
-        || isJudged(read, slot)
-        || isSame(older.version().get(cache.handles::find), basis.version(), slot, handle.scope)) {
+    if (older == null || isJudged(read, slot)) {
+      return null;
+    }
+    KeptVersion kept = older.version();
+    if (kept == null) {
+      askStripe(slot, older.stamp(), HeldLock.ids(basis.locks(), lock -> true));
+      return null;
+    } else if (isSame(kept.get(cache.handles::find), basis.version(), slot, handle.scope)) {
       return null;
     }
     return new Change(justAfter, null, older.stamp());

@@ -40,6 +40,11 @@ public final class RecentChanges {
 
   private static final int TICKS_BETWEEN_ENCODINGS = 40;
 
+  /** The kept versions may take this share of the cache's size, on top of it. */
+  private static final int KEPT_SHARE = 4;
+
+  private static final int MAX_GAPS = 8;
+
   /** One object's recent changes. */
   private static final class Entry {
     final Int2ObjectOpenHashMap<Change> bySlot = new Int2ObjectOpenHashMap<>(2);
@@ -50,6 +55,9 @@ public final class RecentChanges {
     @Nullable Change outdating;
 
     @Nullable KeptVersion expected;
+
+    /** Outdatings whose versions were dropped, so that only the stripe knows what changed. */
+    List<Change> gaps = List.of();
 
     /** Whether the node had no version, after its own last change, to compare the next with. */
     boolean mayLackLater;
@@ -63,6 +71,8 @@ public final class RecentChanges {
   private final List<EarlyReads> early = new ArrayList<>();
   private final ChangeClock time;
   private final Memberships memberships;
+  private final long maxKeptBytes;
+  private long keptBytes;
   private long ticks;
   private long forgottenThrough;
 
@@ -71,7 +81,8 @@ public final class RecentChanges {
 
   /** {@code strands} is a view that includes every strand with an open section. */
   public RecentChanges(
-      Cache cache, ChangeClock time, Memberships memberships, List<Strand> strands) {
+      Cache cache, long cacheBytes, ChangeClock time, Memberships memberships, List<Strand> strands) {
+    maxKeptBytes = cacheBytes / KEPT_SHARE;
     this.memberships = memberships;
     this.time = time;
     this.cache = cache;
@@ -117,7 +128,7 @@ public final class RecentChanges {
     }
     entry.mayLackLater = entry.expected == null && !handle.hasGoodCopy();
     if (entry.expected != null) {
-      entry.expected = new KeptVersion(edit.over(entry.expected.get(cache.handles::find)));
+      expect(entry, edit.over(entry.expected.get(cache.handles::find)));
     }
   }
 
@@ -131,8 +142,44 @@ public final class RecentChanges {
           new Change(time.now() + 1, null, memberships.of(handle.id()).timeline.through());
       Entry entry = touch(handle, change);
       entry.outdating = change;
-      entry.expected = new KeptVersion(Objects.requireNonNull(handle.copy()));
+      expect(entry, Objects.requireNonNull(handle.copy()));
+      if (keptBytes > maxKeptBytes) {
+        dropVersions();
+      }
     }
+  }
+
+  private void expect(Entry entry, @Nullable Slots version) {
+    keptBytes -= entry.expected == null ? 0 : entry.expected.weightBytes();
+    entry.expected = version == null ? null : new KeptVersion(version);
+    keptBytes += entry.expected == null ? 0 : entry.expected.weightBytes();
+  }
+
+  /** Frees half of the budget: first from the objects that nobody has read, and oldest first. */
+  private void dropVersions() {
+    LongSet read = new LongOpenHashSet();
+    addReadsTo(read);
+    for (LongSet spared : List.of(read, LongSet.of())) {
+      for (LongIterator ids = entries.keySet().iterator();
+          ids.hasNext() && keptBytes > maxKeptBytes / 2; ) {
+        long id = ids.nextLong();
+        Entry entry = entries.get(id);
+        if (entry.expected != null && !spared.contains(id)) {
+          expect(entry, null);
+          addGap(entry, Objects.requireNonNull(entry.outdating));
+        }
+      }
+    }
+  }
+
+  private static void addGap(Entry entry, Change gap) {
+    List<Change> gaps = new ArrayList<>(entry.gaps);
+    gaps.add(gap);
+    if (gaps.size() > MAX_GAPS) {
+      Change oldest = gaps.remove(0);
+      gaps.set(0, new Change(gaps.get(0).time(), null, oldest.afterStamp()));
+    }
+    entry.gaps = gaps;
   }
 
   /** Does {@link #outdating} for each of a stripe's copies that an open section may have read. */
@@ -159,7 +206,7 @@ public final class RecentChanges {
     }
     Slots before = entry.expected.get(cache.handles::find);
     Change change = Objects.requireNonNull(entry.outdating);
-    entry.expected = null;
+    expect(entry, null);
     if (handle.scope != Scope.FIELDS && before.length() != after.length()) {
       resized(entry, change);
     } else if (before.width() == after.width()) {
@@ -184,6 +231,18 @@ public final class RecentChanges {
   boolean mayLackLater(Handle handle) {
     Entry entry = entries.get(handle.id());
     return entry != null && entry.mayLackLater;
+  }
+
+  /** Returns the times at which another node may have made a slot's last change, unknown here. */
+  List<Change> gaps(Handle handle, int slot) {
+    Entry entry = entries.get(handle.id());
+    if (entry == null || entry.gaps.isEmpty()) {
+      return List.of();
+    }
+    Change known = entry.bySlot.getOrDefault(slot, entry.resize);
+    return entry.gaps.stream()
+        .filter(gap -> known == null || known.batch() == null || known.time() < gap.time())
+        .toList();
   }
 
   /** Returns the time of the last change that was forgotten though a section may have missed it. */
@@ -216,7 +275,7 @@ public final class RecentChanges {
       oldestStart = Math.min(oldestStart, reads.start());
     }
     while (!entries.isEmpty() && entries.get(entries.firstLongKey()).newest <= oldestStart) {
-      entries.removeFirst();
+      expect(entries.removeFirst(), null);
     }
     pruneAt = Math.min(pruneAt, MAX_UNREAD + 2 * entries.size());
     if (entries.size() > pruneAt) {
@@ -241,6 +300,7 @@ public final class RecentChanges {
       long id = oldest.nextLong();
       if (!read.contains(id)) {
         forgottenThrough = Math.max(forgottenThrough, entries.get(id).newest);
+        expect(entries.get(id), null);
         oldest.remove();
       }
     }

@@ -99,7 +99,7 @@ final class NodeAssembly {
     Subscriptions subscriptions = new Subscriptions(memberships, clock);
     copies = new Copies(memberships, cache, subscriptions, this::versionFor);
     occupants = new Occupants(clock);
-    recent = new RecentChanges(cache, changes, memberships, occupants.strands());
+    recent = new RecentChanges(cache, settings.cacheBytes(), changes, memberships, occupants.strands());
     conflicts = new Conflicts(cache, copies, recent);
     grants = new Grants(memberships, cache, occupants, changes, clock, this::servesCalls);
     locks = new Locks(memberships, grants, occupants, dependents, changes);

@@ -9,9 +9,15 @@ import org.jspecify.annotations.Nullable;
 public final class KeptVersion {
   private @Nullable Slots version;
   private @Nullable Output encoded;
+  private final long weightBytes;
 
   public KeptVersion(Slots version) {
     this.version = version;
+    weightBytes = version.weightBytes();
+  }
+
+  public long weightBytes() {
+    return weightBytes;
   }
 
   /** Turns the version into bytes, which keep no object from being collected. */

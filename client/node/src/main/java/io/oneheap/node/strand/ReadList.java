@@ -19,11 +19,16 @@ public final class ReadList {
   public static final int MAX_OBJECTS = 1 << 17;
 
   private static final int MAX_RECENT = 1 << 12;
+  private static final long MAX_OLDER_BYTES = 8 << 20;
   private static final int FILTER_SIZE = 64;
   private static final long[] NO_READS = {};
 
-  /** A version that a moment showed though it was not the latest, and that moment's stamp. */
-  public record Older(KeptVersion version, long stamp) {}
+  /**
+   * A version that a moment showed though it was not the latest, and that moment's stamp.
+   *
+   * @param version null if the list had no room for it
+   */
+  public record Older(@Nullable KeptVersion version, long stamp) {}
 
   /**
    * An object's first read.
@@ -66,6 +71,7 @@ public final class ReadList {
   private @Nullable Read presumed;
 
   private boolean hasOlder;
+  private long olderBytes;
 
   /** Call it under the node's mutex, when no thread is adding. */
   void clear() {
@@ -74,6 +80,7 @@ public final class ReadList {
     table = null;
     presumed = null;
     hasOlder = false;
+    olderBytes = 0;
   }
 
   /** Notes a read. Returns whether it has taken a new place. */
@@ -134,7 +141,11 @@ public final class ReadList {
 
   /** Notes that a read showed an older version than the latest. */
   synchronized void showed(long id, Older older) {
-    amend(id, older, false);
+    Read known = first(id);
+    if (known != null && known.older == null && older.version != null) {
+      olderBytes += older.version.weightBytes();
+    }
+    amend(id, olderBytes > MAX_OLDER_BYTES ? new Older(null, older.stamp) : older, false);
     hasOlder = true;
   }
 
@@ -186,7 +197,7 @@ public final class ReadList {
   synchronized void encodeOlder() {
     if (hasOlder) {
       for (Read read : table().values()) {
-        if (read.older != null) {
+        if (read.older != null && read.older.version != null) {
           read.older.version.encode();
         }
       }
