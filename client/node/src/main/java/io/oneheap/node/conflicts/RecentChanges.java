@@ -50,6 +50,7 @@ public final class RecentChanges {
     final Int2ObjectOpenHashMap<Change> bySlot = new Int2ObjectOpenHashMap<>(2);
     @Nullable Change resize;
     long newest;
+    long changedElsewhereAt;
 
     /** While the copy is out of date: since when, and what it would be if only by this node. */
     @Nullable Change outdating;
@@ -115,7 +116,7 @@ public final class RecentChanges {
   }
 
   public void saved(Handle handle, Edit edit, Change change) {
-    if (Ids.isBucket(handle.id())) {
+    if (!matters(handle)) {
       return;
     }
     Entry entry = touch(handle, change);
@@ -132,12 +133,17 @@ public final class RecentChanges {
     }
   }
 
+  /** A bucket is only written under its own lock, so only {@link LocalLockCheck} asks about one. */
+  private boolean matters(Handle handle) {
+    return !Ids.isBucket(handle.id()) || !early.isEmpty();
+  }
+
   /** Call this while a copy is still good but is about to be given up, then advance the clock. */
   public void outdating(@Nullable Handle handle) {
     if (!(strands.isEmpty() && early.isEmpty())
         && handle != null
         && handle.hasGoodCopy()
-        && !Ids.isBucket(handle.id())) {
+        && matters(handle)) {
       Change change =
           new Change(time.now() + 1, null, memberships.of(handle.id()).timeline.through());
       Entry entry = touch(handle, change);
@@ -209,6 +215,7 @@ public final class RecentChanges {
     expect(entry, null);
     if (handle.scope != Scope.FIELDS && before.length() != after.length()) {
       resized(entry, change);
+      entry.changedElsewhereAt = change.time();
     } else if (before.width() == after.width()) {
       before.diff(
           after,
@@ -218,6 +225,7 @@ public final class RecentChanges {
                 || after.get(slot) != null
                 || before.get(slot) != null) {
               entry.bySlot.put(slot, change);
+              entry.changedElsewhereAt = change.time();
             }
           });
     }
@@ -231,6 +239,25 @@ public final class RecentChanges {
   boolean mayLackLater(Handle handle) {
     Entry entry = entries.get(handle.id());
     return entry != null && entry.mayLackLater;
+  }
+
+  /** Returns whether another node may have made a slot's last change, or any, after a time. */
+  boolean isChangedElsewhere(Handle handle, int slot, long after) {
+    Entry entry = entries.get(handle.id());
+    if (entry == null) {
+      return false;
+    }
+    Change last = entry.bySlot.get(slot);
+    long time =
+        slot == Edit.ANY_SLOT
+            ? entry.changedElsewhereAt
+            : last != null && last.batch() == null ? last.time() : 0;
+    return time > after || gaps(handle, slot).stream().anyMatch(gap -> gap.time() > after);
+  }
+
+  /** Returns whether this node has made the last dated change to a slot, or to any. */
+  boolean isChangedHere(Handle handle, int slot) {
+    return handle.hasOverlays || unseen(handle, slot, change -> change.batch() == null) != null;
   }
 
   /** Returns the times at which another node may have made a slot's last change, unknown here. */

@@ -10,6 +10,7 @@ import io.oneheap.node.commit.Results;
 import io.oneheap.node.commit.SpanningBatches;
 import io.oneheap.node.commit.Windows;
 import io.oneheap.node.conflicts.Conflicts;
+import io.oneheap.node.conflicts.LocalLockCheck;
 import io.oneheap.node.conflicts.RecentChanges;
 import io.oneheap.node.delegation.BroughtCopies;
 import io.oneheap.node.delegation.CallExecutors;
@@ -120,7 +121,7 @@ final class NodeAssembly {
     taskMoments = new TaskMoments(checks, moments, dependents);
     sections =
         new Sections(memberships, checks, stalls, cache, locks, batches, drafting, taskOrder);
-    objects = new ObjectAccess(checks, stalls, copies, moments, locks, drafting, spanning);
+    objects = new ObjectAccess(checks, stalls, copies, moments, locks, drafting, spanning, new LocalLockCheck(recent, conflicts));
     innerLocks = new InnerLocks(checks, locks, sections, clock);
     CallNeeds needs = new CallNeeds(memberships, cache, copies);
     executors = newExecutors(dependents, needs);

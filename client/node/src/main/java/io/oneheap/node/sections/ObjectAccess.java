@@ -5,6 +5,7 @@ import io.oneheap.UnlockedWriteException;
 import io.oneheap.node.cache.Copies;
 import io.oneheap.node.commit.Drafting;
 import io.oneheap.node.commit.SpanningBatches;
+import io.oneheap.node.conflicts.LocalLockCheck;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.moments.MomentLostException;
 import io.oneheap.node.moments.Moments;
@@ -19,6 +20,7 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Refusal;
 import java.util.Objects;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** A strand's reads and writes of objects, when the lock-free path cannot serve them. */
@@ -30,6 +32,7 @@ public final class ObjectAccess {
   private final Locks locks;
   private final Drafting drafting;
   private final SpanningBatches spanning;
+  private final LocalLockCheck localLocks;
 
   public ObjectAccess(
       SectionChecks checks,
@@ -38,7 +41,9 @@ public final class ObjectAccess {
       Moments moments,
       Locks locks,
       Drafting drafting,
-      SpanningBatches spanning) {
+      SpanningBatches spanning,
+      LocalLockCheck localLocks) {
+    this.localLocks = localLocks;
     this.checks = checks;
     this.stalls = stalls;
     this.copies = copies;
@@ -56,14 +61,24 @@ public final class ObjectAccess {
       copies.keepWhole(handle);
     }
     Slots base = readBeneathDraft(strand, handle, slot);
+    if (base == null) {
+      return null;
+    }
+    Slots version = withDraft(strand, handle, base);
+    LocalLockCheck.saw(strand, handle, version, slot);
+    return version;
+  }
+
+  private static Slots withDraft(Strand strand, Handle handle, Slots base) {
     Edit draft = strand.drafts.get(handle);
-    return base == null || draft == null ? base : draft.over(base);
+    return draft == null ? base : draft.over(base);
   }
 
   public boolean set(Strand strand, Handle handle, int slot, @Nullable Object value) {
     Edit draft = draft(strand, handle, slot, slot + 1L);
     if (draft != null) {
       draft.set(slot, value);
+      LocalLockCheck.wrote(strand, handle, draft.result(), slot);
     }
     return draft != null;
   }
@@ -127,6 +142,13 @@ public final class ObjectAccess {
     Slots base = readBeneathDraft(strand, handle, slot);
     if (base == null) {
       return null;
+    }
+    if (strand.reads.early.isOn()) {
+      Supplier<HeapException> refusal =
+          localLocks.check(strand, handle, withDraft(strand, handle, base), slot);
+      if (refusal != null) {
+        throw checks.fail(strand, refusal);
+      }
     }
     strand.writes().add();
     return drafting.draft(strand, handle, base);

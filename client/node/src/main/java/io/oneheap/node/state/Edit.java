@@ -134,6 +134,10 @@ public final class Edit {
     return new Base(id, stamp, scope, Premises.digest(seen));
   }
 
+  public Slots result() {
+    return result;
+  }
+
   /** Returns the length of the last result. */
   public int length() {
     return result.length();

@@ -13,13 +13,16 @@ import org.jspecify.annotations.Nullable;
  * JVM that lock would keep the values good until the section wrote, but it stops no other node.
  *
  * <p>Such a lock may be held for good. So a read counts only until the thread synchronizes with
- * other nodes, which may pass the object on, or until it pauses and reads the object again.
+ * other nodes, which may pass the object on, or until it pauses and reads the object again. Only
+ * its {@link SeenValues} count for as long as the lock.
  */
 public final class EarlyReads {
   private static final long OFF = -1;
 
   /** The runtime sets the thread's own. */
   public UnsharedLocks locks = new UnsharedLocks();
+
+  public final SeenValues values = new SeenValues();
 
   /** Whether the node's list of the strands that have such reads has this one. */
   public boolean isListed;
@@ -44,13 +47,14 @@ public final class EarlyReads {
   }
 
   void begin(long now) {
-    forget();
+    end();
     stretch = locks.stretch;
     start = now;
   }
 
   public void end() {
     forget();
+    values.clear();
     stretch = OFF;
   }
 
@@ -94,5 +98,6 @@ public final class EarlyReads {
     if (all != null) {
       read.addAll(all.keySet());
     }
+    values.addIdsTo(read);
   }
 }

@@ -46,8 +46,10 @@ public final class NotedReads {
   private int used;
 
   private final Stamps stamps;
+  private final EarlyReads early;
 
-  NotedReads(Stamps stamps) {
+  NotedReads(Stamps stamps, EarlyReads early) {
+    this.early = early;
     this.stamps = stamps;
   }
 
@@ -59,6 +61,7 @@ public final class NotedReads {
             && !handle.watched
             && (stripes >>> handle.stripe & 1) != 0
             && (inCall[0] || inRendering[0] || isVouchedFor(handle))
+            && !early.locks.any()
             && (!isListing || isListed(id));
     if (suits) {
       shown |= Timeline.bitOf(id);

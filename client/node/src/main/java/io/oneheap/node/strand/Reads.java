@@ -44,7 +44,7 @@ public final class Reads {
   private long time;
 
   Reads(Stamps stamps) {
-    noted = new NotedReads(stamps);
+    noted = new NotedReads(stamps, early);
   }
 
   public void begin(ChangeClock clock) {
@@ -67,13 +67,13 @@ public final class Reads {
 
   /** Returns whether the next read must first have the node call {@link #beginEarly}. */
   public boolean isEarlyDue() {
-    return !inSection && early.isDue();
+    return early.isDue();
   }
 
   public void beginEarly(ChangeClock clock) {
     noted.forget();
     changes = clock;
-    time = asTask.length > 0 ? time : clock.now();
+    time = inSection || asTask.length > 0 ? time : clock.now();
     early.begin(time);
   }
 
@@ -139,6 +139,14 @@ public final class Reads {
     }
     for (TaskReads.Task task : asTask) {
       task.list.showed(handle.id(), older);
+    }
+  }
+
+  /** Notes what a place has just shown, or what the thread has put there. Needs no mutex. */
+  public void saw(Viewpoint view, long id, long place, long digest) {
+    if (early.isOn()) {
+      boolean mayBeOld = view.isInMoment() && view.isPinned;
+      early.values.put(id, place, new SeenValues.Seen(digest, time, mayBeOld));
     }
   }
 

@@ -146,6 +146,7 @@ public final class Strand {
         || section.failure != null
         || isInSnapshot()
         || asParent != null // Its tasks read the draft.
+        || reads.early.locks.any()
         || !holdsWriteLock()) {
       return false;
     }

@@ -241,12 +241,15 @@ public final class Viewpoint {
     return version != null && shows(handle, owner, through) ? version : null;
   }
 
-  /** Like {@link #clean}, for one slot. Check {@link #stillShows} after reading that. */
+  /**
+   * Like {@link #clean}, for one slot. Check {@link #stillShows} after reading that. Under an
+   * unshared lock it gives nothing, since the node must note the slot in the {@link SeenValues}.
+   */
   public @Nullable SlotSource cleanSource(Handle handle) {
     Membership owner = memberships.of(handle.id());
     long through = throughOf(owner);
     SlotSource source = handle.cleanSource();
-    if (source == null || !shows(handle, owner, through)) {
+    if (source == null || reads.early.locks.any() || !shows(handle, owner, through)) {
       return null;
     }
     noteForLaterReads(handle);
@@ -265,7 +268,7 @@ public final class Viewpoint {
     Membership owner = memberships.of(handle.id());
     long through = throughOf(owner);
     @Nullable Object[] values = handle.cleanValues();
-    if (values.length == 0 || !shows(handle, owner, through)) {
+    if (values.length == 0 || reads.early.locks.any() || !shows(handle, owner, through)) {
       return Slots.NO_VALUES;
     }
     noteForLaterReads(handle);

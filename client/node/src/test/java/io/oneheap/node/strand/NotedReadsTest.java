@@ -11,7 +11,7 @@ class NotedReadsTest {
   private static final long BOTH = 0b11;
 
   private final Stamps stamps = new Stamps();
-  private final NotedReads noted = new NotedReads(stamps);
+  private final NotedReads noted = new NotedReads(stamps, new EarlyReads());
   private final Handle debit = on(0);
   private final Handle credit = on(1);
 

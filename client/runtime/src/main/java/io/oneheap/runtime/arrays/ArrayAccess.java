@@ -8,6 +8,7 @@ import io.oneheap.runtime.sharing.ArrayFilter;
 import io.oneheap.runtime.sharing.ArrayMirror;
 import io.oneheap.runtime.sharing.Elements;
 import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import org.jspecify.annotations.Nullable;
 
@@ -147,7 +148,7 @@ public final class ArrayAccess {
 
   public static @Nullable Object load(@Nullable Object[] array, int index) {
     Handle handle = handleOf(array, OBJECT, array.length, index);
-    return handle == null ? array[index] : Shared.load(Shared.read(handle), index);
+    return handle == null ? array[index] : Shared.load(Places.sawSlot(handle, Shared.read(handle), index), index);
   }
 
   public static void store(@Nullable Object[] array, int index, @Nullable Object value) {

@@ -6,6 +6,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.fields.Guard;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.shipping.Locals;
 import io.oneheap.runtime.shipping.Offers;
@@ -46,7 +47,7 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
   @Nullable Object call(
       Handle handle, String method, @Nullable Object first, @Nullable Object second) {
     if (onlyReads(method)) {
-      return Shared.get(Guard.read(handle), VALUE);
+      return Shared.get(seen(handle, Guard.read(handle)), VALUE);
     }
     return switch (method) {
       case "set", "lazySet", "setPlain", "setOpaque", "setRelease" -> {
@@ -106,7 +107,7 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
 
   private @Nullable Object getAndSet(Handle handle, Handle lock, @Nullable Object value) {
     try (Guard guard = new Guard(handle, lock, name())) {
-      Object old = Shared.get(guard.version(), VALUE);
+      Object old = Shared.get(seen(handle, guard.version()), VALUE);
       guard.set(VALUE, value);
       return old;
     }
@@ -114,7 +115,7 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
 
   private Object getAndAdd(Handle handle, Handle lock, long delta) {
     try (Guard guard = new Guard(handle, lock, name())) {
-      Object old = requireNonNull(guard.version().get(VALUE));
+      Object old = requireNonNull(seen(handle, guard.version()).get(VALUE));
       guard.setEncoded(VALUE, plus(old, delta));
       return old;
     }
@@ -128,11 +129,11 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
         Object old;
         try (Guard guard =
             new Guard(handle, lock, name())) { // A read grant would have to be traded in.
-          old = Shared.get(guard.version(), VALUE);
+          old = Shared.get(seen(handle, guard.version()), VALUE);
         }
         Object updated = function.apply(old);
         try (Guard guard = new Guard(handle, lock, name())) {
-          if (holds(guard.version(), old)) {
+          if (holds(seen(handle, guard.version()), old)) {
             guard.set(VALUE, updated);
             turn.passOn();
             return returnsNew ? updated : old;
@@ -170,19 +171,23 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
     // A likely failure needs only the read lock, so nodes that spin do not pass the grant around.
     Slots cached = handle.clean();
     if (cached != null && !holds(cached, expected)) {
-      Slots latest = Guard.read(handle);
+      Slots latest = seen(handle, Guard.read(handle));
       if (!holds(latest, expected)) {
         return new Witness(latest, false);
       }
     }
     try (Guard guard = Guard.take(handle, name())) {
-      Slots latest = guard.version();
+      Slots latest = seen(handle, guard.version());
       boolean matched = holds(latest, expected);
       if (matched) {
         guard.set(VALUE, value);
       }
       return new Witness(latest, matched);
     }
+  }
+
+  private static Slots seen(Handle handle, Slots version) {
+    return Places.sawSlot(handle, version, VALUE);
   }
 
   private static boolean holds(Slots version, @Nullable Object expected) {

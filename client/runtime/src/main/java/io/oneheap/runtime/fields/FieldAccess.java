@@ -8,6 +8,7 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.NotedReads;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
 import io.oneheap.runtime.spi.Shareable;
@@ -98,7 +99,8 @@ public final class FieldAccess {
 
   /** Returns the latest value of a volatile field, boxed. */
   public static @Nullable Object getVolatile(Handle handle, int number) {
-    return layoutOf(handle).value(Guard.read(handle), number);
+    Layout layout = layoutOf(handle);
+    return layout.value(Places.sawSlot(handle, Guard.read(handle), layout.slot(number)), number);
   }
 
   public static @Nullable Object getObject(Handle handle, int number) {

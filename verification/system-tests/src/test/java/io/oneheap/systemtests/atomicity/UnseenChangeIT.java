@@ -250,8 +250,8 @@ class UnseenChangeIT {
     assertThat(stageUnlocked(other, sale, show -> show.sold++)).contains("Show.sold");
     assertThat(stageUnlocked(other, sale, show -> show.held++)).isEqualTo(SAVED);
     assertThat(stageUnlocked(other, sale, show -> underInner(show, () -> show.sold++)))
-        .as("a slot with one lock")
-        .isEqualTo(SAVED);
+        .as("one JVM would have kept the rival out")
+        .contains("Show.sold");
   }
 
   @Test

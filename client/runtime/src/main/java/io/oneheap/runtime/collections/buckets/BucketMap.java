@@ -20,6 +20,7 @@ import io.oneheap.runtime.collections.contents.PlainContents;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.maps.SharedMap;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.shipping.Locals;
 import io.oneheap.runtime.shipping.Offers;
@@ -121,7 +122,23 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   private @Nullable Slots lookUp(Object key) {
     Strand strand = reader();
     long hash = KeyHash.of(key);
-    return hash == KeyHash.NONE ? null : table.read(strand, hash);
+    if (hash == KeyHash.NONE) {
+      return null;
+    }
+    Slots version = table.read(strand, hash);
+    saw(table.bucketId(hash), version, key);
+    return version;
+  }
+
+  /** A bucket stands for its key. */
+  private void saw(long bucket, Slots version, Object key) {
+    if (Places.areNoted()) {
+      Places.sawKey(bucket, null, version, valueSlot(find(version, key)));
+    }
+  }
+
+  private static int valueSlot(int entry) {
+    return entry == ABSENT ? -1 : entry + VALUE;
   }
 
   private int findOrCheck(Slots version, Object key) {
@@ -143,7 +160,12 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public @Nullable V put(K key, V value) {
     requireNonNull(value);
-    return update(bucketFor(key), key, old -> true, old -> value).before;
+    return update(bucketFor(key), key, old -> true, old -> value, true).before;
+  }
+
+  @Override
+  public boolean addKey(K key, V value) {
+    return Places.areNoted() ? put(key, value) == null : super.addKey(key, value);
   }
 
   @Override
@@ -171,7 +193,9 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   @Override
   public @Nullable V replace(K key, V value) {
     requireNonNull(value);
-    return updateIf(key, old -> old != null, old -> value).before;
+    return Places.areNoted()
+        ? update(bucketFor(key), key, old -> old != null, old -> value, true).before
+        : updateIf(key, old -> old != null, old -> value).before;
   }
 
   @Override
@@ -226,7 +250,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
       @Nullable Locals shipped, Handle bucket, K key, UnaryOperator<@Nullable V> change) {
     return shipped != null
         ? (V) shipped.nextObject()
-        : update(bucket, key, old -> true, change).after;
+        : update(bucket, key, old -> true, change, false).after;
   }
 
   /** A key's value around one call. Null stands for no entry. */
@@ -236,7 +260,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
       @Nullable Object key, Predicate<@Nullable V> condition, UnaryOperator<@Nullable V> change) {
     V seen = get(key);
     return condition.test(seen)
-        ? update(bucketFor(key), requireNonNull(key), condition, change)
+        ? update(bucketFor(key), requireNonNull(key), condition, change, false)
         : new Update<>(seen, seen, false);
   }
 
@@ -245,11 +269,13 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     return node.handle(bucketToWrite(requireNonNull(key)));
   }
 
+  /** A change {@code isBlind} if it ignores the old value, and so may rest on an earlier read. */
   private Update<V> update(
       Handle bucket,
       Object key,
       Predicate<@Nullable V> condition,
-      UnaryOperator<@Nullable V> change) {
+      UnaryOperator<@Nullable V> change,
+      boolean isBlind) {
     Strand strand = node.strand();
     return table.write(
         strand,
@@ -268,7 +294,15 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
           if (latest != version && !Objects.equals(before, valueIn(latest, key))) {
             throw new IllegalStateException("Recursive update");
           }
-          save(strand, bucket, find(latest, key), key, after);
+          int entry = find(latest, key);
+          if (!isBlind) {
+            saw(bucket.id(), latest, key);
+          }
+          Runnable writes = () -> save(strand, bucket, entry, key, after);
+          Places.overwrite(bucket.id(), null, latest, valueSlot(entry), writes);
+          if (Places.areNoted()) {
+            saw(bucket.id(), node.read(strand, bucket), key);
+          }
           return new Update<>(before, after, true);
         });
   }

@@ -7,6 +7,7 @@ import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.Edits;
 import io.oneheap.runtime.collections.contents.LateSpliterators;
 import io.oneheap.runtime.collections.contents.ReadAhead;
+import io.oneheap.runtime.sharing.Places;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -67,13 +68,22 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
   @Override
   public E get(int index) {
     Slots version = contents.read();
-    return contents.get(version, offset() + Objects.checkIndex(index, size(version)));
+    int slot = offset() + Objects.checkIndex(index, size(version));
+    Places.sawKey(contents.handle().id(), slot, version, slot);
+    return contents.get(version, slot);
   }
 
   @Override
   public E set(int index, E element) {
-    E previous = get(index);
-    contents.set(offset() + index, contents.encode(element));
+    long id = contents.handle().id();
+    Slots version = contents.read();
+    int slot = offset() + Objects.checkIndex(index, size(version));
+    E previous = contents.get(version, slot);
+    Object stored = contents.encode(element);
+    Places.overwrite(id, slot, version, slot, () -> contents.set(slot, stored));
+    if (Places.areNoted()) {
+      Places.sawKey(id, slot, contents.read(), slot);
+    }
     return previous;
   }
 
@@ -278,7 +288,9 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
     return new AbstractList<E>() {
       @Override
       public E get(int index) {
-        return reader.get(version, offset() + Objects.checkIndex(index, size));
+        int slot = offset() + Objects.checkIndex(index, size);
+        Places.sawKey(contents.handle().id(), slot, version, slot);
+        return reader.get(version, slot);
       }
 
       @Override

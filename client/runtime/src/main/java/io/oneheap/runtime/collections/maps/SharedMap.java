@@ -137,6 +137,14 @@ public abstract class SharedMap<K extends @Nullable Object, V extends @Nullable 
     return Objects.equals(value, version.get(key)) && (value != null || version.containsKey(key));
   }
 
+  /**
+   * Carries out a set's {@code add}. Programs ignore its result after {@code contains}, so under an
+   * unshared lock a map treats it as a {@code put}, which is checked against that read.
+   */
+  public boolean addKey(K key, V value) {
+    return putIfAbsent(key, value) == null;
+  }
+
   /** Returns whether the key was there, even with a null value. */
   public abstract boolean removeKey(@Nullable Object key);
 

@@ -36,7 +36,7 @@ public class SharedSet<E extends @Nullable Object> extends MapViews.Keys<E, Bool
 
   @Override
   public boolean add(E element) {
-    return map.putIfAbsent(element, true) == null;
+    return map.addKey(element, true);
   }
 
   @Override

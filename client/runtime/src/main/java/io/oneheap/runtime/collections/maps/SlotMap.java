@@ -7,6 +7,7 @@ import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.Edits;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.contents.Walk;
+import io.oneheap.runtime.sharing.Places;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
@@ -97,29 +98,50 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
 
   @Override
   public final boolean containsKey(@Nullable Object key) {
-    return find(contents.read(), key) >= 0;
+    return look(contents.read(), key) >= 0;
   }
 
   @Override
   public @Nullable V getOrDefault(@Nullable Object key, @Nullable V absent) {
     Slots version = contents.read();
-    int entry = find(version, key);
+    int entry = look(version, key);
     return entry < 0 ? absent : contents.get(version, entry + VALUE);
+  }
+
+  /** Does {@link #find} for a call that tells the program what it found. */
+  private int look(Slots version, @Nullable Object key) {
+    int entry = find(version, key);
+    Places.sawKey(contents.handle().id(), key, version, entry < 0 ? ABSENT : entry + VALUE);
+    return entry;
   }
 
   @Override
   public @Nullable V put(K key, V value) {
+    long id = contents.handle().id();
     Slots version = contents.read();
     int entry = find(version, key);
+    V previous = null;
     if (entry < 0) {
       requireInsertable(version, key);
       @Nullable Object[] pair = contents.encodeAll(new @Nullable Object[] {key, value});
-      fill(insert(version, entry), pair[0], pair[1]);
-      return null;
+      Places.overwrite(
+          id, key, version, ABSENT, () -> fill(insert(version, entry), pair[0], pair[1]));
+    } else {
+      previous = contents.get(version, entry + VALUE);
+      Object stored = contents.encode(value);
+      Places.overwrite(id, key, version, entry + VALUE, () -> contents.set(entry + VALUE, stored));
     }
-    V previous = contents.get(version, entry + VALUE);
-    contents.set(entry + VALUE, contents.encode(value));
+    if (Places.areNoted()) {
+      look(contents.read(), key);
+    }
     return previous;
+  }
+
+  @Override
+  public boolean addKey(K key, V value) {
+    return Places.areNoted() && contents.node().strand().holdsWriteLock()
+        ? put(key, value) == null
+        : super.addKey(key, value);
   }
 
   @Override

@@ -1,0 +1,98 @@
+package io.oneheap.node.conflicts;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.HeapException;
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.EarlyReads;
+import io.oneheap.node.strand.ReadList;
+import io.oneheap.node.strand.SeenValues;
+import io.oneheap.node.strand.SeenValues.Overwrite;
+import io.oneheap.node.strand.SeenValues.Seen;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Premises.Scope;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stops a write under an unshared lock if another node has changed the place since the thread last
+ * saw it. That node has its own such lock, so no shared lock excuses the write. It is judged as it
+ * is drafted, and {@link Conflicts} answers for what changes after that.
+ */
+public final class LocalLockCheck {
+  private static final String REMEDY =
+      " An unshared lock, such as a service's or a class's monitor, stops no other node. Hold one"
+          + " shared lock from the read to the write, or use one atomic call, such as"
+          + " incrementAndGet or merge.";
+
+  private final RecentChanges recent;
+  private final Conflicts conflicts;
+
+  public LocalLockCheck(RecentChanges recent, Conflicts conflicts) {
+    this.recent = recent;
+    this.conflicts = conflicts;
+  }
+
+  /** Notes a read of one slot. A collection notes its own places, since its slots move. */
+  public static void saw(Strand strand, Handle handle, Slots version, int slot) {
+    if (slot >= 0 && strand.reads.early.isOn() && hasFixedSlots(handle)) {
+      strand.reads.saw(strand.viewpoint(), handle.id(), slot, SeenValues.digest(version, slot));
+    }
+  }
+
+  /** Follows a write to one slot, which the thread's next write there may rest on. */
+  public static void wrote(Strand strand, Handle handle, Slots version, int slot) {
+    if (strand.reads.early.isOn() && strand.reads.early.values.get(handle.id(), slot) != null) {
+      saw(strand, handle, version, slot);
+    }
+  }
+
+  /** Returns why the strand must not write a slot of the version that it sees now, or null. */
+  public @Nullable Supplier<HeapException> check(
+      Strand strand, Handle handle, Slots present, int slot) {
+    EarlyReads early = strand.reads.early;
+    Overwrite overwrite = early.values.overwrite;
+    if (hasFixedSlots(handle)) {
+      return slot < 0 ? null : check(strand, handle, slot, slot, SeenValues.digest(present, slot));
+    } else if (overwrite != null && overwrite.id() == handle.id()) {
+      return check(strand, handle, Edit.ANY_SLOT, overwrite.place(), overwrite.digest());
+    }
+    early.values.forget(handle.id()); // The thread may be changing any of its places.
+    return null;
+  }
+
+  private @Nullable Supplier<HeapException> check(
+      Strand strand, Handle handle, int slot, long place, long present) {
+    EarlyReads early = strand.reads.early;
+    Seen seen = early.values.get(handle.id(), place);
+    boolean isMissed =
+        seen == null
+            ? early.values.hasDropped(handle.id())
+                && slot != Edit.ANY_SLOT
+                && recent.isChangedElsewhere(handle, slot, early.start())
+            : seen.digest() != present
+                && (recent.isChangedElsewhere(handle, slot, seen.time())
+                    || (seen.mayBeOld() && !recent.isChangedHere(handle, slot)));
+    if (!isMissed) {
+      return null;
+    }
+    strand.reads.saw(strand.viewpoint(), handle.id(), place, present); // The thread is told once.
+    String what =
+        Ids.isBucket(handle.id())
+            ? "a key of a concurrent map"
+            : conflicts.names.ofSlot(handle, slot);
+    String cause =
+        seen == null
+            ? "It may overwrite a change to %s that this thread never saw: it has read over %d values under one unshared lock."
+                .formatted(what, ReadList.MAX_OBJECTS)
+            : "It would overwrite a change to %s that this thread never saw: another node made it after this thread's read under an unshared lock."
+                .formatted(what);
+    return () -> new BatchRefusedException("None of the batch was saved. " + cause + REMEDY);
+  }
+
+  private static boolean hasFixedSlots(Handle handle) {
+    return handle.scope == Scope.FIELDS && !Ids.isBucket(handle.id());
+  }
+}

@@ -1,0 +1,125 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.state.Slots;
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Ref;
+import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The value that a thread last saw in each <i>place</i>, under an unshared lock that it still holds.
+ * A place is a field, an element or a map's key. In one JVM that lock would keep the value good,
+ * whatever shared locks the thread takes and leaves meanwhile.
+ *
+ * <p>It holds only digests, so it keeps nothing from being collected. Thread-safe.
+ */
+public final class SeenValues {
+  /** The digest of a key that a map lacks. */
+  public static final long ABSENT = -1;
+
+  private static final int MAX_DROPPED = 2 * ReadList.MAX_OBJECTS;
+
+  /**
+   * @param time on the {@link ChangeClock}
+   * @param mayBeOld whether a pinned moment showed it
+   */
+  public record Seen(long digest, long time, boolean mayBeOld) {}
+
+  /** A collection's word that its next writes replace what one place holds now. */
+  public record Overwrite(long id, long place, long digest) {}
+
+  /** By object and place. The object that was read last comes last. */
+  private final Long2ObjectLinkedOpenHashMap<Long2ObjectMap<Seen>> objects =
+      new Long2ObjectLinkedOpenHashMap<>(0);
+
+  private int count;
+
+  /** The objects whose places were dropped for want of room, up to a limit of their own. */
+  private final LongLinkedOpenHashSet dropped = new LongLinkedOpenHashSet(0);
+
+  /** Only the strand's own thread uses this. */
+  public @Nullable Overwrite overwrite;
+
+  synchronized void put(long id, long place, Seen seen) {
+    Long2ObjectMap<Seen> places = objects.getAndMoveToLast(id);
+    if (places == null) {
+      places = new Long2ObjectOpenHashMap<>(1);
+      objects.put(id, places);
+    }
+    count += places.put(place, seen) == null ? 1 : 0;
+    while (count > ReadList.MAX_OBJECTS) {
+      if (dropped.add(objects.firstLongKey()) && dropped.size() > MAX_DROPPED) {
+        dropped.removeFirstLong();
+      }
+      count -= objects.removeFirst().size();
+    }
+  }
+
+  public synchronized @Nullable Seen get(long id, long place) {
+    Long2ObjectMap<Seen> places = objects.get(id);
+    return places == null ? null : places.get(place);
+  }
+
+  public synchronized boolean hasDropped(long id) {
+    return dropped.contains(id);
+  }
+
+  public synchronized void forget(long id) {
+    Long2ObjectMap<Seen> places = objects.remove(id);
+    count -= places == null ? 0 : places.size();
+  }
+
+  synchronized void clear() {
+    objects.clear();
+    objects.trim();
+    count = 0;
+    dropped.clear();
+    dropped.trim();
+  }
+
+  synchronized void addIdsTo(LongSet read) {
+    read.addAll(objects.keySet());
+    read.addAll(dropped);
+  }
+
+  public static long digest(Slots version, int slot) {
+    if (version.width() == Body.VALUES) {
+      return digest(version.get(slot));
+    }
+    return slot < version.length() ? version.bits(slot) : 0;
+  }
+
+  /** Digests a slot's value, or a key as the program has it. */
+  public static long digest(@Nullable Object value) {
+    long digest = 0;
+    if (value instanceof String text) {
+      for (int i = 0; i < text.length(); i++) {
+        digest = fold(digest, text.charAt(i));
+      }
+      return fold(digest, text.length());
+    } else if (value instanceof Composite composite) {
+      for (Object part : composite.parts()) {
+        digest = fold(digest, digest(part));
+      }
+      return fold(digest, composite.type());
+    } else if (value instanceof Ref ref) {
+      return fold(1, ref.id());
+    } else if (value instanceof Long number) {
+      return fold(2, number);
+    } else if (value instanceof Double number) {
+      return fold(3, Double.doubleToLongBits(number));
+    }
+    return value == null ? 0 : fold(4, Objects.hashCode(value));
+  }
+
+  private static long fold(long digest, long more) {
+    return HashCommon.murmurHash3(HashCommon.mix(digest + 1) + more);
+  }
+}
