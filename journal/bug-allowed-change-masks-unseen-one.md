@@ -7,7 +7,7 @@ Fixed.
 **Cause.** The check skipped its comparison with the old version if the slot had any dated change, taking that for the last. Here it was the node's own earlier batch.
 The other node's change had no date, since the node had stopped following the object.
 
-**Fix.** The node notes when it saves a change to an object of which it has no version to compare the next with, and then makes the comparison.
-A check-in also keeps the version of each object that has a dated change. Always comparing would refuse a section over its own earlier writes.
+**Fix.** The node notes when it saves a change to an object of which it has no version to compare the next with, and then asks the stripe what came after that change.
+A check-in also keeps the version of each object that has a dated change. Making the comparison instead was tried: on a node whose cache was evicting, it refused sections over their own earlier writes.
 
 **Test.** `MaskedChangeScenariosTest`.

@@ -144,8 +144,8 @@ final class ObjectCheck implements Edit.Finder {
       return unknown ? new Change(justAfter, null, read.presumedAt()) : null;
     }
     ReadList.Older older = read.older();
-    if (older == null || isJudged(read, slot)) {
-      return null;
+    if (older == null || findDated(slot, read.seen()::covers) != null) {
+      return null; // That one has been judged, and so has any gap after it.
     }
     KeptVersion kept = older.version();
     if (kept == null) {
@@ -155,11 +155,6 @@ final class ObjectCheck implements Edit.Finder {
       return null;
     }
     return new Change(justAfter, null, older.stamp());
-  }
-
-  /** Returns whether the slot's last change is a dated one that the read missed. */
-  private boolean isJudged(Read read, int slot) {
-    return findDated(slot, read.seen()::covers) != null && !recent.mayLackLater(handle);
   }
 
   private boolean isAllowed(Reader reader, Change change, int slot, Edit.Basis basis) {

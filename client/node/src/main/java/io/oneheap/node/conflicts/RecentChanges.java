@@ -57,11 +57,8 @@ public final class RecentChanges {
 
     @Nullable KeptVersion expected;
 
-    /** Outdatings whose versions were dropped, so that only the stripe knows what changed. */
+    /** The times from which the node had no version, so that only the stripe knows what changed. */
     List<Change> gaps = List.of();
-
-    /** Whether the node had no version, after its own last change, to compare the next with. */
-    boolean mayLackLater;
   }
 
   /** By object, in the order of their last changes. */
@@ -75,6 +72,10 @@ public final class RecentChanges {
   private final long maxKeptBytes;
   private long keptBytes;
   private long ticks;
+
+  /** No open section has missed a change up to this time. */
+  private long oldestStart;
+
   private long forgottenThrough;
 
   /** Finding the unread objects takes a while, so it waits until there may be many. */
@@ -82,7 +83,11 @@ public final class RecentChanges {
 
   /** {@code strands} is a view that includes every strand with an open section. */
   public RecentChanges(
-      Cache cache, long cacheBytes, ChangeClock time, Memberships memberships, List<Strand> strands) {
+      Cache cache,
+      long cacheBytes,
+      ChangeClock time,
+      Memberships memberships,
+      List<Strand> strands) {
     maxKeptBytes = cacheBytes / KEPT_SHARE;
     this.memberships = memberships;
     this.time = time;
@@ -127,9 +132,10 @@ public final class RecentChanges {
         entry.bySlot.put(slot, change);
       }
     }
-    entry.mayLackLater = entry.expected == null && !handle.hasGoodCopy();
     if (entry.expected != null) {
       expect(entry, edit.over(entry.expected.get(cache.handles::find)));
+    } else if (!handle.hasGoodCopy()) {
+      addGap(entry, new Change(change.time(), null, Objects.requireNonNull(change.batch()).stamp));
     }
   }
 
@@ -178,8 +184,9 @@ public final class RecentChanges {
     }
   }
 
-  private static void addGap(Entry entry, Change gap) {
+  private void addGap(Entry entry, Change gap) {
     List<Change> gaps = new ArrayList<>(entry.gaps);
+    gaps.removeIf(earlier -> earlier.time() <= oldestStart);
     gaps.add(gap);
     if (gaps.size() > MAX_GAPS) {
       Change oldest = gaps.remove(0);
@@ -235,12 +242,6 @@ public final class RecentChanges {
     return entries.containsKey(handle.id());
   }
 
-  /** Returns whether another node may have changed an object, undated, after its dated changes. */
-  boolean mayLackLater(Handle handle) {
-    Entry entry = entries.get(handle.id());
-    return entry != null && entry.mayLackLater;
-  }
-
   /** Returns whether another node may have made a slot's last change, or any, after a time. */
   boolean isChangedElsewhere(Handle handle, int slot, long after) {
     Entry entry = entries.get(handle.id());
@@ -268,7 +269,7 @@ public final class RecentChanges {
     }
     Change known = entry.bySlot.getOrDefault(slot, entry.resize);
     return entry.gaps.stream()
-        .filter(gap -> known == null || known.batch() == null || known.time() < gap.time())
+        .filter(gap -> known == null || known.batch() == null || known.time() <= gap.time())
         .toList();
   }
 
@@ -293,7 +294,7 @@ public final class RecentChanges {
 
   /** Forgets what no open section can have missed. */
   public void tick() {
-    long oldestStart = time.now();
+    oldestStart = time.now();
     for (Strand strand : strands) {
       oldestStart = Math.min(oldestStart, strand.reads.start());
     }

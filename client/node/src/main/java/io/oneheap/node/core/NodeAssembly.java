@@ -100,7 +100,8 @@ final class NodeAssembly {
     Subscriptions subscriptions = new Subscriptions(memberships, clock);
     copies = new Copies(memberships, cache, subscriptions, this::versionFor);
     occupants = new Occupants(clock);
-    recent = new RecentChanges(cache, settings.cacheBytes(), changes, memberships, occupants.strands());
+    recent =
+        new RecentChanges(cache, settings.cacheBytes(), changes, memberships, occupants.strands());
     conflicts = new Conflicts(cache, copies, recent);
     grants = new Grants(memberships, cache, occupants, changes, clock, this::servesCalls);
     locks = new Locks(memberships, grants, occupants, dependents, changes);
@@ -121,7 +122,16 @@ final class NodeAssembly {
     taskMoments = new TaskMoments(checks, moments, dependents);
     sections =
         new Sections(memberships, checks, stalls, cache, locks, batches, drafting, taskOrder);
-    objects = new ObjectAccess(checks, stalls, copies, moments, locks, drafting, spanning, new LocalLockCheck(recent, conflicts));
+    objects =
+        new ObjectAccess(
+            checks,
+            stalls,
+            copies,
+            moments,
+            locks,
+            drafting,
+            spanning,
+            new LocalLockCheck(recent, conflicts));
     innerLocks = new InnerLocks(checks, locks, sections, clock);
     CallNeeds needs = new CallNeeds(memberships, cache, copies);
     executors = newExecutors(dependents, needs);

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.function.LongSupplier;
 
 /**
- * Learns the stripes' latest stamps for a rendering's {@link Freshness}, by opening a moment on each
- * and closing it again. It waits for no stripe whose lease has lapsed.
+ * Learns the stripes' latest stamps for a rendering's {@link Freshness}, by opening a moment on
+ * each and closing it again. It waits for no stripe whose lease has lapsed.
  */
 final class Soundings {
   private final Memberships memberships;

@@ -14,9 +14,9 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The value that a thread last saw in each <i>place</i>, under an unshared lock that it still holds.
- * A place is a field, an element or a map's key. In one JVM that lock would keep the value good,
- * whatever shared locks the thread takes and leaves meanwhile.
+ * The value that a thread last saw in each <i>place</i>, under an unshared lock that it still
+ * holds. A place is a field, an element or a map's key. In one JVM that lock would keep the value
+ * good, whatever shared locks the thread takes and leaves meanwhile.
  *
  * <p>It holds only digests, so it keeps nothing from being collected. Thread-safe.
  */

@@ -148,7 +148,9 @@ public final class ArrayAccess {
 
   public static @Nullable Object load(@Nullable Object[] array, int index) {
     Handle handle = handleOf(array, OBJECT, array.length, index);
-    return handle == null ? array[index] : Shared.load(Places.sawSlot(handle, Shared.read(handle), index), index);
+    return handle == null
+        ? array[index]
+        : Shared.load(Places.sawSlot(handle, Shared.read(handle), index), index);
   }
 
   public static void store(@Nullable Object[] array, int index, @Nullable Object value) {

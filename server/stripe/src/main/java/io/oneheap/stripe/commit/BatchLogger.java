@@ -170,7 +170,8 @@ public final class BatchLogger {
     Premises judged =
         premises.unseen().isEmpty()
             ? premises
-            : premises.withUnseen(saved.lockHistory().underOtherLocks(premises.unseen(), saved.store()::stamp));
+            : premises.withUnseen(
+                saved.lockHistory().underOtherLocks(premises.unseen(), saved.store()::stamp));
     return new Records.Batch(
         sent.incarnation(), sent.number(), sent.confirmed(), judged, stamp, full, sent.changes());
   }

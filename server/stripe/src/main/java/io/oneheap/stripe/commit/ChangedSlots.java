@@ -9,8 +9,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 
 /**
- * Lists the slots that a batch changes, as pairs of an id and a <i>group</i>. A group has the number
- * of a run of 32 slots in its upper half, and a bit for each of those in its lower.
+ * Lists the slots that a batch changes, as pairs of an id and a <i>group</i>. A group has the
+ * number of a run of 32 slots in its upper half, and a bit for each of those in its lower.
  */
 final class ChangedSlots implements Changes.Visitor {
   /** Stands for a change that adds, removes or moves slots. */

@@ -5,8 +5,8 @@ import io.oneheap.protocol.Premises.Unseen;
 import it.unimi.dsi.fastutil.ints.Int2IntOpenHashMap;
 
 /**
- * Judges one {@link Unseen} by its object's changes, newest first. Only the last change to each slot
- * counts, since that is the one which the batch overwrites, and so does the last resize.
+ * Judges one {@link Unseen} by its object's changes, newest first. Only the last change to each
+ * slot counts, since that is the one which the batch overwrites, and so does the last resize.
  */
 final class Inquiry {
   final Unseen unseen;

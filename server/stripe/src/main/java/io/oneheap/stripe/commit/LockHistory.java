@@ -20,8 +20,8 @@ final class LockHistory {
   private static final int MAX_NUMBERS = 1 << 19;
 
   /**
-   * For each batch: its locks, its {@link ChangedSlots}, both counts, its stamp and the
-   * highest stamp so far. So it can be read from the end, though stamps may fall.
+   * For each batch: its locks, its {@link ChangedSlots}, both counts, its stamp and the highest
+   * stamp so far. So it can be read from the end, though stamps may fall.
    */
   private LongArrayList newer = new LongArrayList();
 
