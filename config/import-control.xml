@@ -246,7 +246,7 @@
       <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|moments|tasks)" regex="true"/>
     </subpackage>
     <subpackage name="sections">
-      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|locks|moments|commit|tasks|sections)" regex="true"/>
+      <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|conflicts|locks|moments|commit|tasks|sections)" regex="true"/>
     </subpackage>
     <subpackage name="delegation">
       <allow pkg="io\.oneheap\.node\.(state|link|strand|cache|conflicts|locks|commit|tasks|sections|delegation)" regex="true"/>

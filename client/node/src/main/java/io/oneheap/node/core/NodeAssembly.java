@@ -122,16 +122,7 @@ final class NodeAssembly {
     taskMoments = new TaskMoments(checks, moments, dependents);
     sections =
         new Sections(memberships, checks, stalls, cache, locks, batches, drafting, taskOrder);
-    objects =
-        new ObjectAccess(
-            checks,
-            stalls,
-            copies,
-            moments,
-            locks,
-            drafting,
-            spanning,
-            new LocalLockCheck(recent, conflicts));
+    objects = newObjectAccess();
     innerLocks = new InnerLocks(checks, locks, sections, clock);
     CallNeeds needs = new CallNeeds(memberships, cache, copies);
     executors = newExecutors(dependents, needs);
@@ -160,6 +151,11 @@ final class NodeAssembly {
             newObjects,
             needs,
             calls);
+  }
+
+  private ObjectAccess newObjectAccess() {
+    LocalLockCheck localLocks = new LocalLockCheck(recent, conflicts);
+    return new ObjectAccess(checks, stalls, copies, moments, locks, drafting, spanning, localLocks);
   }
 
   private CallExecutors newExecutors(Dependents dependents, CallNeeds needs) {
