@@ -200,6 +200,7 @@ public final class Batches {
     Batch batch =
         new Batch(++published, home, home == Batch.SEVERAL ? 0 : windows.get(home).nextNumber());
     batch.writeLocks = locks;
+    recent.published(batch);
     takeDrafts(batch, encoded);
     if (home == Batch.SEVERAL) {
       List<Lock> held = locksOf(strand);

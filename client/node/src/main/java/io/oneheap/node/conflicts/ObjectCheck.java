@@ -166,7 +166,7 @@ final class ObjectCheck implements Edit.Finder {
 
   /**
    * Returns whether the shipped writes of the section, or of one whose task it is, are or have
-   * replaced a change. Stamps decide, since the node may hear of it at any time.
+   * replaced a change. When the node heard of it says nothing about that.
    */
   private boolean cover(int slot, Change change, Edit.Basis basis) {
     Horizon answered = strand.reads.shippedWrites.lastAnswer(handle.id(), slot);
@@ -178,7 +178,7 @@ final class ObjectCheck implements Edit.Finder {
     if (answered == null) {
       return false;
     } else if (batch != null) {
-      return batch.isSettled() && batch.stamp <= answered.stamp();
+      return batch.publishedAt <= answered.time();
     } else if (!handle.hasGoodCopy() || handle.stamp > answered.stamp()) {
       // One invalidation may stand for that write and for later ones.
       askStripe(slot, answered.stamp(), HeldLock.ids(basis.locks(), lock -> true));
@@ -187,7 +187,7 @@ final class ObjectCheck implements Edit.Finder {
   }
 
   private boolean isExcused(Change change, int slot, Edit.Basis basis) {
-    List<Long> locks = HeldLock.ids(basis.locks(), lock -> lock.before().covers(change));
+    List<Long> locks = HeldLock.ids(basis.locks(), lock -> cameBefore(change, lock));
     if (locks.isEmpty()) {
       return false;
     } else if (change.batch() != null) {
@@ -195,6 +195,13 @@ final class ObjectCheck implements Edit.Finder {
     }
     askStripe(slot, change.afterStamp(), locks);
     return true;
+  }
+
+  /** After a reconnection, a run's caller may have left its lock before the run's result comes. */
+  private static boolean cameBefore(Change change, HeldLock lock) {
+    Batch batch = change.batch();
+    return lock.before().covers(change)
+        || (batch != null && batch.publishedAt <= lock.before().time());
   }
 
   private void askStripe(int slot, long afterStamp, List<Long> locks) {

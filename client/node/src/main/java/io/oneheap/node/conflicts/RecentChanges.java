@@ -114,6 +114,11 @@ public final class RecentChanges {
     return !reads.isListed;
   }
 
+  public void published(Batch batch) {
+    time.advance();
+    batch.publishedAt = time.now();
+  }
+
   /** Dates the result of one of this node's batches. */
   public void settled(Batch batch) {
     time.advance();

@@ -38,6 +38,9 @@ public final class Batch {
   /** What it depends on, until it is settled. */
   public Dependencies dependencies = Dependencies.NONE;
 
+  /** When it was published, by the node's count of changes. */
+  public long publishedAt;
+
   /** When its result came, by the node's count of changes. */
   public long settledAt;
 

@@ -139,7 +139,7 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
 
   @Override
   public boolean addKey(K key, V value) {
-    return Places.areNoted() && contents.node().strand().holdsWriteLock()
+    return (Places.areNoted() && contents.node().strand().holdsWriteLock())
         ? put(key, value) == null
         : super.addKey(key, value);
   }
