@@ -2,6 +2,7 @@ package io.oneheap.runtime.boot;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.threads.Node;
@@ -11,14 +12,16 @@ import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.RegisteredValue;
 import java.util.Collection;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The heap as a program sees it. */
-final class ConnectedHeap implements Heap {
+final class ConnectedHeap implements Heap, FrameworkHooks {
   private final Node node;
   private final Roots roots;
+  private final Participants participants = new Participants();
 
   ConnectedHeap(Node node) {
     this.node = node;
@@ -46,7 +49,7 @@ final class ConnectedHeap implements Heap {
     if (locks.isEmpty()) {
       throw new IllegalArgumentException("atomically needs at least one shared object to lock.");
     }
-    return DroppedFrames.watch(() -> LockOperations.atomically(locks, body));
+    return DroppedFrames.watch(() -> participants.atomically(locks, body));
   }
 
   @Override
@@ -68,5 +71,20 @@ final class ConnectedHeap implements Heap {
   @Override
   public NodeStatistics statistics() {
     return node.statistics();
+  }
+
+  @Override
+  public Runnable joinAtomically(Supplier<@Nullable Participant> source) {
+    return participants.add(source);
+  }
+
+  @Override
+  public BooleanSupplier unsavedWrites() {
+    return node.blocks.unsavedWrites(node.strand());
+  }
+
+  @Override
+  public Classes classes() {
+    return new KnownClasses();
   }
 }

@@ -70,7 +70,7 @@ public final class Renames {
   }
 
   /** Returns the names that a class of the heap's may have in today's code, the likeliest first. */
-  List<String> typesCalled(String heapName) {
+  public List<String> typesCalled(String heapName) {
     List<String> names = new ArrayList<>();
     heapNames.forEach((name, old) -> names.add(replace(heapName, old, name)));
     names.add(heapName);

@@ -1,0 +1,52 @@
+package io.oneheap;
+
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What the store of web sessions needs beyond {@link Heap}, to make its copies of unshareable
+ * objects follow the heap's rules. {@link Heap#connect} returns an object that has both. Not for
+ * programs.
+ */
+public interface FrameworkHooks {
+  /** Unshared state that takes part in one call of {@link Heap#atomically}. */
+  interface Participant {
+    /** The body has returned. What this writes joins its batch. */
+    void write();
+
+    /** The call has thrown. */
+    void undo();
+  }
+
+  /** What only the agent can tell of classes and their objects. */
+  interface Classes {
+    /** Returns the name that the heap knows a class or an array by, which is its first one. */
+    String storedName(String typeName);
+
+    /** Returns the names that a class of the heap's may have in today's code. */
+    List<String> namesNow(String storedName);
+
+    /** Does {@link #storedName} for all of a class's fields, or all of an enum's constants. */
+    Map<String, String> storedNames(Class<?> type, Collection<String> members);
+
+    /** Returns what the result of {@code Collections.unmodifiableList} or its kin wraps. */
+    Object wrappedBy(Object view);
+
+    boolean keepsAccessOrder(Map<?, ?> linkedHashMap);
+  }
+
+  /**
+   * Has each call of {@link Heap#atomically} first ask {@code source} for a participant, on its own
+   * thread. Returns what ends that.
+   */
+  Runnable joinAtomically(Supplier<@Nullable Participant> source);
+
+  /** Returns a test, for any thread, of whether the calling thread has writes that are unsaved. */
+  BooleanSupplier unsavedWrites();
+
+  Classes classes();
+}

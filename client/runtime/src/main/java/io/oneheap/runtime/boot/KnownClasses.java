@@ -1,0 +1,49 @@
+package io.oneheap.runtime.boot;
+
+import io.oneheap.FrameworkHooks;
+import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.jvm.PrivateFields;
+import io.oneheap.runtime.jvm.Renames;
+import java.lang.invoke.VarHandle;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** Tells the store of web sessions of renames, and of what the JDK's collections hide. */
+final class KnownClasses implements FrameworkHooks.Classes {
+  private static final VarHandle ACCESS_ORDER =
+      PrivateFields.find(LinkedHashMap.class, "accessOrder");
+  private static final VarHandle WRAPPED_COLLECTION =
+      PrivateFields.find(Collections.unmodifiableCollection(List.of()).getClass(), "c");
+  private static final VarHandle WRAPPED_MAP =
+      PrivateFields.find(Collections.unmodifiableMap(Map.of()).getClass(), "m");
+
+  private final Renames renames = Installation.get().renames();
+
+  @Override
+  public String storedName(String typeName) {
+    return renames.ofType(typeName);
+  }
+
+  @Override
+  public List<String> namesNow(String storedName) {
+    return renames.typesCalled(storedName);
+  }
+
+  @Override
+  public Map<String, String> storedNames(Class<?> type, Collection<String> members) {
+    return renames.ofMembers(type, members);
+  }
+
+  @Override
+  public Object wrappedBy(Object view) {
+    return (view instanceof Map ? WRAPPED_MAP : WRAPPED_COLLECTION).get(view);
+  }
+
+  @Override
+  public boolean keepsAccessOrder(Map<?, ?> linkedHashMap) {
+    return (boolean) ACCESS_ORDER.get(linkedHashMap);
+  }
+}

@@ -1,0 +1,46 @@
+package io.oneheap.runtime.boot;
+
+import io.oneheap.FrameworkHooks.Participant;
+import io.oneheap.runtime.coordination.LockOperations;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Runs {@code atomically} together with the unshared state that takes part in it. Thread-safe. */
+final class Participants {
+  private final List<Supplier<@Nullable Participant>> sources = new CopyOnWriteArrayList<>();
+
+  /** Returns what removes the source again. */
+  Runnable add(Supplier<@Nullable Participant> source) {
+    sources.add(source);
+    return () -> sources.remove(source);
+  }
+
+  <T extends @Nullable Object> T atomically(Collection<?> locks, Supplier<T> body) {
+    if (sources.isEmpty()) {
+      return LockOperations.atomically(locks, body);
+    }
+    List<Participant> joined = new ArrayList<>(1);
+    try {
+      for (Supplier<@Nullable Participant> source : sources) {
+        Participant participant = source.get();
+        if (participant != null) {
+          joined.add(participant);
+        }
+      }
+      return LockOperations.atomically(
+          locks,
+          () -> {
+            T result = body.get();
+            joined.forEach(Participant::write);
+            return result;
+          });
+    } catch (Throwable e) {
+      joined.forEach(Participant::undo);
+      throw e;
+    }
+  }
+}
