@@ -68,6 +68,12 @@ public final class PlainPages extends HttpServlet {
         items(request.getSession()).add(value);
         request.getRequestDispatcher("/items").forward(request, response);
       }
+      case "/spoil" -> {
+        HttpSession session = request.getSession();
+        session.setAttribute("copy", new Object[] {new StringBuilder()});
+        ((Object[]) session.getAttribute("copy"))[0] = Thread.currentThread();
+        request.getRequestDispatcher("/items").forward(request, response);
+      }
       case "/items" -> response.getWriter().print(items(request.getSession()));
       case "/seat" -> request.getSession().setAttribute("seat", value);
       case "/rotate" -> request.changeSessionId();

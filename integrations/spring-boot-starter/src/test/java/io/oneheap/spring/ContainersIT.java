@@ -2,11 +2,13 @@ package io.oneheap.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.example.classic.ClassicSite;
 import com.example.plain.PlainSite;
 import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalCluster;
 import java.io.File;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -91,6 +93,26 @@ class ContainersIT {
     user.get(jetty, "/logout");
     assertThat(tomcat.get("/heard")).isEqualTo("created; added 1A; new id; ");
     assertThat(jetty.get("/heard")).isEqualTo("replaced 1A; destroyed with 1B; removed 1B; ");
+  }
+
+  @Test
+  void aForwardHidesNoFailedSave() {
+    assertThat(List.of(tomcat, jetty))
+        .map(node -> user.visit(node, "/spoil").statusCode())
+        .containsOnly(500);
+  }
+
+  @Test
+  void anotherApplicationNeedsANamespace_andTheBeansOfItsServletAreDestroyed() throws IOException {
+    try (SiteNode unnamed = SiteNode.launch(servers, SiteNode.JVM, ClassicSite.class);
+        SiteNode named =
+            SiteNode.launch(servers, SiteNode.JVM, ClassicSite.class, "--namespace=classic")) {
+      user.get(named.awaitServing(), "/hold");
+      assertThat(user.get(named, "/logout")).isEqualTo("freed 1");
+
+      assertThat(user.visit(unnamed.awaitServing(), "/hold").statusCode()).isEqualTo(404);
+      assertThat(Files.readString(unnamed.process().log())).contains("names no namespace");
+    }
   }
 
   @Test

@@ -245,6 +245,10 @@ class SessionsIT {
     user.get(a, "/retired?classes=" + classes);
 
     assertThat(user.get(b, "/get?name=kept")).isEqualTo("null");
+    // A copy that lacks only a part is refused, or the page would store a new one over it.
+    assertThat(user.visit(b, "/tag?tag=new").statusCode()).isEqualTo(500);
+    assertThat(user.get(a, "/get?name=tags")).contains("Retired");
+    user.get(b, "/set?name=tags");
     assertThat(user.get(b, "/tag?tag=new")).isEqualTo("[new]");
     user.get(b, "/set?name=replaced&value=new");
     user.get(b, "/set?name=removed");

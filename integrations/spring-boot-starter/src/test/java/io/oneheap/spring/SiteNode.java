@@ -55,7 +55,7 @@ record SiteNode(NodeProcess process, int port) implements AutoCloseable {
     }
   }
 
-  private static SiteNode launch(LocalCluster servers, Jvm jvm, Class<?> main, String... settings) {
+  static SiteNode launch(LocalCluster servers, Jvm jvm, Class<?> main, String... settings) {
     int port = Ports.free(1);
     Path log = servers.directory().resolve("site-" + port + ".log");
     Stream<String> own =

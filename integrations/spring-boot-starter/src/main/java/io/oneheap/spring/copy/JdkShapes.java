@@ -2,9 +2,9 @@ package io.oneheap.spring.copy;
 
 import static io.oneheap.spring.copy.Shape.cast;
 
+import io.oneheap.FrameworkHooks.Classes;
 import java.net.URL;
 import java.nio.charset.Charset;
-import java.time.Instant;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -41,7 +41,14 @@ final class JdkShapes {
           "java\\.util\\.(ImmutableCollections\\$.+|Collections\\$(Unmodifiable|Singleton|Empty)"
               + "(Collection|List|RandomAccessList|Set|Map))");
 
-  @SuppressWarnings("JdkObsolete") // A copy has the class of its original.
+  private static final String VIEW = "java.util.Collections$Unmodifiable";
+
+  static final float LOAD_FACTOR = 0.75f;
+
+  static final Shape IN_ACCESS_ORDER =
+      map(LinkedHashMap.class, () -> new LinkedHashMap<>(0, LOAD_FACTOR, true));
+
+  @SuppressWarnings({"JdkObsolete", "JavaUtilDate"}) // A copy has the class of its original.
   private static final Map<Class<?>, Shape> EXACT =
       Stream.of(
               collection(ArrayList.class, ArrayList::new),
@@ -54,26 +61,30 @@ final class JdkShapes {
               map(LinkedHashMap.class, LinkedHashMap::new),
               map(ConcurrentHashMap.class, ConcurrentHashMap::new),
               Shape.<TreeSet<?>>made(
-                  TreeSet.class,
-                  set -> prepend(set.comparator(), set.toArray()),
-                  parts -> {
-                    Set<@Nullable Object> set = new TreeSet<>(comparator(parts));
-                    set.addAll(parts.subList(1, parts.size()));
-                    return set;
-                  }),
+                      TreeSet.class,
+                      set -> prepend(set.comparator(), set.toArray()),
+                      parts -> fill(new TreeSet<>(comparator(parts)), rest(parts)))
+                  .<Collection<@Nullable Object>>refilledBy((set, parts) -> fill(set, rest(parts))),
               Shape.<TreeMap<?, ?>>made(
-                  TreeMap.class,
-                  map -> prepend(map.comparator(), entries(map)),
-                  parts -> put(new TreeMap<>(comparator(parts)), parts.subList(1, parts.size()))),
+                      TreeMap.class,
+                      map -> prepend(map.comparator(), Containers.contents(map)),
+                      parts -> put(new TreeMap<>(comparator(parts)), rest(parts)))
+                  .<Map<@Nullable Object, @Nullable Object>>refilledBy(
+                      (map, parts) -> put(map, rest(parts))),
               Shape.<Optional<?>>made(
                   Optional.class,
                   optional -> new @Nullable Object[] {optional.orElse(null)},
                   parts -> Optional.ofNullable(parts.get(0))),
-              Shape.<Date>made(
+              Shape.<Date>filled(
                   Date.class,
-                  date -> new Object[] {date.toInstant().toEpochMilli()},
-                  parts -> Date.from(Instant.ofEpochMilli(cast(parts.get(0))))),
-              Shape.text(StringBuilder.class, StringBuilder::toString, StringBuilder::new),
+                  date -> new Object[] {date.getTime()},
+                  Date::new,
+                  (date, parts) -> date.setTime(cast(parts.get(0)))),
+              Shape.<StringBuilder>filled(
+                  StringBuilder.class,
+                  text -> new Object[] {text.toString()},
+                  StringBuilder::new,
+                  (text, parts) -> text.replace(0, text.length(), cast(parts.get(0)))),
               Shape.text(URL.class, URL::toString, ThrowingFunction.of(ResourceUtils::toURL)),
               Shape.text(Charset.class, Charset::name, Charset::forName),
               Shape.text(TimeZone.class, TimeZone::getID, TimeZone::getTimeZone))
@@ -92,11 +103,35 @@ final class JdkShapes {
     return READ_ONLY.matcher(type.getName()).matches() ? readOnly(type) : EXACT.get(type);
   }
 
+  /** Returns whether this is a read-only view that has a shape. */
+  static boolean isView(Object object) {
+    String name = object.getClass().getName();
+    return name.startsWith(VIEW) && READ_ONLY.matcher(name).matches();
+  }
+
+  /** The one part of a read-only view is what it wraps, so that its copy follows that too. */
+  static Shape view(Class<?> type, Classes classes) {
+    return Shape.made(
+        type,
+        view -> new Object[] {classes.wrappedBy(view)},
+        parts -> {
+          Object wrapped = cast(parts.get(0));
+          if (Map.class.isAssignableFrom(type)) {
+            return Collections.unmodifiableMap((Map<?, ?>) wrapped);
+          } else if (Set.class.isAssignableFrom(type)) {
+            return Collections.unmodifiableSet((Set<?>) wrapped);
+          }
+          return List.class.isAssignableFrom(type)
+              ? Collections.unmodifiableList((List<?>) wrapped)
+              : Collections.unmodifiableCollection((Collection<?>) wrapped);
+        });
+  }
+
   private static Shape readOnly(Class<?> type) {
     if (Map.class.isAssignableFrom(type)) {
       return Shape.made(
           type,
-          JdkShapes::entries,
+          Containers::contents,
           parts -> Collections.unmodifiableMap(put(new LinkedHashMap<>(), parts)));
     }
     return Shape.<Collection<?>>made(
@@ -108,25 +143,31 @@ final class JdkShapes {
   }
 
   private static Shape collection(Class<?> type, Supplier<Collection<@Nullable Object>> blank) {
-    return Shape.filled(type, Collection::toArray, blank, Collection::addAll);
+    return Shape.filled(type, Collection::toArray, blank, JdkShapes::fill);
   }
 
   private static Shape map(Class<?> type, Supplier<Map<@Nullable Object, @Nullable Object>> blank) {
-    return Shape.filled(type, JdkShapes::entries, blank, JdkShapes::put);
+    return Shape.filled(type, Containers::contents, blank, JdkShapes::put);
   }
 
-  private static @Nullable Object[] entries(Map<?, ?> map) {
-    List<@Nullable Object> parts = new ArrayList<>(2 * map.size());
-    map.forEach((key, value) -> Collections.addAll(parts, key, value));
-    return parts.toArray();
+  private static Collection<?> fill(
+      Collection<@Nullable Object> collection, List<@Nullable Object> elements) {
+    collection.clear();
+    collection.addAll(elements);
+    return collection;
   }
 
   private static Map<?, ?> put(
       Map<@Nullable Object, @Nullable Object> map, List<@Nullable Object> entries) {
+    map.clear();
     for (int i = 0; i < entries.size(); i += 2) {
       map.put(entries.get(i), entries.get(i + 1));
     }
     return map;
+  }
+
+  private static List<@Nullable Object> rest(List<@Nullable Object> parts) {
+    return parts.subList(1, parts.size());
   }
 
   private static @Nullable Comparator<@Nullable Object> comparator(List<@Nullable Object> parts) {

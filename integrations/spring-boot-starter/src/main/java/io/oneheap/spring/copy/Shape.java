@@ -13,29 +13,39 @@ import org.jspecify.annotations.Nullable;
  * How to take the objects of one class apart, and put them together again.
  *
  * @param type the class that a copy names
+ * @param variant what follows that name, if the class does not tell all
  * @param blank makes the object before its parts, so that they may refer to it; or gives null
  * @param builder returns the whole object, given the blank and the parts
+ * @param refill gives an existing object these parts. Null if such objects never change
+ * @param fields set if the parts begin with named fields
  */
 record Shape(
     Class<?> type,
+    String variant,
     Function<Object, @Nullable Object[]> parts,
     Supplier<@Nullable Object> blank,
-    BiFunction<@Nullable Object, List<@Nullable Object>, Object> builder) {
+    BiFunction<@Nullable Object, List<@Nullable Object>, Object> builder,
+    @Nullable BiConsumer<Object, List<@Nullable Object>> refill,
+    @Nullable Fields fields) {
 
-  /** For objects that are made empty, and then filled. */
+  /** For objects that are made empty, and then filled. Filling replaces all that one has. */
   static <T> Shape filled(
       Class<?> type,
       Function<T, @Nullable Object[]> parts,
       Supplier<T> blank,
       BiConsumer<T, List<@Nullable Object>> fill) {
     return new Shape(
-        type,
-        object -> parts.apply(cast(object)),
-        blank::get,
-        (object, all) -> {
-          fill.accept(cast(object), all);
-          return requireNonNull(object);
-        });
+            type,
+            "",
+            object -> parts.apply(cast(object)),
+            blank::get,
+            (object, all) -> {
+              fill.accept(cast(object), all);
+              return requireNonNull(object);
+            },
+            null,
+            null)
+        .refilledBy(fill);
   }
 
   /** For objects that are made from their parts. */
@@ -44,7 +54,13 @@ record Shape(
       Function<T, @Nullable Object[]> parts,
       Function<List<@Nullable Object>, Object> make) {
     return new Shape(
-        type, object -> parts.apply(cast(object)), () -> null, (none, all) -> make.apply(all));
+        type,
+        "",
+        object -> parts.apply(cast(object)),
+        () -> null,
+        (none, all) -> make.apply(all),
+        null,
+        null);
   }
 
   /** For objects that one string describes. */
@@ -53,6 +69,25 @@ record Shape(
         type,
         object -> new Object[] {print.apply(object)},
         parts -> parse.apply(cast(parts.get(0))));
+  }
+
+  <T> Shape refilledBy(BiConsumer<T, List<@Nullable Object>> fill) {
+    return new Shape(
+        type, variant, parts, blank, builder, (each, all) -> fill.accept(cast(each), all), fields);
+  }
+
+  Shape called(String suffix) {
+    return new Shape(type, suffix, parts, blank, builder, refill, fields);
+  }
+
+  Shape with(Fields named) {
+    return new Shape(type, variant, parts, blank, builder, refill, named);
+  }
+
+  /** Returns whether a program can give such an object other parts. */
+  boolean canChange() {
+    return refill != null
+        && (fields == null || !fields.areFinal() || Containers.isJdkContainer(type));
   }
 
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // The caller's cast checks it.

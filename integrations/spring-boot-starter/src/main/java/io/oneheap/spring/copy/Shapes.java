@@ -3,15 +3,21 @@ package io.oneheap.spring.copy;
 import static io.oneheap.spring.copy.Shape.cast;
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.FrameworkHooks.Classes;
 import java.io.Serializable;
 import java.lang.reflect.Array;
 import java.util.AbstractMap;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.EnumMap;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
 import org.springframework.util.ReflectionUtils;
@@ -22,28 +28,109 @@ import org.springframework.util.ReflectionUtils;
  * reason. Thread-safe.
  */
 final class Shapes {
+  private static final String ACCESS_ORDER = " in access order";
+  private static final String VIEW = " as a view";
+  private static final String RUNTIME = "io.oneheap.runtime.";
+
+  /** Follows a collection that cannot be copied. Saving it shares it, or fails. */
+  private static final Shape ANY_CONTENTS =
+      Shape.made(
+          Collection.class,
+          Containers::contents,
+          parts -> {
+            throw new AssertionError("No copy names this shape");
+          });
+
   private final List<String> prefixes;
   private final ClassLoader loader;
-  private final Map<Class<?>, Shape> known = new ConcurrentHashMap<>();
+  private final Classes classes;
+  private final Map<Key, Shape> known = new ConcurrentHashMap<>();
+  private final Map<String, Shape> byName = new ConcurrentHashMap<>();
 
-  Shapes(Collection<String> packages, ClassLoader loader) {
+  private record Key(Class<?> type, String variant) {}
+
+  Shapes(Collection<String> packages, ClassLoader loader, Classes classes) {
     this.prefixes = packages.stream().map(name -> name + ".").toList();
     this.loader = loader;
+    this.classes = classes;
   }
 
   Shape of(Class<?> type) {
-    return known.computeIfAbsent(type, this::classify);
+    return of(type, "");
+  }
+
+  Shape of(Object object) {
+    if (object instanceof LinkedHashMap<?, ?> map && classes.keepsAccessOrder(map)) {
+      return of(object.getClass(), ACCESS_ORDER);
+    }
+    boolean follows = JdkShapes.isView(object) && !isOnlyContents(classes.wrappedBy(object));
+    return of(object.getClass(), follows ? VIEW : "");
+  }
+
+  private Shape of(Class<?> type, String variant) {
+    return known.computeIfAbsent(new Key(type, variant), this::classify);
+  }
+
+  /** A view of a collection of enums, or of a library's that cannot be copied, keeps no more. */
+  private boolean isOnlyContents(Object wrapped) {
+    Class<?> type = wrapped.getClass();
+    return wrapped instanceof EnumSet
+        || wrapped instanceof EnumMap
+        || (!isJdk(type) && !type.getName().startsWith(RUNTIME) && ifAny(wrapped) == null);
+  }
+
+  /** For an object that a record's constructor has made. Returns null if it cannot be watched. */
+  @Nullable Shape toWatch(Object object) {
+    Shape shape = ifAny(object);
+    return shape == null && Containers.isContainer(object) ? ANY_CONTENTS : shape;
+  }
+
+  private @Nullable Shape ifAny(Object object) {
+    try {
+      return of(object);
+    } catch (IllegalArgumentException e) {
+      return null;
+    }
+  }
+
+  String nameOf(Shape shape) {
+    return classes.storedName(shape.type().getTypeName()) + shape.variant();
   }
 
   Shape named(String name) {
-    return of(load(name));
+    return byName.computeIfAbsent(
+        name, same -> of(load(typeIn(name)), name.substring(typeIn(name).length())));
+  }
+
+  private static String typeIn(String name) {
+    return name.split(" ", 2)[0];
+  }
+
+  boolean lacks(String name) {
+    return namesNow(typeIn(name)).stream().noneMatch(this::isThere);
   }
 
   static boolean isJdk(Class<?> type) {
     return type.getClassLoader() == null || type.getName().startsWith("java.");
   }
 
-  private Class<?> load(String name) {
+  /** Earlier releases stored a renamed class under the name in their own code. */
+  private List<String> namesNow(String stored) {
+    return Stream.concat(classes.namesNow(stored).stream(), Stream.of(stored)).distinct().toList();
+  }
+
+  private boolean isThere(String name) {
+    String element = name.replace("[]", "");
+    return ClassUtils.resolvePrimitiveClassName(element) != null
+        || loader.getResource(element.replace('.', '/') + ".class") != null;
+  }
+
+  private Class<?> load(String stored) {
+    List<String> names = namesNow(stored);
+    String name =
+        names.size() == 1
+            ? stored
+            : names.stream().filter(this::isThere).findFirst().orElse(stored);
     String element = name.replace("[]", "");
     if (element.contains(".") && !element.startsWith("java.")) {
       requireAllowed(element);
@@ -61,12 +148,32 @@ final class Shapes {
     }
   }
 
+  private Shape classify(Key key) {
+    Shape plain = classify(key.type);
+    Class<?> type = plain.type();
+    if (key.variant.isEmpty()) {
+      return plain;
+    } else if (key.variant.equals(VIEW) && isJdk(type)) {
+      return JdkShapes.view(type, classes).called(VIEW);
+    } else if (!key.variant.equals(ACCESS_ORDER)) {
+      throw new IllegalArgumentException("A later release of OneHeap has stored it.");
+    }
+    return (isJdk(type)
+            ? JdkShapes.IN_ACCESS_ORDER
+            : new FieldShapes(type, classes).inAccessOrder())
+        .called(ACCESS_ORDER);
+  }
+
   private Shape classify(Class<?> type) {
     if (type.isArray()) {
-      return Shape.made(type, Shapes::elements, parts -> newArray(type.componentType(), parts));
+      return Shape.made(
+              type,
+              Shapes::elements,
+              parts -> fill(Array.newInstance(type.componentType(), parts.size()), parts))
+          .refilledBy(Shapes::fill);
     } else if (type == Class.class) {
-      return Shape.text(Class.class, Class::getTypeName, this::load);
-    } else if (type.getName().startsWith("io.oneheap.runtime.")) {
+      return Shape.text(Class.class, named -> classes.storedName(named.getTypeName()), this::load);
+    } else if (type.getName().startsWith(RUNTIME)) {
       return classify(requireNonNull(type.getSuperclass())); // A collection that woven code made.
     } else if (isReplacedByMap(type)) {
       return classify(LinkedHashMap.class);
@@ -81,7 +188,9 @@ final class Shapes {
     } else if (!isJdk(type)) {
       requireAllowed(type.getName());
     }
-    return Enum.class.isAssignableFrom(type) ? constants(type) : FieldShapes.of(type);
+    return Enum.class.isAssignableFrom(type)
+        ? constants(type)
+        : new FieldShapes(type, classes).shape();
   }
 
   /** JSON parsers make such maps, for OpenID claims among others, and serialize them likewise. */
@@ -91,15 +200,19 @@ final class Shapes {
         && ReflectionUtils.findMethod(type, "writeReplace") != null;
   }
 
-  private static Shape constants(Class<?> type) {
+  private Shape constants(Class<?> type) {
     Class<? extends Enum<?>> declared = cast(type.isEnum() ? type : type.getSuperclass());
+    List<Enum<?>> constants = List.<Enum<?>>of(declared.getEnumConstants());
+    Map<String, String> stored =
+        classes.storedNames(declared, constants.stream().map(Enum::name).toList());
+    Map<String, Object> byStored = new HashMap<>();
+    constants.forEach(constant -> byStored.put(constant.name(), constant));
+    constants.forEach(constant -> byStored.put(stored.get(constant.name()), constant));
     return Shape.text(
         declared,
-        Enum::name,
+        constant -> requireNonNull(stored.get(constant.name())),
         name ->
-            Arrays.stream(declared.getEnumConstants())
-                .filter(constant -> constant.name().equals(name))
-                .findAny()
+            Optional.ofNullable(byStored.get(name))
                 .orElseThrow(() -> new IllegalArgumentException("It has no constant " + name)));
   }
 
@@ -109,8 +222,7 @@ final class Shapes {
     return elements;
   }
 
-  private static Object newArray(Class<?> component, List<@Nullable Object> elements) {
-    Object array = Array.newInstance(component, elements.size());
+  private static Object fill(Object array, List<@Nullable Object> elements) {
     for (int i = 0; i < elements.size(); i++) {
       Array.set(array, i, elements.get(i));
     }

@@ -1,7 +1,15 @@
 package io.oneheap.spring.copy;
 
+import java.util.ArrayDeque;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.ConcurrentModificationException;
+import java.util.Deque;
+import java.util.IdentityHashMap;
 import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
 
@@ -9,6 +17,7 @@ import org.springframework.util.ClassUtils;
 public final class Watch {
   private final Object root;
   private final List<Seen> objects;
+  private final IdentityHashMap<Object, Seen> byObject = new IdentityHashMap<>();
 
   /** One object, and the parts that it had. */
   static final class Seen {
@@ -28,8 +37,7 @@ public final class Watch {
         return true;
       }
       for (int i = 0; i < now.length; i++) {
-        Object part = parts[i];
-        if (part != now[i] && !(part != null && isPlain(part) && part.equals(now[i]))) {
+        if (!isSame(parts[i], now[i])) {
           return true;
         }
       }
@@ -40,10 +48,15 @@ public final class Watch {
   Watch(Object root, List<Seen> objects) {
     this.root = root;
     this.objects = objects;
+    objects.forEach(seen -> byObject.put(seen.object, seen));
   }
 
   public Object root() {
     return root;
+  }
+
+  Stream<Object> objects() {
+    return objects.stream().map(seen -> seen.object);
   }
 
   /** Any thread may ask. Without the owner's lock, a yes can be about another thread's work. */
@@ -58,6 +71,65 @@ public final class Watch {
     } catch (ConcurrentModificationException changingNow) {
       return true;
     }
+  }
+
+  /** Gives every object the parts that it had. Returns false if some object does not allow it. */
+  public boolean restore() {
+    // Sets and maps come last, since they hash their keys.
+    for (boolean keyed : new boolean[] {false, true}) {
+      for (Seen seen : objects) {
+        if (Containers.isKeyed(seen.object) == keyed && seen.hasChanged()) {
+          if (seen.shape.refill() != null) {
+            seen.shape.refill().accept(seen.object, Arrays.asList(seen.parts));
+          }
+        }
+      }
+    }
+    return objects.stream()
+        .allMatch(
+            seen ->
+                !seen.hasChanged()
+                    || (seen.shape.refill() != null && Containers.isKeyed(seen.object)));
+  }
+
+  /** Returns whether the copy has this object, and a change to the object would matter. */
+  public boolean hasChangeable(Object object) {
+    Seen seen = byObject.get(object);
+    return seen != null && seen.shape.canChange();
+  }
+
+  /** Returns whether a change in place could show in both copies. */
+  public boolean overlaps(Watch other) {
+    return objects().anyMatch(other::hasChangeable);
+  }
+
+  /** Returns the objects of this copy that {@code start} reaches and a program can change. */
+  public Set<Object> changeableFrom(Object start) {
+    Set<Object> reached = Collections.newSetFromMap(new IdentityHashMap<>());
+    Deque<Object> left = new ArrayDeque<>(List.of(start));
+    for (Object object = left.poll(); object != null; object = left.poll()) {
+      Seen seen = byObject.get(object);
+      if (seen != null && reached.add(object)) {
+        Arrays.stream(seen.parts).filter(Objects::nonNull).forEach(left::add);
+      }
+    }
+    reached.removeIf(object -> !hasChangeable(object));
+    return reached;
+  }
+
+  @SuppressWarnings("ReferenceEquality")
+  static boolean isSame(@Nullable Object one, @Nullable Object other) {
+    return one == other || (one != null && isPlain(one) && one.equals(other));
+  }
+
+  /** Returns whether these are one object, or equal values of the JDK that cannot change. */
+  @SuppressWarnings("ReferenceEquality")
+  public static boolean isSameValue(@Nullable Object one, @Nullable Object other) {
+    return one == other
+        || (one != null
+            && Shapes.isJdk(one.getClass())
+            && !(one instanceof Cloneable)
+            && one.equals(other));
   }
 
   static boolean isPlain(Object value) {

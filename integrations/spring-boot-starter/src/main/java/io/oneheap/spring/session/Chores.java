@@ -1,6 +1,8 @@
 package io.oneheap.spring.session;
 
 import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import org.apache.commons.logging.Log;
@@ -12,6 +14,7 @@ final class Chores implements AutoCloseable {
   private static final Log LOG = LogFactory.getLog(Chores.class);
 
   private final ExecutorService threads;
+  private final List<Runnable> atClose = new CopyOnWriteArrayList<>();
 
   /** One round of work. */
   interface Chore {
@@ -50,7 +53,7 @@ final class Chores implements AutoCloseable {
     try {
       chore.run();
       return false;
-    } catch (RuntimeException | VirtualMachineError e) {
+    } catch (RuntimeException | Error e) {
       if (!failing && !isClosed()) {
         LOG.warn(what + " failed, and will start again", e);
       }
@@ -58,8 +61,13 @@ final class Chores implements AutoCloseable {
     }
   }
 
+  void atClose(Runnable action) {
+    atClose.add(action);
+  }
+
   @Override
   public void close() {
+    atClose.forEach(Runnable::run);
     threads.shutdownNow();
   }
 }

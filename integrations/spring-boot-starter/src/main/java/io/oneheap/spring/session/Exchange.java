@@ -1,18 +1,35 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.HeapException;
+import io.oneheap.spring.stored.StoredSession;
+import jakarta.servlet.AsyncContext;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
+import java.io.IOException;
 import java.util.List;
+import org.apache.commons.logging.Log;
+import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 import org.springframework.session.web.http.HttpSessionIdResolver;
+import org.springframework.util.ReflectionUtils;
 
 /**
  * Which session one HTTP request has, through all its dispatches. Once another request has ended
  * that session or changed its id, this one has none, as if it had arrived afterwards.
  */
 final class Exchange {
+  /** The request's attribute that holds this. */
+  static final String ATTRIBUTE = Exchange.class.getName();
+
+  private static final Log LOG = LogFactory.getLog(Exchange.class);
+
+  /** Bounds the look-ups that a request with many cookies can cause. */
+  private static final int MOST_IDS = 4;
+
+  private final Store store;
   private final Visit visit;
+  private final ResponseGate gate;
   private final HttpSessionIdResolver idResolver;
   private final HttpServletRequest request;
   private final HttpServletResponse response;
@@ -20,15 +37,25 @@ final class Exchange {
   private final SessionCookie cookie;
 
   private volatile boolean searched;
+  private volatile @Nullable List<String> requestedIds;
   private volatile @Nullable String requestedId;
   private volatile @Nullable OneHeapHttpSession session;
+
+  /** The session that had the requested id when this request came. */
+  private volatile @Nullable StoredSession requested;
+
+  private volatile @Nullable SessionBusyException outrun;
+  private volatile @Nullable SavingAsyncContext async;
+  private volatile boolean aborting;
 
   Exchange(
       Store store,
       HttpSessionIdResolver idResolver,
       HttpServletRequest request,
       HttpServletResponse response) {
-    this.visit = new Visit(store);
+    this.store = store;
+    this.visit = Visit.ofRequest(store);
+    this.gate = new ResponseGate(visit, this::prepareResponse, store.locks().limit());
     this.idResolver = idResolver;
     this.request = request;
     this.response = response;
@@ -40,13 +67,122 @@ final class Exchange {
     return visit;
   }
 
+  ResponseGate gate() {
+    return gate;
+  }
+
+  /** Returns why the client should ask again, if it should. */
+  @Nullable SessionBusyException busy() {
+    SessionBusyException busy = visit.busy();
+    return busy != null ? busy : outrun;
+  }
+
+  /** Saves, releases the locks, and sends what other threads have written meanwhile. */
+  void endDispatch() throws IOException {
+    boolean accessed = visit.holdsLock();
+    boolean saved = false;
+    try {
+      visit.endDispatch();
+      saved = true;
+    } finally {
+      if (!saved) {
+        gate.drop();
+      }
+    }
+    gate.open();
+    if (!request.isAsyncStarted()) { // Otherwise the response is another thread's by now.
+      cookie.send();
+      if (async == null) {
+        end(accessed);
+      }
+    }
+  }
+
+  /** As in a container, a request keeps its session alive even if it never asks for it. */
+  void end(boolean accessed) {
+    visit.end();
+    OneHeapHttpSession known = session;
+    try {
+      if (accessed) {
+        return;
+      } else if (known != null) {
+        store.touches().add(known.getId());
+      } else if (!searched) {
+        requestedIds().stream().limit(MOST_IDS).forEach(store.touches()::add);
+      }
+    } catch (HeapException e) {
+      LOG.debug("An access to a web session was not recorded", e);
+    }
+  }
+
+  private List<String> requestedIds() {
+    List<String> ids = requestedIds;
+    if (ids == null) {
+      ids = idResolver.resolveSessionIds(request);
+      requestedIds = ids;
+    }
+    return ids;
+  }
+
+  /** Saves, and notes the session while it still has the requested id. */
+  void beforeAsync() {
+    prepareResponse();
+    if (!searched && requested == null) {
+      requestedIds().stream().limit(1).forEach(id -> requested = store.table().find(id));
+    }
+  }
+
+  AsyncContext wrap(AsyncContext container) {
+    if (container instanceof SavingAsyncContext) {
+      return container;
+    }
+    SavingAsyncContext known = async;
+    if (known == null || !known.container().equals(container)) {
+      known = new SavingAsyncContext(container, this);
+      async = known;
+    }
+    return known;
+  }
+
+  /** Runs work of this request on another thread. */
+  void help(Runnable work) {
+    Visit outer = store.visits().enter(visit);
+    try {
+      work.run();
+    } finally {
+      store.visits().leave(outer);
+    }
+  }
+
+  /** Completes an asynchronous request, as an error if it cannot be saved. */
+  void complete(AsyncContext container) {
+    try {
+      gate.commit(container::complete);
+    } catch (IOException | RuntimeException e) {
+      if (!visit.hasFailed()) {
+        ReflectionUtils.rethrowRuntimeException(e);
+      } else if (response.isCommitted()) {
+        aborting = true; // Only an exception from a dispatch makes a container break off.
+        container.dispatch();
+      } else {
+        LOG.error("An asynchronous request failed, since its session could not be saved", e);
+        response.reset();
+        response.setStatus(HttpServletResponse.SC_INTERNAL_SERVER_ERROR);
+        container.complete();
+      }
+    }
+  }
+
+  /** Throws in the dispatch that {@link #complete} has asked for. */
+  void requireUnaborted() {
+    if (aborting) {
+      visit.requireUnfailed();
+    }
+  }
+
   /** Returns once the request's changes are saved, and its response has the right cookie. */
   void prepareResponse() {
     visit.save();
-    cookie.send();
-  }
-
-  void sendCookie() {
     cookie.send();
   }
 
@@ -65,10 +201,15 @@ final class Exchange {
     if (searched) {
       return;
     }
-    List<String> ids = idResolver.resolveSessionIds(request);
+    List<String> ids = requestedIds();
     requestedId = ids.isEmpty() ? null : ids.get(0);
     for (String id : ids) {
-      OneHeapSession found = visit.findById(id);
+      StoredSession stored = store.table().find(id);
+      if (stored == null) {
+        continue;
+      }
+      requested = stored;
+      OneHeapSession found = visit.open(stored, id);
       if (found != null) {
         found.access();
         requestedId = id;
@@ -83,6 +224,16 @@ final class Exchange {
     if (response.isCommitted()) {
       throw new IllegalStateException(
           "Cannot create a session after the response has been committed.");
+    }
+    StoredSession former = requested;
+    if (former != null && !former.hasEnded()) {
+      // A new session's cookie would replace the one that the login has just set.
+      SessionBusyException refusal =
+          new SessionBusyException(
+              "Another request, such as a login, has changed the session's id since this one began."
+                  + " The client should ask again with its new cookie.");
+      outrun = refusal;
+      throw refusal;
     }
     OneHeapSession made = visit.createSession();
     OneHeapHttpSession created =
@@ -109,6 +260,7 @@ final class Exchange {
 
   /** A program may keep the session for longer than the response, so only a dispatch sends. */
   private void invalidated() {
+    requested = null;
     cookie.change(null);
     if (visit.isDispatching()) {
       cookie.send();

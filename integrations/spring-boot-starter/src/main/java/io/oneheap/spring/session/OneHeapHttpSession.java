@@ -1,10 +1,14 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.spring.copy.Watch;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.http.HttpSession;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.ConcurrentModificationException;
 import java.util.Enumeration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,12 +16,18 @@ import org.jspecify.annotations.Nullable;
  * that it chose itself, so a login's new id cannot reach a holder of the old one. Thread-safe.
  */
 final class OneHeapHttpSession implements HttpSession {
+  /** By name, since an application without Spring MVC lacks {@code WebUtils}. */
+  private static final String MUTEX = "org.springframework.web.util.WebUtils.MUTEX";
+
   private final OneHeapSession session;
   private final ServletContext context;
   private final boolean isNew;
   private final Runnable whenInvalidated;
   private volatile String id;
   private volatile @Nullable Object socketListener;
+
+  /** The versions of the attributes that were read under a monitor which other requests lack. */
+  private final Map<String, Object> readUnderMonitor = new ConcurrentHashMap<>(0);
 
   OneHeapHttpSession(
       OneHeapSession session,
@@ -87,7 +97,49 @@ final class OneHeapHttpSession implements HttpSession {
   @Override
   public @Nullable Object getAttribute(String name) {
     session.requireLive();
-    return TomcatSockets.LISTENER.equals(name) ? socketListener : session.getAttribute(name);
+    if (TomcatSockets.LISTENER.equals(name)) {
+      return socketListener;
+    } else if (MUTEX.equals(name) && !session.isHeld()) {
+      return mutex();
+    } else if (name != null && reliesOnMonitor()) {
+      return session.<@Nullable Object>locked(
+          () -> {
+            readUnderMonitor.put(name, session.versionOf(name));
+            return session.getAttribute(name);
+          });
+    }
+    return session.getAttribute(name);
+  }
+
+  /**
+   * Threads without the session's lock get one monitor for the node. A request's own thread must
+   * not wait for that, since its holder may be waiting for the session.
+   */
+  private Object mutex() {
+    Object shared =
+        session.copies().storedAs(MUTEX) == null ? session.readableAttribute(MUTEX) : null;
+    return shared != null ? shared : nodesMutex();
+  }
+
+  private Object nodesMutex() {
+    return session.store().locks().local(session.stored()).mutex;
+  }
+
+  /** Such a monitor stops no request's own thread, and no other node. */
+  private boolean reliesOnMonitor() {
+    return !session.isHeld() && (Thread.holdsLock(this) || Thread.holdsLock(nodesMutex()));
+  }
+
+  private @Nullable Object replaceIfAsRead(String name, @Nullable Object value) {
+    Object read = readUnderMonitor.remove(name);
+    if (read != null && !Watch.isSameValue(read, session.versionOf(name))) {
+      throw new ConcurrentModificationException(
+          ("Another request has set the session attribute \"%s\" since this thread read it. A"
+                  + " session's monitor does not exclude all other requests, so read and set it in"
+                  + " OneHeapSessionRepository.withLock.")
+              .formatted(name));
+    }
+    return session.replaceAttribute(name, value);
   }
 
   @Override
@@ -102,7 +154,11 @@ final class OneHeapHttpSession implements HttpSession {
       closeAtEnd(() -> SessionEvents.unbind(this, name, value));
       return;
     }
-    Object old = session.replaceAttribute(name, value);
+    Object old =
+        reliesOnMonitor()
+            ? session.<@Nullable Object>locked(() -> replaceIfAsRead(name, value))
+            : session.replaceAttribute(name, value);
+    readUnderMonitor.remove(name);
     session.store().events().attributeChanged(this, name, old, value);
   }
 

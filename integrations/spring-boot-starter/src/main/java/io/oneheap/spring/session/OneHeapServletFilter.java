@@ -9,13 +9,17 @@ import jakarta.servlet.FilterChain;
 import jakarta.servlet.GenericFilter;
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRegistration;
 import jakarta.servlet.ServletRequest;
 import jakarta.servlet.ServletResponse;
 import jakarta.servlet.SessionCookieConfig;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.session.UuidSessionIdGenerator;
@@ -33,6 +37,10 @@ public final class OneHeapServletFilter extends GenericFilter {
   private static final String SPRING_CONTEXT =
       "org.springframework.web.context.WebApplicationContext.ROOT";
 
+  private static final Pattern FRAMEWORK =
+      Pattern.compile("(jakarta|org\\.(apache|eclipse|glassfish|jboss|springframework))\\.");
+  private static final String PACKAGES = "=packages=";
+
   private final Chores chores = new Chores("oneheap-sessions");
   private @Nullable Sweeper sweeper;
   private @Nullable OneHeapSessionFilter sessions;
@@ -47,13 +55,23 @@ public final class OneHeapServletFilter extends GenericFilter {
                 : null,
             () -> context,
             SingletonSupplier.of(() -> ContainerListeners.of(context)));
+    if (getInitParameter("namespace") == null) {
+      DefaultNamespace.claim(
+          Heap.connect(),
+          context.getContextPath(),
+          marks(context),
+          "the filter's parameter \"namespace\"");
+    }
     Store store =
         Store.open(
             Heap.connect(),
             setting("namespace", context.getContextPath()),
             chores,
             lockTimeout(),
-            new Copier(copiedPackages(), Thread.currentThread().getContextClassLoader()),
+            new Copier(
+                copiedPackages(),
+                Thread.currentThread().getContextClassLoader(),
+                Store.nodesHooks().classes()),
             UuidSessionIdGenerator.getInstance(),
             events,
             Duration.ofMinutes(context.getSessionTimeout()));
@@ -74,6 +92,21 @@ public final class OneHeapServletFilter extends GenericFilter {
       sweeper.stop();
     }
     chores.close();
+  }
+
+  /** Returns the application's own servlets, or else the packages that it gave to the agent. */
+  private static List<String> marks(ServletContext context) {
+    List<String> servlets =
+        context.getServletRegistrations().values().stream()
+            .map(ServletRegistration::getClassName)
+            .filter(name -> name != null && !FRAMEWORK.matcher(name).lookingAt())
+            .toList();
+    return !servlets.isEmpty()
+        ? servlets
+        : ManagementFactory.getRuntimeMXBean().getInputArguments().stream()
+            .filter(option -> option.startsWith("-javaagent:") && option.contains(PACKAGES))
+            .flatMap(option -> Stream.of(option.split(PACKAGES, 2)[1].split(",", -1)))
+            .toList();
   }
 
   private Duration lockTimeout() throws ServletException {

@@ -3,17 +3,17 @@ package io.oneheap.spring.session;
 import static java.util.Objects.requireNonNull;
 import static org.springframework.session.FindByIndexNameSessionRepository.PRINCIPAL_NAME_INDEX_NAME;
 
+import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
+import io.oneheap.spring.copy.UnknownFields;
 import io.oneheap.spring.stored.StoredCopy;
-import io.oneheap.spring.stored.StoredCopy.Instance;
 import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.Arrays;
-import java.util.ConcurrentModificationException;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
@@ -46,8 +46,7 @@ public final class OneHeapSession implements Session {
   /** Still readable here after the session has ended, for listeners. */
   private final Map<String, Object> attributes;
 
-  /** The copied attributes that this view has handed out, which may be changed in place. */
-  private final Map<String, Instance> lent = new ConcurrentHashMap<>();
+  private final Copies copies;
 
   /** Set while a new session cannot yet be found by its id. */
   private volatile boolean unlisted;
@@ -58,6 +57,18 @@ public final class OneHeapSession implements Session {
     this.stored = stored;
     this.attributes = attributes;
     this.visit = visit;
+    Copies callers = visit == null ? null : visit.copiesOf(stored);
+    UnknownFields unknown = visit == null ? new UnknownFields() : visit.unknown();
+    this.copies = callers != null ? callers : new Copies(store, stored, attributes, unknown);
+  }
+
+  Copies copies() {
+    return copies;
+  }
+
+  /** Returns whether Spring itself keeps this attribute: a login, a token or a flash message. */
+  static boolean isSprings(String name) {
+    return name.startsWith("SPRING_SECURITY_") || name.startsWith("org.springframework.");
   }
 
   Store store() {
@@ -99,6 +110,11 @@ public final class OneHeapSession implements Session {
     return !stored.hasEnded() && stored.id().equals(id);
   }
 
+  /** Returns whether this thread keeps the session's lock between its calls. */
+  boolean isHeld() {
+    return (visit != null && visit.hold(stored)) || store.locks().isHeld(stored);
+  }
+
   void invalidate() {
     locked(
         () -> {
@@ -110,11 +126,29 @@ public final class OneHeapSession implements Session {
   @Override
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // As the interface has it.
   public <T> @Nullable T getAttribute(String name) {
+    return (T) (visit == null ? attributeIfKnown(name) : locked(() -> attributeIfKnown(name)));
+  }
+
+  /**
+   * A program takes null for no attribute, and stores a new one over it. So only a class that is
+   * gone as a whole reads as null, and Spring's attributes, without which no page could be served.
+   */
+  private @Nullable Object attributeIfKnown(String name) {
     try {
-      return (T) (visit == null ? attribute(name) : locked(() -> attribute(name)));
+      return attribute(name);
     } catch (UnshareableException e) {
       if (!isForMissingClass(e)) {
         throw e;
+      }
+      StoredCopy copy = copies.storedAs(name);
+      if (copy != null && !isSprings(name) && !store.copier().lacks(copy.shapeName())) {
+        UnshareableException refusal =
+            new UnshareableException(
+                ("This node lacks the class of a part of the session attribute \"%s\". Deploy that"
+                        + " class, or replace or remove the attribute. %s")
+                    .formatted(name, e.getMessage()));
+        refusal.initCause(e);
+        throw refusal;
       }
       LOG.warn("The session attribute \"%s\" reads as null. %s".formatted(name, e.getMessage()));
       return null;
@@ -140,21 +174,15 @@ public final class OneHeapSession implements Session {
 
   private @Nullable Object attribute(String name) {
     Object value = attributes.get(name);
-    if (!(value instanceof StoredCopy copy)) {
-      return value;
-    }
-    Instance instance = lent.get(name);
-    if (instance == null || !isOf(copy, instance)) {
-      instance =
-          visit == null ? copy.privateInstance(store.copier()) : copy.instance(store.copier());
-      lent.put(name, instance);
-    }
-    return instance.value();
+    return value instanceof StoredCopy copy ? copies.lend(copy) : value;
   }
 
-  /** An outdated instance with changes stays lent, so that saving reports the conflict. */
-  private static boolean isOf(StoredCopy copy, Instance instance) {
-    return instance.copy().equals(copy) && (instance.isCurrent() || instance.hasChanged());
+  /** Returns what changes whenever the attribute is set, or its copy is saved. */
+  Object versionOf(String name) {
+    StoredCopy copy = copies.storedAs(name);
+    return copy != null
+        ? copy.version()
+        : Objects.requireNonNullElse(readableAttribute(name), this);
   }
 
   @Override
@@ -174,18 +202,32 @@ public final class OneHeapSession implements Session {
     return locked(
         () -> {
           requireLive();
-          Object old = readableAttribute(name);
-          if (value == null) {
-            attributes.keySet().remove(name);
-            lent.remove(name);
-          } else if (value.getClass().getName().equals(BEAN_DESTROYER)) {
-            put(name, true); // It holds parts of the bean factory: see SessionEvents.
-          } else if (!isStored(name, value, old)) {
-            store(name, value);
-          }
-          index(name);
-          return old;
+          return indexing(name, () -> replace(name, value));
         });
+  }
+
+  /** Spring sets each session-scoped bean again after every request. That must send nothing. */
+  @SuppressWarnings("ReferenceEquality")
+  private @Nullable Object replace(String name, @Nullable Object value) {
+    StoredCopy was = copies.storedAs(name);
+    StoredCopy same = value == null ? null : copies.update(value);
+    if (same != null && same.equals(was)) {
+      return value;
+    }
+    Object old = readableAttribute(name);
+    if (value == null) {
+      attributes.keySet().remove(name);
+    } else if (same != null) {
+      put(name, same);
+    } else if (value.getClass().getName().equals(BEAN_DESTROYER)) {
+      put(name, true); // It holds parts of the bean factory: see SessionEvents.
+    } else if (old != value && !(value instanceof String && value.equals(old))) {
+      store(name, value);
+    }
+    if (was != null) {
+      copies.forget(was);
+    }
+    return old;
   }
 
   /** Unlike {@code Map.put}, this does not load the old value, whose class may be gone. */
@@ -193,29 +235,21 @@ public final class OneHeapSession implements Session {
     attributes.putAll(Map.of(name, value));
   }
 
-  /** Spring sets each session-scoped bean again after every request. That must send nothing. */
-  @SuppressWarnings("ReferenceEquality")
-  private boolean isStored(String name, Object value, @Nullable Object old) {
-    Instance instance = lent.get(name);
-    return (old == value && (instance == null || instance.isCurrent()))
-        || (value instanceof String && value.equals(old));
-  }
-
   private void store(String name, Object value) {
+    if (copies.contain(value)) {
+      put(name, copies.copy(name, value));
+      return;
+    }
     try {
       put(name, value);
-      lent.remove(name);
     } catch (UnshareableException notShared) {
-      Instance instance;
       try {
-        instance = StoredCopy.of(value, store.copier(), stored::share);
+        put(name, copies.copy(name, value));
       } catch (UnshareableException notCopied) {
         throw new UnshareableException(
             "The session attribute \"%s\" can be neither shared nor copied. %s %s"
                 .formatted(name, notShared.getMessage(), notCopied.getMessage()));
       }
-      put(name, instance.copy());
-      lent.put(name, instance);
     }
   }
 
@@ -231,14 +265,39 @@ public final class OneHeapSession implements Session {
   /** Writes what the heap cannot see by itself: a new id, and copies that changed in place. */
   void write() {
     try {
-      lent.forEach(
-          (name, instance) -> {
-            if (instance.hasChanged()) {
-              locked(() -> instance.hasChanged() && writeCopy(name, instance));
-            }
-          });
+      writeCopies();
     } finally {
       list();
+    }
+  }
+
+  boolean hasUnwritten() {
+    return unlisted || copies.haveChanged();
+  }
+
+  /** A failure is the request's too, since its objects are dropped. */
+  void writeCopies() {
+    try {
+      if (copies.haveChanged()) {
+        locked(
+            () ->
+                indexing(
+                    "",
+                    () -> {
+                      copies.write();
+                      return true;
+                    }));
+      }
+    } catch (RuntimeException e) {
+      copies.dropChanged();
+      fail(e);
+      throw e;
+    }
+  }
+
+  private void fail(RuntimeException cause) {
+    if (visit != null) {
+      visit.fail(cause);
     }
   }
 
@@ -255,26 +314,20 @@ public final class OneHeapSession implements Session {
     }
   }
 
-  private boolean writeCopy(String name, Instance instance) {
-    // Dropped first, so that one that cannot be written fails the request only once.
-    lent.remove(name);
-    if (stored.hasEnded() || !instance.copy().equals(attributes.get(name))) {
-      return false; // As in one JVM, the change was to an object that has left the session.
-    } else if (!instance.isCurrent()) {
-      throw new ConcurrentModificationException(
-          "The session attribute \"%s\" was changed without the session's lock, and another request has changed it too. Use OneHeapSessionRepository.withLock."
-              .formatted(name));
-    }
-    instance.save(store.copier(), stored::share);
-    lent.put(name, instance);
-    index(name);
-    return true;
-  }
-
-  private void index(String changed) {
-    if (changed.equals(SECURITY_CONTEXT) || changed.equals(PRINCIPAL_NAME_INDEX_NAME)) {
-      list();
-      store.table().changePrincipal(stored, PRINCIPALS.resolveIndexValueFor(this));
+  /** Runs a change to an attribute. It may save the security context too, if that is a copy. */
+  @SuppressWarnings("ReferenceEquality")
+  private <T extends @Nullable Object> T indexing(String name, Supplier<T> change) {
+    StoredCopy context = copies.storedAs(SECURITY_CONTEXT);
+    Object version = context == null ? null : context.version();
+    try {
+      return change.get();
+    } finally {
+      if (name.equals(SECURITY_CONTEXT)
+          || name.equals(PRINCIPAL_NAME_INDEX_NAME)
+          || (context != null && context.version() != version)) {
+        list();
+        store.table().changePrincipal(stored, PRINCIPALS.resolveIndexValueFor(this));
+      }
     }
   }
 
@@ -318,7 +371,13 @@ public final class OneHeapSession implements Session {
   @Override
   public void setMaxInactiveInterval(Duration interval) {
     requireNonNull(interval);
-    change(() -> store.table().changeTimeout(stored, interval));
+    change(
+        () -> {
+          store.table().changeTimeout(stored, interval);
+          if (visit != null && visit.isOpenRequest()) {
+            stored.access(store.clock().millis()); // The request's own time is not idle time.
+          }
+        });
   }
 
   @Override
@@ -341,7 +400,19 @@ public final class OneHeapSession implements Session {
         });
   }
 
-  private <T extends @Nullable Object> T locked(Supplier<T> body) {
-    return visit != null && visit.hold(stored) ? body.get() : store.locks().under(stored, body);
+  <T extends @Nullable Object> T locked(Supplier<T> body) {
+    if (visit != null && visit.hold(stored)) {
+      return body.get();
+    }
+    int saves = copies.saves();
+    try {
+      return store.locks().under(stored, body);
+    } catch (HeapException e) {
+      if (copies.saves() != saves) {
+        copies.dropAll();
+        fail(e);
+      }
+      throw e;
+    }
   }
 }

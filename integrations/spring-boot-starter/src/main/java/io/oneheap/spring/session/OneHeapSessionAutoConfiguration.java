@@ -16,6 +16,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.stream.Stream;
 import org.springframework.beans.factory.ObjectProvider;
+import org.springframework.beans.factory.annotation.AnnotatedBeanDefinition;
+import org.springframework.boot.SpringBootConfiguration;
 import org.springframework.boot.autoconfigure.AutoConfiguration;
 import org.springframework.boot.autoconfigure.AutoConfigurationPackages;
 import org.springframework.boot.autoconfigure.condition.ConditionalOnBean;
@@ -32,10 +34,14 @@ import org.springframework.boot.web.servlet.FilterRegistrationBean;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.context.annotation.Bean;
 import org.springframework.context.annotation.Configuration;
+import org.springframework.core.type.AnnotationMetadata;
+import org.springframework.security.core.session.SessionRegistry;
+import org.springframework.security.web.SecurityFilterChain;
 import org.springframework.session.MapSession;
 import org.springframework.session.SessionIdGenerator;
 import org.springframework.session.SessionRepository;
 import org.springframework.session.UuidSessionIdGenerator;
+import org.springframework.session.security.SpringSessionBackedSessionRegistry;
 import org.springframework.session.web.http.CookieHttpSessionIdResolver;
 import org.springframework.session.web.http.CookieSerializer;
 import org.springframework.session.web.http.HttpSessionIdResolver;
@@ -68,10 +74,27 @@ public final class OneHeapSessionAutoConfiguration {
     this.properties = properties;
     this.context = context;
     this.settings = Binder.get(context.getEnvironment());
-    this.namespace =
-        requireNonNullElse(
-            properties.namespace(),
-            context.getEnvironment().getProperty("spring.application.name", "application"));
+    String named = properties.namespace();
+    named = named != null ? named : context.getEnvironment().getProperty("spring.application.name");
+    this.namespace = requireNonNullElse(named, "application");
+    if (named == null) {
+      DefaultNamespace.claim(
+          heap, namespace, mainClasses(), "spring.application.name or oneheap.session.namespace");
+    }
+  }
+
+  private List<String> mainClasses() {
+    return Stream.of(context.getBeanDefinitionNames())
+        .map(bean -> context.getBeanFactory().getBeanDefinition(bean))
+        .flatMap(
+            bean ->
+                bean instanceof AnnotatedBeanDefinition annotated
+                        && annotated.getFactoryMethodMetadata() == null
+                    ? Stream.of(annotated.getMetadata())
+                    : Stream.empty())
+        .filter(type -> type.isAnnotated(SpringBootConfiguration.class.getName()))
+        .map(AnnotationMetadata::getClassName)
+        .toList();
   }
 
   @Bean
@@ -94,7 +117,8 @@ public final class OneHeapSessionAutoConfiguration {
             namespace,
             chores,
             properties.lockTimeout(),
-            new Copier(copied, requireNonNull(context.getClassLoader())),
+            new Copier(
+                copied, requireNonNull(context.getClassLoader()), Store.nodesHooks().classes()),
             ids.getIfAvailable(UuidSessionIdGenerator::getInstance),
             new SessionEvents(
                 context,
@@ -160,6 +184,35 @@ public final class OneHeapSessionAutoConfiguration {
     @Bean
     StompSockets oneHeapStompSockets(OneHeapSessionRepository repository) {
       return new StompSockets(repository.store());
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(
+      name = {
+        "org.springframework.web.socket.WebSocketSession",
+        "org.springframework.web.servlet.DispatcherServlet"
+      })
+  static class Handshakes {
+    @Bean
+    static HandshakeGuard oneHeapHandshakeGuard() {
+      return new HandshakeGuard();
+    }
+  }
+
+  @Configuration(proxyBeanMethods = false)
+  @ConditionalOnClass(SecurityFilterChain.class)
+  static class Security {
+    /** Spring Security's own would know only this node's logins. */
+    @Bean
+    @ConditionalOnMissingBean(SessionRegistry.class)
+    SessionRegistry oneHeapSessionRegistry(OneHeapSessionRepository repository) {
+      return new SpringSessionBackedSessionRegistry<>(repository);
+    }
+
+    @Bean
+    SessionLimits oneHeapSessionLimits(ObjectProvider<SecurityFilterChain> chains) {
+      return new SessionLimits(chains);
     }
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import jakarta.servlet.DispatcherType;
 import jakarta.servlet.Filter;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
@@ -15,7 +16,6 @@ import org.springframework.session.web.http.HttpSessionIdResolver;
 /** Gives each request its session from the heap, and saves its changes. */
 record OneHeapSessionFilter(Store store, HttpSessionIdResolver idResolver) implements Filter {
   private static final Log LOG = LogFactory.getLog(OneHeapSessionFilter.class);
-  private static final String EXCHANGE = Exchange.class.getName();
 
   @Override
   public void doFilter(ServletRequest request, ServletResponse response, FilterChain chain)
@@ -23,22 +23,26 @@ record OneHeapSessionFilter(Store store, HttpSessionIdResolver idResolver) imple
     HttpServletRequest asked = (HttpServletRequest) request;
     HttpServletResponse http = (HttpServletResponse) response;
     Exchange exchange =
-        request.getAttribute(EXCHANGE) instanceof Exchange known
+        request.getAttribute(Exchange.ATTRIBUTE) instanceof Exchange known
             ? known
             : new Exchange(store, idResolver, asked, http);
-    request.setAttribute(EXCHANGE, exchange);
-    SavingResponse saving = new SavingResponse(http, exchange::prepareResponse);
+    request.setAttribute(Exchange.ATTRIBUTE, exchange);
+    SavingResponse saving = new SavingResponse(http, exchange.gate());
     SessionRequest withSession = new SessionRequest(asked, saving, exchange);
     Visit visit = exchange.visit();
     if (visit.isDispatching()) {
       chain.doFilter(withSession, saving); // A forward, an include or a nested error page.
       return;
     }
+    if (request.getDispatcherType() == DispatcherType.ERROR) {
+      visit.forgetFailure();
+    }
+    exchange.requireUnaborted();
     visit.beginDispatch();
     try {
       chain.doFilter(withSession, saving);
     } catch (ServletException | RuntimeException e) {
-      SessionBusyException busy = visit.busy();
+      SessionBusyException busy = exchange.busy();
       if (busy == null || http.isCommitted()) {
         throw e;
       }
@@ -50,10 +54,7 @@ record OneHeapSessionFilter(Store store, HttpSessionIdResolver idResolver) imple
       http.setContentType("text/plain");
       http.getWriter().println("Another request is still using this session. Try again.");
     } finally {
-      visit.endDispatch();
-      if (!request.isAsyncStarted()) { // Otherwise the response is another thread's by now.
-        exchange.sendCookie();
-      }
+      exchange.endDispatch();
     }
   }
 }

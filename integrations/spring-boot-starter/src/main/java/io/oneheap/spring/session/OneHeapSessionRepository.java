@@ -67,10 +67,11 @@ public final class OneHeapSessionRepository
    * @throws SessionBusyException if the lock stays taken for too long
    */
   public <T extends @Nullable Object> T withLock(String id, Function<OneHeapSession, T> body) {
-    Visit visit = new Visit(store);
+    Visit visit = Visit.ofJob(store);
     visit.beginDispatch();
     try {
-      OneHeapSession session = visit.findById(id);
+      StoredSession stored = store.table().find(id);
+      OneHeapSession session = stored == null ? null : visit.open(stored, id);
       if (session == null) {
         throw new IllegalStateException("The session has ended, or has changed its id.");
       }

@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.spring.session.ResponseGate.Step;
 import jakarta.servlet.ServletOutputStream;
 import jakarta.servlet.WriteListener;
 import jakarta.servlet.http.HttpServletResponse;
@@ -7,7 +8,10 @@ import jakarta.servlet.http.HttpServletResponseWrapper;
 import java.io.FilterWriter;
 import java.io.IOException;
 import java.io.PrintWriter;
+import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
+import java.util.Arrays;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -17,35 +21,48 @@ import org.jspecify.annotations.Nullable;
 final class SavingResponse extends HttpServletResponseWrapper {
   private static final String CONTENT_LENGTH = "Content-Length";
 
-  private final Runnable save;
+  private final ResponseGate gate;
   private long contentLength = Long.MAX_VALUE;
 
   /** No less than the bytes written so far. */
   private long written;
 
-  SavingResponse(HttpServletResponse response, Runnable save) {
+  SavingResponse(HttpServletResponse response, ResponseGate gate) {
     super(response);
-    this.save = save;
+    this.gate = gate;
   }
 
-  private void beforeWriting(long mostBytes) {
+  private void output(long mostBytes, Step step) throws IOException {
+    output(mostBytes, step, () -> step);
+  }
+
+  private void output(long mostBytes, Step step, Supplier<Step> later) throws IOException {
     written += mostBytes;
     // Jetty does not buffer a write of over a quarter of its buffer.
     boolean overflows = written >= getBufferSize() || mostBytes > getBufferSize() / 4;
-    if (written >= contentLength || (overflows && !isCommitted())) {
-      save.run();
-    }
+    gate.pass(written >= contentLength || (overflows && !isCommitted()), mostBytes, step, later);
   }
 
-  private void beforeLength(long length) {
+  private void setLength(long length, Step step) {
     contentLength = length < 0 ? Long.MAX_VALUE : length;
-    beforeWriting(0);
+    try {
+      output(0, step);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
-  private void beforeHeader(String name, @Nullable Object value) {
+  private void header(String name, @Nullable String value, Runnable set) {
     if (value != null && CONTENT_LENGTH.equalsIgnoreCase(name)) {
-      beforeLength(Long.parseLong(value.toString()));
+      setLength(Long.parseLong(value), set::run);
+    } else {
+      set.run();
     }
+  }
+
+  @Override
+  public boolean isCommitted() {
+    return gate.isClosed() || super.isCommitted();
   }
 
   @Override
@@ -55,20 +72,17 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
   @Override
   public void setContentLengthLong(long length) {
-    beforeLength(length);
-    super.setContentLengthLong(length);
+    setLength(length, () -> super.setContentLengthLong(length));
   }
 
   @Override
   public void setHeader(String name, String value) {
-    beforeHeader(name, value);
-    super.setHeader(name, value);
+    header(name, value, () -> super.setHeader(name, value));
   }
 
   @Override
   public void addHeader(String name, String value) {
-    beforeHeader(name, value);
-    super.addHeader(name, value);
+    header(name, value, () -> super.addHeader(name, value));
   }
 
   @Override
@@ -83,26 +97,22 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
   @Override
   public void flushBuffer() throws IOException {
-    save.run();
-    super.flushBuffer();
+    gate.commit(() -> super.flushBuffer());
   }
 
   @Override
   public void sendError(int status) throws IOException {
-    save.run();
-    super.sendError(status);
+    gate.commit(() -> super.sendError(status));
   }
 
   @Override
   public void sendError(int status, String message) throws IOException {
-    save.run();
-    super.sendError(status, message);
+    gate.commit(() -> super.sendError(status, message));
   }
 
   @Override
   public void sendRedirect(String location) throws IOException {
-    save.run();
-    super.sendRedirect(location);
+    gate.commit(() -> super.sendRedirect(location));
   }
 
   @Override
@@ -117,8 +127,7 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
   @Override
   public void sendRedirect(String location, int status, boolean clearBuffer) throws IOException {
-    save.run();
-    super.sendRedirect(location, status, clearBuffer);
+    gate.commit(() -> super.sendRedirect(location, status, clearBuffer));
   }
 
   @Override
@@ -132,8 +141,8 @@ final class SavingResponse extends HttpServletResponseWrapper {
     return new PrintWriter(new SavingWriter(writer)) {
       @Override
       public boolean checkError() {
-        save.run(); // It flushes.
-        return writer.checkError();
+        flush();
+        return !gate.isClosed() && writer.checkError();
       }
     };
   }
@@ -148,32 +157,33 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
     @Override
     public void write(int character) throws IOException {
-      beforeWriting(mostBytesPerChar);
-      out.write(character);
+      output(mostBytesPerChar, () -> out.write(character));
     }
 
     @Override
     public void write(char[] text, int offset, int length) throws IOException {
-      beforeWriting(length * mostBytesPerChar);
-      out.write(text, offset, length);
+      output(
+          length * mostBytesPerChar,
+          () -> out.write(text, offset, length),
+          () -> {
+            String kept = new String(text, offset, length);
+            return () -> out.write(kept);
+          });
     }
 
     @Override
     public void write(String text, int offset, int length) throws IOException {
-      beforeWriting(length * mostBytesPerChar);
-      out.write(text, offset, length);
+      output(length * mostBytesPerChar, () -> out.write(text, offset, length));
     }
 
     @Override
     public void flush() throws IOException {
-      save.run();
-      out.flush();
+      gate.commit(out::flush);
     }
 
     @Override
     public void close() throws IOException {
-      save.run();
-      out.close();
+      gate.commit(out::close);
     }
   }
 
@@ -186,33 +196,34 @@ final class SavingResponse extends HttpServletResponseWrapper {
 
     @Override
     public void write(int value) throws IOException {
-      beforeWriting(1);
-      out.write(value);
+      output(1, () -> out.write(value));
     }
 
     @Override
     public void write(byte[] bytes, int offset, int length) throws IOException {
-      beforeWriting(length);
-      out.write(bytes, offset, length);
+      output(
+          length,
+          () -> out.write(bytes, offset, length),
+          () -> {
+            byte[] kept = Arrays.copyOfRange(bytes, offset, offset + length);
+            return () -> out.write(kept);
+          });
     }
 
     /** Tomcat prints in the response's encoding, and the inherited method only in Latin-1. */
     @Override
     public void print(String text) throws IOException {
-      beforeWriting((long) Integer.BYTES * String.valueOf(text).length());
-      out.print(text);
+      output((long) Integer.BYTES * String.valueOf(text).length(), () -> out.print(text));
     }
 
     @Override
     public void flush() throws IOException {
-      save.run();
-      out.flush();
+      gate.commit(out::flush);
     }
 
     @Override
     public void close() throws IOException {
-      save.run();
-      out.close();
+      gate.commit(out::close);
     }
 
     @Override

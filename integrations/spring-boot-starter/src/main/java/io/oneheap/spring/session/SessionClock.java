@@ -25,13 +25,15 @@ final class SessionClock {
   /** Done once this node has seen a new reading, or made one. The stored one may be very old. */
   private final CompletableFuture<Boolean> set = new CompletableFuture<>();
 
+  private final long atStart;
   private volatile boolean keeping;
   private long lastSeen;
 
   SessionClock(StoredClock published, Lock office) {
     this.published = published;
     this.office = office;
-    this.lastSeen = published.millis();
+    this.atStart = published.millis();
+    this.lastSeen = atStart;
     this.offset = new AtomicLong(lastSeen - monotonicMillis());
   }
 
@@ -65,13 +67,11 @@ final class SessionClock {
   }
 
   private void keep(Chores chores) throws InterruptedException {
-    boolean first = !set.isDone() && office.tryLock();
-    if (!first) {
-      office.lockInterruptibly();
-    }
+    office.lockInterruptibly();
     try {
       keeping = true;
-      if (first) {
+      // Only now can that be told: the lock is also out of reach while its stripe is away.
+      if (!set.isDone() && published.millis() == atStart) {
         published.addDowntime();
       }
       adjust(published.millis(), 0);

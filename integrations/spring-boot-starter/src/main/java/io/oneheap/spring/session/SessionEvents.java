@@ -1,7 +1,5 @@
 package io.oneheap.spring.session;
 
-import static org.springframework.web.context.request.ServletRequestAttributes.DESTRUCTION_CALLBACK_NAME_PREFIX;
-
 import jakarta.servlet.ServletContext;
 import jakarta.servlet.http.HttpSession;
 import jakarta.servlet.http.HttpSessionAttributeListener;
@@ -10,12 +8,16 @@ import jakarta.servlet.http.HttpSessionBindingListener;
 import jakarta.servlet.http.HttpSessionEvent;
 import jakarta.servlet.http.HttpSessionIdListener;
 import jakarta.servlet.http.HttpSessionListener;
+import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.config.ConfigurableBeanFactory;
 import org.springframework.context.ConfigurableApplicationContext;
 import org.springframework.session.events.AbstractSessionEvent;
 import org.springframework.session.events.SessionCreatedEvent;
@@ -33,6 +35,10 @@ record SessionEvents(
     Supplier<ServletContext> servletContext,
     Supplier<List<Object>> listeners) {
   private static final Log LOG = LogFactory.getLog(SessionEvents.class);
+
+  /** Spelt out, since an application without Spring MVC lacks the class. */
+  private static final String DESTRUCTION_CALLBACK_NAME_PREFIX =
+      "org.springframework.web.context.request.ServletRequestAttributes.DESTRUCTION_CALLBACK.";
 
   void created(OneHeapSession session) {
     publish(new SessionCreatedEvent(this, session));
@@ -55,17 +61,38 @@ record SessionEvents(
         HttpSessionListener.class,
         listener -> listener.sessionDestroyed(new HttpSessionEvent(view(session))));
     for (String name : session.getAttributeNames()) {
-      if (spring != null && name.startsWith(DESTRUCTION_CALLBACK_NAME_PREFIX)) {
-        ConfigurableApplicationContext context = spring;
+      if (name.startsWith(DESTRUCTION_CALLBACK_NAME_PREFIX)) {
         String bean = name.substring(DESTRUCTION_CALLBACK_NAME_PREFIX.length());
-        logFailure(
-            () -> context.getBeanFactory().destroyBean(bean, session.getRequiredAttribute(bean)));
+        logFailure(() -> factoryOf(bean).destroyBean(bean, session.getRequiredAttribute(bean)));
       }
     }
     for (String name : session.getAttributeNames()) {
       logFailure(
           () -> attributeChanged(view(session), name, session.readableAttribute(name), null));
     }
+  }
+
+  /** Each {@code DispatcherServlet} publishes a context of its own. */
+  private ConfigurableBeanFactory factoryOf(String bean) {
+    ServletContext application = servletContext.get();
+    Stream<Object> published =
+        Collections.list(application.getAttributeNames()).stream().map(application::getAttribute);
+    return Stream.concat(Stream.ofNullable(spring), published)
+        .flatMap(
+            each ->
+                Stream.iterate(asContext(each), Objects::nonNull, it -> asContext(it.getParent())))
+        .filter(context -> context.isActive() && context.containsBeanDefinition(bean))
+        .findFirst()
+        .orElseThrow(
+            () ->
+                new IllegalStateException(
+                    "The session's bean \"%s\" cannot be destroyed, since no running context defines it. Load its DispatcherServlet at start-up."
+                        .formatted(bean)))
+        .getBeanFactory();
+  }
+
+  private static @Nullable ConfigurableApplicationContext asContext(@Nullable Object object) {
+    return object instanceof ConfigurableApplicationContext context ? context : null;
   }
 
   /** A null value means that there was, or is, no such attribute. */
@@ -119,7 +146,7 @@ record SessionEvents(
   private static void logFailure(Runnable listener) {
     try {
       listener.run();
-    } catch (RuntimeException | LinkageError e) {
+    } catch (Throwable e) { // Kotlin and Lombok throw checked ones too.
       LOG.error("A web session's listener failed", e);
     }
   }

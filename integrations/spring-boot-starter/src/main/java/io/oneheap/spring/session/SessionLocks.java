@@ -2,49 +2,162 @@ package io.oneheap.spring.session;
 
 import io.oneheap.Heap;
 import io.oneheap.spring.stored.StoredSession;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadInfo;
 import java.time.Duration;
 import java.util.Deque;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
-/** Takes sessions' locks within a time limit, and saves under them. Thread-safe. */
+/**
+ * Takes sessions' locks within a time limit, and saves under them. Thread-safe.
+ *
+ * <p>Whoever takes a lock keeps the {@link Lock} to leave it by. Asking the session again would
+ * throw once the thread's section has failed.
+ */
 final class SessionLocks {
+  /** Further requests of one session wait only briefly, so that they cannot take every thread. */
+  private static final int PATIENT_REQUESTS = 32;
+
+  private static final Duration BRIEFLY = Duration.ofSeconds(2);
+  private static final Duration DEADLOCK_CHECK = Duration.ofSeconds(1);
+  private static final String ORDER =
+      " A request takes its session's lock before any of the program's. So another thread must use"
+          + " a session outside those locks, or take them inside OneHeapSessionRepository.withLock.";
+
   private final Heap heap;
   private final Duration limit;
+  private final WeakIdentityMap<Local> locals = new WeakIdentityMap<>();
 
   /** Locks that only this node knows, and that one thread at a time uses. */
   private final Deque<Lock> spares = new ConcurrentLinkedDeque<>();
+
+  /** What this node's threads do with one session. */
+  static final class Local {
+    private final AtomicInteger waitingRequests = new AtomicInteger();
+    private final AtomicReference<@Nullable Thread> dispatcher = new AtomicReference<>();
+
+    /** The thread whose listeners are hearing of the end, since they may ask for it again. */
+    final AtomicReference<@Nullable Thread> ending = new AtomicReference<>();
+
+    /** What threads without the session's lock synchronize on, in place of the session. */
+    final Object mutex = new Object();
+  }
 
   SessionLocks(Heap heap, Duration limit) {
     this.heap = heap;
     this.limit = limit;
   }
 
-  void lock(StoredSession session) {
-    try {
-      if (session.lock().tryLock(limit.toNanos(), TimeUnit.NANOSECONDS)) {
-        return;
+  Duration limit() {
+    return limit;
+  }
+
+  Local local(StoredSession session) {
+    return locals.computeIfAbsent(session, Local::new);
+  }
+
+  boolean isHeld(StoredSession session) {
+    return ((ReentrantLock) session.lock()).isHeldByCurrentThread();
+  }
+
+  /** Takes the lock for a whole dispatch, and returns what leaves it. */
+  Runnable hold(StoredSession session, boolean isRequest) {
+    Local local = local(session);
+    Lock lock = isRequest ? lockInTurn(session, local) : lock(session);
+    Thread self = Thread.currentThread();
+    boolean outermost = !self.equals(local.dispatcher.getAndSet(self));
+    return () -> {
+      if (outermost) {
+        local.dispatcher.compareAndSet(self, null);
       }
+      lock.unlock();
+    };
+  }
+
+  private Lock lockInTurn(StoredSession session, Local local) {
+    Lock lock = session.lock();
+    boolean crowded = local.waitingRequests.incrementAndGet() > PATIENT_REQUESTS;
+    try {
+      Duration wait = crowded && BRIEFLY.compareTo(limit) < 0 ? BRIEFLY : limit;
+      if (!tryLock(lock, wait.toNanos())) {
+        throw busy(wait);
+      }
+      return lock;
+    } finally {
+      local.waitingRequests.decrementAndGet();
+    }
+  }
+
+  /** Keeps its place in the queue, unless a request on this node may be waiting for this thread. */
+  private Lock lock(StoredSession session) {
+    Lock lock = session.lock();
+    AtomicReference<@Nullable Thread> dispatcher = local(session).dispatcher;
+    long end = System.nanoTime() + limit.toNanos();
+    long left = limit.toNanos();
+    while (!tryLock(
+        lock, dispatcher.get() == null ? left : Math.min(left, DEADLOCK_CHECK.toNanos()))) {
+      left = end - System.nanoTime();
+      requireNoDeadlock(dispatcher.get());
+      if (left <= 0) {
+        throw busy(limit);
+      }
+    }
+    return lock;
+  }
+
+  private static boolean tryLock(Lock lock, long nanos) {
+    try {
+      return lock.tryLock(nanos, TimeUnit.NANOSECONDS);
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new SessionBusyException("Interrupted while waiting for a web session's lock.");
     }
-    throw new SessionBusyException(
+  }
+
+  private static void requireNoDeadlock(@Nullable Thread holder) {
+    ThreadInfo info =
+        holder == null ? null : ManagementFactory.getThreadMXBean().getThreadInfo(holder.getId());
+    if (info != null && info.getLockOwnerId() == Thread.currentThread().getId()) {
+      throw new SessionBusyException(
+          "A request holds this web session, and waits for %s, which this thread holds.%s"
+              .formatted(info.getLockName(), ORDER));
+    }
+  }
+
+  private static SessionBusyException busy(Duration waited) {
+    return new SessionBusyException(
         ("Another request has held this web session for over %d ms. Make long requests"
-                + " asynchronous, or raise oneheap.session.lock-timeout.")
-            .formatted(limit.toMillis()));
+                + " asynchronous, or raise oneheap.session.lock-timeout.%s")
+            .formatted(waited.toMillis(), ORDER));
   }
 
   <T extends @Nullable Object> T under(StoredSession session, Supplier<T> body) {
-    lock(session);
+    Lock lock = lock(session);
     try {
       return body.get();
     } finally {
-      session.lock().unlock();
+      lock.unlock();
+    }
+  }
+
+  /** Returns false at once if some thread is using the session. */
+  static boolean ifFree(StoredSession session, Supplier<Boolean> body) {
+    Lock lock = session.lock();
+    if (!lock.tryLock()) {
+      return false;
+    }
+    try {
+      return body.get();
+    } finally {
+      lock.unlock();
     }
   }
 

@@ -74,15 +74,29 @@ final class SessionRequest extends HttpServletRequestWrapper implements AsyncLis
 
   @Override
   public AsyncContext startAsync(ServletRequest request, ServletResponse response) {
-    exchange.prepareResponse();
+    exchange.beforeAsync();
     AsyncContext context = super.startAsync(request, response);
-    context.addListener(this);
-    return context;
+    if (!(context instanceof SavingAsyncContext)) { // Or else an earlier dispatch's wrapper has.
+      context.addListener(this);
+    }
+    return exchange.wrap(context);
   }
 
   @Override
+  public AsyncContext getAsyncContext() {
+    return exchange.wrap(super.getAsyncContext());
+  }
+
+  /** The container itself completes a request at a time-out or an error. */
+  @Override
   public void onComplete(AsyncEvent event) {
-    exchange.visit().save();
+    try {
+      if (!exchange.visit().hasFailed()) {
+        exchange.visit().save();
+      }
+    } finally {
+      exchange.end(false);
+    }
   }
 
   @Override

@@ -2,6 +2,7 @@ package io.oneheap.spring.session;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import io.oneheap.spring.copy.Copier;
 import io.oneheap.spring.stored.SessionTable;
@@ -9,6 +10,7 @@ import io.oneheap.spring.stored.StoredClock;
 import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
 import java.util.Map;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
 import org.jspecify.annotations.Nullable;
 import org.springframework.session.SessionIdGenerator;
@@ -22,6 +24,10 @@ record Store(
     SessionEvents events,
     SessionClock clock,
     Sockets sockets,
+    Touches touches,
+    Visits visits,
+    WeakIdentityMap<Origin> origins,
+    FrameworkHooks hooks,
     Lock expiryLock,
     Duration timeout) {
 
@@ -35,23 +41,47 @@ record Store(
       SessionIdGenerator ids,
       SessionEvents events,
       Duration timeout) {
-    String prefix = "web sessions/" + namespace;
+    String prefix = prefixOf(namespace);
     SessionClock clock =
         new SessionClock(
             heap.root(prefix + "/clock", StoredClock::new), heap.lock(prefix + "/clock"));
     clock.start(chores);
     Sockets sockets = new Sockets();
     sockets.start(chores);
+    SessionTable table = new SessionTable(heap, prefix, clock::millis);
+    Touches touches = new Touches(table, clock);
+    touches.start(chores);
+    Visits visits = new Visits();
+    chores.atClose(
+        nodesHooks()
+            .joinAtomically(
+                () -> {
+                  Visit visit = visits.current();
+                  return visit == null ? null : visit.participant();
+                }));
     return new Store(
-        new SessionTable(heap, prefix, clock::millis),
+        table,
         new SessionLocks(heap, lockTimeout),
         copier,
         ids,
         events,
         clock,
         sockets,
+        touches,
+        visits,
+        new WeakIdentityMap<>(),
+        nodesHooks(),
         heap.lock(prefix + "/expiry"),
         timeout);
+  }
+
+  /** Not from the {@link Heap} bean, which a program may have wrapped. */
+  static FrameworkHooks nodesHooks() {
+    return (FrameworkHooks) Heap.connect();
+  }
+
+  static String prefixOf(String namespace) {
+    return "web sessions/" + namespace;
   }
 
   /** Returns null if the session has ended. */
@@ -110,7 +140,9 @@ record Store(
    * which is better than never.
    */
   boolean end(StoredSession stored, boolean expired) {
-    if (!stored.beginEnding()) {
+    AtomicReference<@Nullable Thread> ending = locks.local(stored).ending;
+    Thread self = Thread.currentThread();
+    if (stored.hasEnded() || self.equals(ending.getAndSet(self))) {
       return false;
     }
     try {
@@ -118,7 +150,7 @@ record Store(
       table.remove(stored);
       return true;
     } finally {
-      stored.finishEnding();
+      ending.compareAndSet(self, null);
     }
   }
 }

@@ -9,9 +9,13 @@ import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.Lock;
+import org.apache.commons.logging.Log;
+import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 import org.springframework.context.SmartLifecycle;
 import org.springframework.util.function.ThrowingSupplier;
@@ -21,6 +25,7 @@ import org.springframework.util.function.ThrowingSupplier;
  * others wait for that lock, which sends nothing, so the work is the same for any number of nodes.
  */
 final class Sweeper implements SmartLifecycle {
+  private static final Log LOG = LogFactory.getLog(Sweeper.class);
   private static final Duration PAUSE = Duration.ofSeconds(1);
 
   /** Bounds the share of the servers that expiry can take from requests. */
@@ -30,6 +35,7 @@ final class Sweeper implements SmartLifecycle {
   private final Timetable timetable;
   private final Lock office;
   private volatile @Nullable Chores running;
+  private volatile boolean failing;
 
   Sweeper(Store store) {
     this.store = store;
@@ -62,7 +68,7 @@ final class Sweeper implements SmartLifecycle {
     office.lockInterruptibly();
     try {
       while (!chores.isClosed()) {
-        timetable.drainDue(entries -> settleAll(entries, chores));
+        sweep(chores);
         Thread.sleep(PAUSE.toMillis());
       }
     } finally {
@@ -70,12 +76,43 @@ final class Sweeper implements SmartLifecycle {
     }
   }
 
-  private void settleAll(List<Entry> entries, Chores chores) {
+  /**
+   * No session or page that fails holds up the others: a full store refuses to file a live session
+   * until idle ones have ended. Other threads do the writing, since a refusal fails all that its
+   * thread does until it has left its last lock.
+   */
+  private void sweep(Chores chores) throws InterruptedException {
+    AtomicReference<@Nullable Throwable> failure = new AtomicReference<>();
+    for (long time : timetable.due()) {
+      try {
+        chores
+            .threads()
+            .submit(() -> timetable.drain(time, entries -> settleAll(entries, chores, failure)))
+            .get();
+      } catch (ExecutionException e) {
+        failure.set(e.getCause());
+      }
+    }
+    if (failure.get() != null && !failing && !chores.isClosed()) {
+      LOG.warn("The expiry of some web sessions failed, and will be tried again", failure.get());
+    }
+    failing = failure.get() != null;
+  }
+
+  /** Returns the entries that failed. */
+  private List<Entry> settleAll(
+      List<Entry> entries, Chores chores, AtomicReference<@Nullable Throwable> failure) {
     Queue<Entry> left = new ConcurrentLinkedQueue<>(entries);
+    Queue<Entry> failed = new ConcurrentLinkedQueue<>();
     Runnable worker =
         () -> {
           for (Entry entry = left.poll(); entry != null; entry = left.poll()) {
-            settle(entry);
+            try {
+              settle(entry);
+            } catch (RuntimeException | Error e) {
+              failure.set(e);
+              failed.add(entry);
+            }
           }
         };
     List<Callable<Object>> workers =
@@ -83,6 +120,7 @@ final class Sweeper implements SmartLifecycle {
     for (Future<?> task : ThrowingSupplier.of(() -> chores.threads().invokeAll(workers)).get()) {
       ThrowingSupplier.of(task::get).get();
     }
+    return List.copyOf(failed);
   }
 
   /** Looks without the lock first, so a session that is in use stays on its node. */
@@ -93,13 +131,7 @@ final class Sweeper implements SmartLifecycle {
   }
 
   private boolean expire(StoredSession session) {
-    if (!store.isDue(session) || !session.lock().tryLock()) {
-      return false;
-    }
-    try {
-      return !store.isLive(session, session.id());
-    } finally {
-      session.lock().unlock();
-    }
+    return store.isDue(session)
+        && SessionLocks.ifFree(session, () -> !store.isLive(session, session.id()));
   }
 }

@@ -1,55 +1,123 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.FrameworkHooks.Participant;
+import io.oneheap.UnshareableException;
+import io.oneheap.spring.copy.UnknownFields;
 import io.oneheap.spring.stored.StoredSession;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Lock;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The store as one request sees it, through all its dispatches. The thread that runs a dispatch
  * keeps a session's lock from its first use to the end. Other threads lock for each call.
+ *
+ * <p>Once a save has failed, so does every later one, until the error page. So no code that
+ * swallows the exception can turn the response into a success.
  */
 final class Visit {
   private final Store store;
+
+  /** False for {@code withLock}. */
+  private final boolean isRequest;
+
+  /** The request in which {@code withLock} was called. Both have the same objects of copies. */
+  private final @Nullable Visit caller;
+
+  private final UnknownFields unknown;
   private final List<OneHeapSession> sessions = new CopyOnWriteArrayList<>();
   private volatile @Nullable Thread dispatcher;
+  private volatile @Nullable RuntimeException failure;
+  private volatile boolean over;
+
+  /** Asks after the dispatcher's writes, from its first lock until it has left its last. */
+  private volatile @Nullable BooleanSupplier unsaved;
 
   /** Only the dispatcher uses these. */
-  private final List<StoredSession> held = new ArrayList<>(1);
+  private final List<Held> held = new ArrayList<>(1);
 
   /** Taken with the first session's lock. Leaving it saves what has been written since. */
   private @Nullable Lock spare;
 
   private @Nullable SessionBusyException busy;
+  private @Nullable Visit interrupted;
 
-  Visit(Store store) {
+  private record Held(StoredSession session, Runnable release) {}
+
+  private Visit(Store store, boolean isRequest, @Nullable Visit caller) {
     this.store = store;
+    this.isRequest = isRequest;
+    this.caller = caller;
+    this.unknown = caller == null ? new UnknownFields() : caller.unknown;
+  }
+
+  static Visit ofRequest(Store store) {
+    return new Visit(store, true, null);
+  }
+
+  static Visit ofJob(Store store) {
+    return new Visit(store, false, store.visits().current());
+  }
+
+  boolean isIn(Visits visits) {
+    return store.visits().equals(visits);
   }
 
   boolean isDispatching() {
     return Thread.currentThread().equals(dispatcher);
   }
 
+  boolean isOpenRequest() {
+    return isRequest && !over;
+  }
+
+  void end() {
+    over = true;
+  }
+
   void beginDispatch() {
     dispatcher = Thread.currentThread();
+    interrupted = store.visits().enter(this);
   }
 
   /** Saves, and releases the locks. */
   void endDispatch() {
     try {
-      write();
+      saving(
+          () -> {
+            try {
+              write();
+              recordAccess();
+            } finally {
+              dispatcher = null;
+              releasing(this::releaseAll);
+            }
+          });
     } finally {
-      dispatcher = null;
-      releaseAll();
+      unsaved = null;
+      store.visits().leave(interrupted);
+    }
+  }
+
+  /** The time that a request takes is not idle time. */
+  private void recordAccess() {
+    for (Held each : held) {
+      if (isRequest && !each.session.hasEnded()) {
+        each.session.access(store.clock().millis());
+      }
     }
   }
 
   private void releaseAll() {
     if (!held.isEmpty()) {
       try {
-        held.remove(held.size() - 1).lock().unlock();
+        held.remove(held.size() - 1).release.run();
       } finally {
         releaseAll();
       }
@@ -71,42 +139,178 @@ final class Visit {
     return busy;
   }
 
+  boolean holdsLock() {
+    return isDispatching() && !held.isEmpty();
+  }
+
   /** Keeps the lock until the dispatch ends. Returns false, without it, on any other thread. */
   boolean hold(StoredSession session) {
     if (!isDispatching()) {
       return false;
-    } else if (!held.contains(session)) {
+    } else if (held.stream().noneMatch(each -> each.session.equals(session))) {
       if (busy != null) {
         throw busy; // Error handlers ask for the session too, and should not wait again.
       }
       try {
-        store.locks().lock(session);
+        held.add(new Held(session, store.locks().hold(session, isRequest)));
       } catch (SessionBusyException e) {
         busy = e;
         throw e;
       }
-      held.add(session);
       if (spare == null) {
+        unsaved = store.hooks().unsavedWrites();
         spare = store.locks().takeSpare();
       }
     }
     return true;
   }
 
+  /** Returns whether only another thread, which runs a dispatch, can save this request now. */
+  boolean awaitsDispatcher() {
+    BooleanSupplier writes = unsaved;
+    // In the order in which a change passes through them.
+    return writes != null
+        && !isDispatching()
+        && (sessions.stream().anyMatch(OneHeapSession::hasUnwritten) || writes.getAsBoolean());
+  }
+
   /** Returns once all that the request has changed is saved. */
   void save() {
-    write();
-    if (isDispatching() && !held.isEmpty()) {
-      try {
-        leaveSpare();
-      } finally {
-        spare = store.locks().takeSpare();
-      }
-    }
+    saving(
+        () -> {
+          write();
+          if (holdsLock()) {
+            try {
+              releasing(this::leaveSpare);
+            } finally {
+              spare = store.locks().takeSpare();
+            }
+          }
+        });
   }
 
   private void write() {
     sessions.forEach(OneHeapSession::write);
+  }
+
+  private void saving(Runnable work) {
+    try {
+      work.run();
+    } catch (RuntimeException e) {
+      fail(e);
+      throw e;
+    }
+    requireUnfailed();
+  }
+
+  private void releasing(Runnable release) {
+    try {
+      release.run();
+    } catch (RuntimeException e) {
+      sessions.forEach(session -> session.copies().dropAll());
+      throw e;
+    }
+  }
+
+  void fail(RuntimeException cause) {
+    if (failure == null) {
+      failure = cause;
+    }
+    if (caller != null && sessions.stream().anyMatch(it -> caller.copiesOf(it.stored()) != null)) {
+      caller.fail(cause);
+    }
+  }
+
+  boolean hasFailed() {
+    return failure != null;
+  }
+
+  void requireUnfailed() {
+    RuntimeException cause = failure;
+    if (cause != null) {
+      throw new IllegalStateException(
+          "This request's changes to its session could not be saved. " + cause.getMessage(), cause);
+    }
+  }
+
+  /** The response is an error by now, and its page should show. */
+  void forgetFailure() {
+    failure = null;
+  }
+
+  /** Has this request's copies take part in a call of {@code heap.atomically}. */
+  Participant participant() {
+    eachSession(OneHeapSession::writeCopies);
+    List<Copies> marked = new ArrayList<>();
+    List<BooleanSupplier> marks = new ArrayList<>();
+    eachSession(
+        session -> {
+          marked.add(session.copies());
+          marks.add(session.copies().mark());
+        });
+    return new Participant() {
+      @Override
+      public void write() {
+        // Without the session's lock, taking it now would reverse the order of a request's locks.
+        eachSession(
+            session -> {
+              if (store.locks().isHeld(session.stored())) {
+                session.writeCopies();
+              }
+            });
+      }
+
+      @Override
+      public void undo() {
+        eachSession(
+            session -> {
+              int index = marked.indexOf(session.copies());
+              restore(index < 0 ? session.copies()::restoreAsUnpacked : marks.get(index));
+            });
+      }
+    };
+  }
+
+  private void restore(BooleanSupplier mark) {
+    RuntimeException cause =
+        new UnshareableException(
+            "A body of heap.atomically threw, and its change to a copied session attribute cannot"
+                + " be undone. Change the attribute after that call.");
+    try {
+      if (mark.getAsBoolean()) {
+        return;
+      }
+    } catch (RuntimeException e) {
+      cause.initCause(e);
+    }
+    eachSession(session -> session.copies().dropAll());
+    fail(cause);
+  }
+
+  private void eachSession(Consumer<OneHeapSession> action) {
+    allSessions().forEach(action);
+  }
+
+  private Stream<OneHeapSession> allSessions() {
+    return Stream.iterate(this, Objects::nonNull, visit -> visit.caller)
+        .flatMap(visit -> visit.sessions.stream());
+  }
+
+  /** Returns whether this object belongs to a copied attribute, and can be changed. */
+  boolean hasChangeableCopy(Object object) {
+    return allSessions().anyMatch(session -> session.copies().canChange(object));
+  }
+
+  UnknownFields unknown() {
+    return unknown;
+  }
+
+  @Nullable Copies copiesOf(StoredSession stored) {
+    return allSessions()
+        .filter(session -> session.stored().equals(stored))
+        .map(OneHeapSession::copies)
+        .findAny()
+        .orElse(null);
   }
 
   OneHeapSession createSession() {
@@ -115,11 +319,8 @@ final class Visit {
     return session;
   }
 
-  @Nullable OneHeapSession findById(String id) {
-    StoredSession stored = store.table().find(id);
-    if (stored == null) {
-      return null;
-    }
+  /** Returns null unless a session that was found under {@code id} still lives there. */
+  @Nullable OneHeapSession open(StoredSession stored, String id) {
     boolean live =
         hold(stored)
             ? store.isLive(stored, id)

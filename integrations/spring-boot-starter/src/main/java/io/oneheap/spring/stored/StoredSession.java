@@ -42,9 +42,6 @@ public final class StoredSession {
   @SuppressWarnings("unused") // Only ever written: see share.
   private @Nullable Object probe;
 
-  /** Set while listeners hear of the end, since they may ask for it again. */
-  private transient boolean ending;
-
   public StoredSession(String id, long nowMillis, Duration timeout) {
     this.id = id;
     this.accessedMillis = nowMillis;
@@ -76,9 +73,13 @@ public final class StoredSession {
    * request that only reads send nothing.
    */
   public void access(long millis) {
-    if (millis - accessedMillis >= slackMillis()) {
+    if (needsAccess(millis)) {
       setAccess(millis, System.currentTimeMillis());
     }
+  }
+
+  public boolean needsAccess(long millis) {
+    return millis - accessedMillis >= slackMillis();
   }
 
   public void setAccess(long millis, long wallMillis) {
@@ -135,22 +136,8 @@ public final class StoredSession {
     return attributes == null;
   }
 
-  /** Returns false if the session has ended, or is ending further up this thread's stack. */
-  public boolean beginEnding() {
-    if (ending || hasEnded()) {
-      return false;
-    }
-    ending = true;
-    return true;
-  }
-
   void end() {
     attributes = null;
-  }
-
-  /** Undoes {@link #beginEnding}, which matters if the end could not be saved. */
-  public void finishEnding() {
-    ending = false;
   }
 
   /** Shares an object if the heap can hold it, and returns whether it can. */

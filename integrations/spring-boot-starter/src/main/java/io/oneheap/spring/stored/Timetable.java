@@ -8,8 +8,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -62,9 +62,13 @@ public final class Timetable {
       return entries;
     }
 
-    synchronized void clear() {
+    synchronized void keepOnly(List<Entry> entries) {
       sessions.clear();
       timeoutChanges.clear();
+      for (Entry entry : entries) {
+        timeoutChanges.add(entry.timeoutChanges);
+        sessions.add(entry.session);
+      }
     }
   }
 
@@ -124,18 +128,28 @@ public final class Timetable {
     }
   }
 
-  /**
-   * Hands over each page whose time has come, and drops it once {@code handler} has returned. The
-   * handler must end, or file again, every entry that counts.
-   */
-  public void drainDue(Consumer<List<Entry>> handler) {
+  /** Returns the times that have come, earliest first. */
+  public List<Long> due() {
     long now = clock.getAsLong();
-    for (long time : pages.keySet().stream().filter(each -> each <= now).sorted().toList()) {
-      Page newest = pages.get(time);
-      for (Page page = newest; page != null; page = page.older) {
-        handler.accept(page.close());
-        page.clear();
+    return pages.keySet().stream().filter(each -> each <= now).sorted().toList();
+  }
+
+  /**
+   * Hands over each page of a time. The handler must end, or file again, every entry that counts.
+   * It returns those for which it could do neither, and they stay for the next turn.
+   */
+  public void drain(long time, UnaryOperator<List<Entry>> handler) {
+    Page newest = pages.get(time);
+    boolean drained = true;
+    for (Page page = newest; page != null; page = page.older) {
+      List<Entry> entries = page.close();
+      List<Entry> left = handler.apply(entries);
+      if (left.size() < entries.size()) {
+        page.keepOnly(left);
       }
+      drained &= left.isEmpty();
+    }
+    if (drained && newest != null) {
       pages.remove(time, newest); // Fails if a late node has added a page, which then waits a turn.
     }
   }

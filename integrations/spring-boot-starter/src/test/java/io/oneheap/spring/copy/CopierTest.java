@@ -48,7 +48,9 @@ class CopierTest {
               LOADED.add(name);
               return super.loadClass(name, resolve);
             }
-          });
+          },
+          new ReflectedClasses(Map.of()));
+  private final UnknownFields unknown = new UnknownFields();
 
   record Pair(Object left, char right) implements Serializable {}
 
@@ -120,7 +122,7 @@ class CopierTest {
     Form form = new Form();
     form.setAge(1000);
     Copier.Packed packed = pack(new Pair(List.of(form), 'x'));
-    Watch unpacked = copier.unpack(packed.tokens());
+    Watch unpacked = copier.unpack(packed.tokens(), unknown);
     assertThat(packed.watch().hasChanged() || unpacked.hasChanged()).isFalse();
 
     form.setAge(1001);
@@ -131,7 +133,7 @@ class CopierTest {
   @Test
   void fieldsMatchByName() {
     Object[] older = {'o', Form.class.getName(), 5, 2, "gone", "x", "age", 7};
-    assertThat(((Form) copier.unpack(older).root()).getAge()).isEqualTo(7);
+    assertThat(((Form) copier.unpack(older, unknown).root()).getAge()).isEqualTo(7);
   }
 
   @Test
@@ -147,7 +149,7 @@ class CopierTest {
 
   @Test
   void aClassThatIsNotAllowedIsNotEvenLoaded() {
-    assertThatThrownBy(() -> copier.unpack(new Object[] {'o', "com.other.Thing[]", 0}))
+    assertThatThrownBy(() -> copier.unpack(new Object[] {'o', "com.other.Thing[]", 0}, unknown))
         .isInstanceOf(UnshareableException.class)
         .hasMessageContaining("copied-packages");
     assertThat(LOADED).noneMatch(name -> name.contains("com.other"));
@@ -160,11 +162,11 @@ class CopierTest {
   }
 
   private Copier.Packed pack(Object value) {
-    return copier.pack(value, part -> part instanceof Instant);
+    return copier.pack(value, part -> part instanceof Instant, unknown);
   }
 
   @SuppressWarnings("unchecked")
   private <T> T copy(T value) {
-    return (T) copier.unpack(pack(value).tokens()).root();
+    return (T) copier.unpack(pack(value).tokens(), unknown).root();
   }
 }

@@ -1,0 +1,170 @@
+package io.oneheap.spring.copy;
+
+import static io.oneheap.spring.copy.Shape.cast;
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.FrameworkHooks.Classes;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+import org.springframework.util.ReflectionUtils;
+
+/**
+ * The copied fields of one class. As parts they are their number, and then each one's name and
+ * value. The state of the JDK class that the object extends comes after them. Fields match by name,
+ * so a copy outlasts an upgrade of its class.
+ */
+final class Fields {
+  private static final Set<String> HOOKS =
+      Set.of("writeObject", "readObject", "writeReplace", "writeExternal");
+
+  /** A failed login's exception holds the attempt, with the password as it was typed. */
+  private static final String NEVER_STORED =
+      "org.springframework.security.core.AuthenticationException#authenticationRequest";
+
+  /** By the name that is stored, which is a renamed field's first. */
+  private final Map<String, Field> stored = new LinkedHashMap<>();
+
+  /** Also by the name in today's code, which is what earlier releases stored. */
+  private final Map<String, Field> accepted = new HashMap<>();
+
+  /** The topmost class that is not the JDK's, if there is one. */
+  private Class<?> top;
+
+  private Class<?> base;
+  private boolean hasTransients;
+  private @Nullable String hook;
+
+  /** Throws {@link IllegalArgumentException}, with the reason, if fields do not tell all. */
+  Fields(Class<?> type, Classes classes) {
+    top = type;
+    for (base = type; !Shapes.isJdk(base); base = requireNonNull(base.getSuperclass())) {
+      top = base;
+      addFieldsOf(base, classes);
+      lookAtMethodsOf(base);
+    }
+    if (hasTransients && hook != null) {
+      throw reliesOn(hook);
+    }
+    accepted.putAll(stored);
+  }
+
+  private void addFieldsOf(Class<?> owner, Classes classes) {
+    List<Field> declared =
+        Arrays.stream(owner.getDeclaredFields())
+            .filter(field -> !Modifier.isStatic(field.getModifiers()))
+            .toList();
+    Map<String, String> firstNames =
+        classes.storedNames(owner, declared.stream().map(Field::getName).toList());
+    for (Field field : declared) {
+      String longName = owner.getName() + "#" + field.getName();
+      if (Modifier.isTransient(field.getModifiers())) {
+        hasTransients |= !field.isSynthetic(); // The agent adds a field and a hook to its classes.
+      } else if (!longName.equals(NEVER_STORED)) {
+        field.setAccessible(true);
+        String first = requireNonNull(firstNames.get(field.getName()));
+        String firstLong = classes.storedName(owner.getName()) + "#" + first;
+        stored.put(stored.containsKey(first) ? firstLong : first, field);
+        accepted.put(accepted.containsKey(field.getName()) ? longName : field.getName(), field);
+      }
+    }
+  }
+
+  private void lookAtMethodsOf(Class<?> owner) {
+    for (Method method : owner.getDeclaredMethods()) {
+      if (method.getName().equals("readResolve")) {
+        throw reliesOn(method.getName());
+      } else if (HOOKS.contains(method.getName()) && !method.isSynthetic()) {
+        hook = method.getName();
+      }
+    }
+  }
+
+  private static IllegalArgumentException reliesOn(String method) {
+    return new IllegalArgumentException(
+        "It relies on its method " + method + ", and OneHeap runs no Java serialization.");
+  }
+
+  /** Returns the JDK class that the class is, or extends. */
+  Class<?> base() {
+    return base;
+  }
+
+  Class<?> top() {
+    return top;
+  }
+
+  boolean areFinal() {
+    return stored.values().stream().allMatch(field -> Modifier.isFinal(field.getModifiers()));
+  }
+
+  @Nullable Object[] parts(Object object, @Nullable Object... inherited) {
+    @Nullable Object[] parts = new Object[1 + 2 * stored.size() + inherited.length];
+    int next = 0;
+    parts[next++] = stored.size();
+    for (Map.Entry<String, Field> field : stored.entrySet()) {
+      parts[next++] = field.getKey();
+      parts[next++] = ReflectionUtils.getField(field.getValue(), object);
+    }
+    System.arraycopy(inherited, 0, parts, next, inherited.length);
+    return parts;
+  }
+
+  static List<@Nullable Object> inherited(List<@Nullable Object> parts) {
+    return parts.subList(end(parts), parts.size());
+  }
+
+  private static int end(List<@Nullable Object> parts) {
+    return 1 + 2 * Shape.<Integer>cast(parts.get(0));
+  }
+
+  /** Returns the values of the fields that the class has. */
+  Map<Field, @Nullable Object> values(List<@Nullable Object> parts) {
+    Map<Field, @Nullable Object> values = new HashMap<>();
+    for (int i = 1; i < end(parts); i += 2) {
+      Field field = accepted.get(Shape.<String>cast(parts.get(i)));
+      if (field != null) {
+        values.put(field, parts.get(i + 1));
+      }
+    }
+    return values;
+  }
+
+  Object set(Object object, List<@Nullable Object> parts) {
+    values(parts).forEach((field, value) -> ReflectionUtils.setField(field, object, value));
+    return object;
+  }
+
+  /** Takes the fields that the class lacks out of the parts, and returns their names and values. */
+  List<@Nullable Object> removeUnknown(List<@Nullable Object> parts) {
+    List<@Nullable Object> unknown = new ArrayList<>(0);
+    for (int i = end(parts) - 2; i > 0; i -= 2) {
+      if (!accepted.containsKey(Shape.<String>cast(parts.get(i)))) {
+        List<@Nullable Object> pair = parts.subList(i, i + 2);
+        unknown.addAll(0, pair);
+        pair.clear();
+        parts.set(0, Shape.<Integer>cast(parts.get(0)) - 1);
+      }
+    }
+    return unknown;
+  }
+
+  /** Undoes {@link #removeUnknown}. */
+  static @Nullable Object[] withUnknown(@Nullable Object[] known, List<@Nullable Object> unknown) {
+    List<@Nullable Object> parts = new ArrayList<>();
+    Collections.addAll(parts, known);
+    parts.addAll(end(parts), unknown);
+    Integer count = cast(known[0]);
+    parts.set(0, count + unknown.size() / 2);
+    return parts.toArray();
+  }
+}

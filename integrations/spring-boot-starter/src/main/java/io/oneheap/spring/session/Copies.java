@@ -1,0 +1,349 @@
+package io.oneheap.spring.session;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.spring.copy.Copier;
+import io.oneheap.spring.copy.Copier.Packed;
+import io.oneheap.spring.copy.UnknownFields;
+import io.oneheap.spring.copy.Watch;
+import io.oneheap.spring.stored.StoredCopy;
+import io.oneheap.spring.stored.StoredSession;
+import java.util.ArrayList;
+import java.util.ConcurrentModificationException;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The copied attributes that one request has of one session. Each is the request's own object, and
+ * is saved only over the version that it came from. What changes the heap needs the session's lock.
+ *
+ * <p>Attributes that have an object in common are packed together, so that it stays one object.
+ * Their copies then have the same tokens: an array of each copy and its attribute in turn.
+ */
+final class Copies {
+  /** A stream that reads an attribute again and again keeps its first objects, and its latest. */
+  private static final int MOST_OUTDATED = 64;
+
+  private final Store store;
+  private final StoredSession session;
+  private final Map<String, Object> attributes;
+  private final UnknownFields unknown;
+
+  /** Oldest first. An outdated one stays, so that a change to it is refused and not lost. */
+  private final List<Loan> loans = new CopyOnWriteArrayList<>();
+
+  private final AtomicInteger saves = new AtomicInteger();
+
+  /** The objects that were packed or unpacked together. */
+  private record Graph(Watch watch, List<Loan> loans) {}
+
+  private record State(Graph graph, Object version) {}
+
+  /** One attribute's object. */
+  private static final class Loan {
+    final Object value;
+    final Origin origin;
+    volatile Graph graph;
+
+    /** Null if the object is the program's. */
+    final @Nullable State asUnpacked;
+
+    Loan(Object value, Origin origin, Graph graph, boolean unpacked) {
+      this.value = value;
+      this.origin = origin;
+      this.graph = graph;
+      this.asUnpacked = unpacked ? state() : null;
+    }
+
+    State state() {
+      return new State(graph, origin.version);
+    }
+
+    boolean hasChanged() {
+      return graph.watch.hasChanged();
+    }
+  }
+
+  Copies(
+      Store store, StoredSession session, Map<String, Object> attributes, UnknownFields unknown) {
+    this.store = store;
+    this.session = session;
+    this.attributes = attributes;
+    this.unknown = unknown;
+  }
+
+  /** Returns the object of a copy. An outdated one with changes stays, for its save to refuse. */
+  Object lend(StoredCopy copy) {
+    Loan known = latestOf(copy);
+    if (known != null && (known.origin.isCurrent() || known.hasChanged())) {
+      return known.value;
+    }
+    Object version = copy.version();
+    Watch watch = store.copier().unpack(StoredCopy.tokensOf(version), unknown);
+    Object[] pairs =
+        watch.root() instanceof Object[] all && all.length > 0 && all[0] instanceof StoredCopy
+            ? all
+            : new Object[] {copy, watch.root()};
+    Graph graph = new Graph(watch, new ArrayList<>(1));
+    for (int i = 0; i < pairs.length; i += 2) {
+      Origin origin = new Origin((StoredCopy) pairs[i], version);
+      if (origin.copy.equals(copy) || origin.isCurrent()) {
+        origin.isAll = pairs.length == 2 && !unknown.areIn(watch);
+        graph.loans.add(new Loan(pairs[i + 1], origin, graph, true));
+      }
+    }
+    graph.loans.forEach(this::add);
+    return graph.loans.stream().filter(it -> it.origin.copy.equals(copy)).findAny().get().value;
+  }
+
+  private @Nullable Loan latestOf(StoredCopy copy) {
+    return loans.stream()
+        .filter(loan -> loan.origin.copy.equals(copy))
+        .reduce((older, newer) -> newer)
+        .orElse(null);
+  }
+
+  private void add(Loan loan) {
+    store.origins().put(loan.value, loan.origin);
+    loans.add(loan);
+    if (loans.size() > MOST_OUTDATED) {
+      List<Loan> outdated =
+          loans.stream().filter(it -> !it.origin.isCurrent() && !it.hasChanged()).toList();
+      if (outdated.size() > MOST_OUTDATED) {
+        loans.remove(outdated.get(MOST_OUTDATED / 2));
+      }
+    }
+  }
+
+  /**
+   * If {@code value} stands for a copy that the session has, saves its changes and returns that.
+   *
+   * @throws ConcurrentModificationException if that would undo another request's
+   */
+  @SuppressWarnings("ReferenceEquality")
+  @Nullable StoredCopy update(Object value) {
+    Loan loan = loans.stream().filter(it -> it.value == value).findAny().orElse(null);
+    Origin origin = loan == null ? store.origins().get(value) : loan.origin;
+    if (origin == null || namesOf(origin.copy).isEmpty()) {
+      loans.remove(loan);
+      return null;
+    } else if (loan == null) {
+      adopt(value, origin);
+    } else if (loan.hasChanged()) {
+      save(loan.graph.loans);
+    }
+    return origin.copy;
+  }
+
+  /** Takes over an object that another request had, which only packing can compare. */
+  private void adopt(Object value, Origin origin) {
+    if (origin.dropped || !origin.isAll) {
+      throw new ConcurrentModificationException(
+          "This object of the session attribute %s is left from an earlier request or a failed save. Get the attribute again, and change that."
+              .formatted(namesOf(origin.copy)));
+    }
+    Packed packed = pack(value);
+    Loan loan = new Loan(value, origin, new Graph(packed.watch(), new ArrayList<>(1)), false);
+    loan.graph.loans.add(loan);
+    @Nullable Object[] was = StoredCopy.tokensOf(origin.version);
+    @Nullable Object[] now = packed.tokens();
+    if (was.length != now.length
+        || !IntStream.range(0, now.length).allMatch(i -> Watch.isSameValue(was[i], now[i]))) {
+      save(loan.graph.loans);
+    }
+    add(loan);
+  }
+
+  /** Returns whether some copy has this object, which must then stay a copy to be one object. */
+  boolean contain(Object value) {
+    return loans.stream().anyMatch(loan -> loan.graph.watch.hasChangeable(value));
+  }
+
+  /** Makes a new copy, which the caller then stores under {@code name}. */
+  StoredCopy copy(String name, Object value) {
+    StoredCopy copy = new StoredCopy();
+    Packed packed = pack(value);
+    Origin origin = new Origin(copy, copy.version());
+    Loan loan = new Loan(value, origin, new Graph(packed.watch(), List.of()), false);
+    save(new ArrayList<>(List.of(loan)), packed, name);
+    add(loan);
+    return copy;
+  }
+
+  /** Stops watching a copy that has left the session, and takes it out of the others' tokens. */
+  void forget(StoredCopy copy) {
+    Loan loan = latestOf(copy);
+    if (loan != null && namesOf(copy).isEmpty()) {
+      loans.removeIf(each -> each.origin.copy.equals(copy));
+      if (loan.origin.isCurrent()) {
+        save(loan.graph.loans);
+      }
+    }
+  }
+
+  /** Needs no lock. */
+  boolean haveChanged() {
+    return loans.stream().anyMatch(Loan::hasChanged);
+  }
+
+  /** Saves the changes that were made in place. One that fails does not hold up the others. */
+  void write() {
+    RuntimeException first = null;
+    for (Loan loan : loans) {
+      try {
+        if (loans.contains(loan) && loan.hasChanged()) {
+          save(loan.graph.loans);
+        }
+      } catch (RuntimeException e) {
+        first = Objects.requireNonNullElse(first, e);
+      }
+    }
+    if (first != null) {
+      throw first;
+    }
+  }
+
+  private void save(List<Loan> together) {
+    List<Loan> group = new ArrayList<>();
+    together.forEach(loan -> join(group, loan, null));
+    if (!group.isEmpty()) {
+      save(group, pack(rootOf(group)), null);
+    }
+  }
+
+  /** Also takes in each attribute that has an object in common, but for one that is replaced. */
+  private void save(List<Loan> group, Packed packed, @Nullable String replaced) {
+    int size = group.size();
+    for (Loan other : loans) {
+      if (!group.contains(other) && packed.watch().overlaps(other.graph.watch)) {
+        other.graph.loans.forEach(loan -> join(group, loan, replaced));
+      }
+    }
+    if (group.size() > size) {
+      save(group, pack(rootOf(group)), replaced);
+      return;
+    }
+    saves.incrementAndGet();
+    group.forEach(loan -> loan.origin.copy.save(packed.tokens()));
+    Graph graph = new Graph(packed.watch(), group);
+    for (Loan loan : group) {
+      loan.origin.version = packed.tokens();
+      loan.origin.isAll = size == 1 && !unknown.areIn(graph.watch);
+      loan.graph = graph;
+    }
+  }
+
+  private void join(List<Loan> group, Loan loan, @Nullable String replaced) {
+    List<String> names = session.hasEnded() ? List.of() : namesOf(loan.origin.copy);
+    if (names.isEmpty()) {
+      loans.remove(loan); // As in one JVM, a change to it is no longer the session's.
+    } else if (!group.contains(loan) && !names.stream().allMatch(it -> it.equals(replaced))) {
+      if (!loan.origin.isCurrent()) {
+        drop(loan);
+        throw new ConcurrentModificationException(
+            "The session attribute %s was changed without the session's lock, and another request has changed it too. Get it again, and change it in OneHeapSessionRepository.withLock."
+                .formatted(names));
+      }
+      group.add(loan);
+    }
+  }
+
+  private static Object rootOf(List<Loan> group) {
+    return group.size() == 1
+        ? group.get(0).value
+        : group.stream().flatMap(loan -> Stream.of(loan.origin.copy, loan.value)).toArray();
+  }
+
+  private Packed pack(Object root) {
+    return store.copier().pack(root, session::share, unknown);
+  }
+
+  private List<String> namesOf(StoredCopy copy) {
+    return attributes.keySet().stream().filter(name -> copy.equals(storedAs(name))).toList();
+  }
+
+  /** Returns null unless the attribute is a copy. */
+  @Nullable StoredCopy storedAs(String name) {
+    try {
+      return attributes.get(name) instanceof StoredCopy copy ? copy : null;
+    } catch (UnshareableException e) {
+      return null; // It is shared, and this node lacks its class.
+    }
+  }
+
+  /** Counts the versions that have been written. */
+  int saves() {
+    return saves.get();
+  }
+
+  /** Forgets every object, since the heap has dropped changes that they may hold. */
+  void dropAll() {
+    loans.forEach(this::drop);
+  }
+
+  void dropChanged() {
+    loans.stream().filter(Loan::hasChanged).forEach(this::drop);
+  }
+
+  private void drop(Loan loan) {
+    loan.origin.dropped = true;
+    loans.remove(loan);
+  }
+
+  /**
+   * Returns what puts every object back as it is now, and tells whether it could. Call it when none
+   * has changed.
+   */
+  BooleanSupplier mark() {
+    Map<Loan, State> before = new HashMap<>();
+    loans.forEach(loan -> before.put(loan, loan.state()));
+    return () -> restore(before);
+  }
+
+  /** Does the same for a session that was opened after the mark. */
+  boolean restoreAsUnpacked() {
+    return restore(Map.of());
+  }
+
+  private boolean restore(Map<Loan, State> before) {
+    before.keySet().stream()
+        .filter(loan -> !loans.contains(loan) && !loan.origin.dropped)
+        .forEach(loans::add);
+    boolean restored = true;
+    for (Loan loan : loans) {
+      State state = before.getOrDefault(loan, loan.asUnpacked);
+      if (state == null) {
+        drop(loan);
+      } else {
+        loan.graph = state.graph;
+        loan.origin.version = state.version;
+        restored &= state.graph.watch.restore();
+      }
+    }
+    return restored;
+  }
+
+  /** Returns whether this object is of some copy, and leads to anything that can be changed. */
+  boolean canChange(Object object) {
+    for (Loan loan : loans) {
+      Set<Object> changeable = loan.graph.watch.changeableFrom(object);
+      for (Loan member : loan.graph.loans) {
+        if (Copier.isSecuritys(member.value)) {
+          loan.graph.watch.changeableFrom(member.value).forEach(changeable::remove);
+        }
+      }
+      if (!changeable.isEmpty()) {
+        return true;
+      }
+    }
+    return false;
+  }
+}

@@ -1,0 +1,84 @@
+package io.oneheap.spring.session;
+
+import io.oneheap.UnshareableException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+import org.springframework.beans.factory.config.BeanPostProcessor;
+import org.springframework.http.server.ServerHttpRequest;
+import org.springframework.http.server.ServerHttpResponse;
+import org.springframework.http.server.ServletServerHttpRequest;
+import org.springframework.web.servlet.handler.SimpleUrlHandlerMapping;
+import org.springframework.web.socket.WebSocketHandler;
+import org.springframework.web.socket.server.HandshakeInterceptor;
+import org.springframework.web.socket.server.support.WebSocketHttpRequestHandler;
+import org.springframework.web.socket.sockjs.support.SockJsHttpRequestHandler;
+import org.springframework.web.socket.sockjs.transport.TransportHandlingSockJsService;
+
+/**
+ * Refuses a WebSocket that would keep a copied attribute which can change. The socket would neither
+ * see the session's changes nor save its own. This runs after each endpoint's own interceptors.
+ */
+final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
+  @Override
+  public Object postProcessAfterInitialization(Object bean, String name) {
+    if (bean instanceof SimpleUrlHandlerMapping mapping) {
+      mapping.getUrlMap().values().forEach(this::guard);
+    } else {
+      guard(bean);
+    }
+    return bean;
+  }
+
+  private void guard(Object handler) {
+    if (handler instanceof WebSocketHttpRequestHandler plain) {
+      plain.setHandshakeInterceptors(after(plain.getHandshakeInterceptors()));
+    } else if (handler instanceof SockJsHttpRequestHandler sockJs
+        && sockJs.getSockJsService() instanceof TransportHandlingSockJsService service) {
+      service.setHandshakeInterceptors(after(service.getHandshakeInterceptors()));
+    }
+  }
+
+  private List<HandshakeInterceptor> after(List<HandshakeInterceptor> others) {
+    List<HandshakeInterceptor> all = new ArrayList<>(others);
+    all.remove(this);
+    all.add(this);
+    return all;
+  }
+
+  @Override
+  public boolean beforeHandshake(
+      ServerHttpRequest request,
+      ServerHttpResponse response,
+      WebSocketHandler handler,
+      Map<String, Object> attributes) {
+    if (request instanceof ServletServerHttpRequest servlet
+        && servlet.getServletRequest().getAttribute(Exchange.ATTRIBUTE)
+            instanceof Exchange exchange) {
+      attributes.forEach(
+          (name, value) -> {
+            if (!OneHeapSession.isSprings(name) && exchange.visit().hasChangeableCopy(value)) {
+              throw refusal(name, value);
+            }
+          });
+    }
+    return true;
+  }
+
+  private static UnshareableException refusal(String name, Object value) {
+    return new UnshareableException(
+        ("A WebSocket cannot keep the %s in its attribute \"%s\". The session holds that as a copy,"
+                + " because some part of it cannot be shared, such as a list that Jackson made."
+                + " Make it shareable; or leave it out, as HttpSessionHandshakeInterceptor does"
+                + " when it is given names, and reach it with OneHeapSessionRepository.withLock.")
+            .formatted(value.getClass().getTypeName(), name));
+  }
+
+  @Override
+  public void afterHandshake(
+      ServerHttpRequest request,
+      ServerHttpResponse response,
+      WebSocketHandler handler,
+      @Nullable Exception failure) {}
+}

@@ -1,0 +1,29 @@
+package io.oneheap.spring.session;
+
+import io.oneheap.spring.stored.StoredCopy;
+
+/**
+ * Which version of which copy a Java object stands for. The node remembers it for as long as the
+ * object lives, since a program may keep the object past its request and set it again.
+ */
+final class Origin {
+  final StoredCopy copy;
+  volatile Object version;
+
+  /** Cleared if that version holds more than the object: unknown fields, or other attributes. */
+  volatile boolean isAll = true;
+
+  /** Set once the object has had changes that could not be saved. */
+  volatile boolean dropped;
+
+  Origin(StoredCopy copy, Object version) {
+    this.copy = copy;
+    this.version = version;
+  }
+
+  /** Returns whether nobody has saved another version since. */
+  @SuppressWarnings("ReferenceEquality")
+  boolean isCurrent() {
+    return version == copy.version();
+  }
+}

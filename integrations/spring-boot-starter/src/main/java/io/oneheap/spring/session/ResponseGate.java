@@ -1,0 +1,126 @@
+package io.oneheap.spring.session;
+
+import java.io.IOException;
+import java.io.InterruptedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Lets nothing commit a response before its request is saved. Thread-safe.
+ *
+ * <p>Only the dispatcher can save its own writes. Another thread cannot wait for that, since the
+ * dispatcher may be waiting for that thread. So its output is put off, and the dispatcher sends it
+ * at its next save.
+ */
+final class ResponseGate {
+  private static final long MOST_BYTES_PUT_OFF = 16 << 20;
+
+  private final Visit visit;
+  private final Runnable save;
+  private final Duration limit;
+
+  /** Set from when a step is put off until all have run. Later steps then queue behind it. */
+  private volatile boolean closed;
+
+  private volatile @Nullable Thread sender;
+  private List<Step> queue = new ArrayList<>(0);
+  private long queuedBytes;
+
+  /** One call on the container's response. */
+  interface Step {
+    void run() throws IOException;
+  }
+
+  ResponseGate(Visit visit, Runnable save, Duration limit) {
+    this.visit = visit;
+    this.save = save;
+    this.limit = limit;
+  }
+
+  boolean isClosed() {
+    return closed && !Thread.currentThread().equals(sender);
+  }
+
+  void commit(Step step) throws IOException {
+    pass(true, 0, step, () -> step);
+  }
+
+  /** {@code later} gives the same step, with data that the caller can no longer change. */
+  void pass(boolean commits, long bytes, Step step, Supplier<Step> later) throws IOException {
+    if (isClosed() && visit.isDispatching()) {
+      open();
+    }
+    if ((commits || isClosed()) && putOff(bytes, commits, later)) {
+      return;
+    } else if (commits) {
+      save.run();
+    }
+    step.run();
+  }
+
+  private synchronized boolean putOff(long bytes, boolean commits, Supplier<Step> later)
+      throws IOException {
+    if (visit.isDispatching() || Thread.currentThread().equals(sender)) {
+      return false;
+    }
+    long end = System.nanoTime() + limit.toNanos();
+    while (queuedBytes > MOST_BYTES_PUT_OFF) {
+      await(end - System.nanoTime());
+    }
+    closed |= commits && visit.awaitsDispatcher();
+    if (closed) {
+      queue.add(later.get());
+      queuedBytes += bytes;
+    }
+    return closed;
+  }
+
+  private void await(long nanos) throws IOException {
+    if (nanos <= 0) {
+      throw new IOException(
+          "This thread's output waits for the request's own thread to save the session. Have that"
+              + " thread call response.flushBuffer() before it hands the response over.");
+    }
+    try {
+      TimeUnit.NANOSECONDS.timedWait(this, nanos);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new InterruptedIOException();
+    }
+  }
+
+  /** Saves, and sends what was put off. If the request has failed, that is dropped. */
+  void open() throws IOException {
+    sender = Thread.currentThread();
+    try {
+      for (List<Step> steps = take(false); !steps.isEmpty(); steps = take(false)) {
+        save.run();
+        for (Step step : steps) {
+          step.run();
+        }
+      }
+    } catch (IOException | RuntimeException | Error e) {
+      drop();
+      throw e;
+    } finally {
+      sender = null;
+    }
+  }
+
+  void drop() {
+    take(true);
+  }
+
+  private synchronized List<Step> take(boolean forGood) {
+    List<Step> steps = queue;
+    queue = new ArrayList<>(0);
+    queuedBytes = 0;
+    closed = !steps.isEmpty() && !forGood;
+    notifyAll();
+    return steps;
+  }
+}

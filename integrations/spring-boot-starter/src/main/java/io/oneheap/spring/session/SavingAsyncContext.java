@@ -1,0 +1,110 @@
+package io.oneheap.spring.session;
+
+import jakarta.servlet.AsyncContext;
+import jakarta.servlet.AsyncEvent;
+import jakarta.servlet.AsyncListener;
+import jakarta.servlet.ServletContext;
+import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletRequest;
+import jakarta.servlet.ServletResponse;
+import java.io.IOException;
+
+/** Saves before it completes a request, while the response can still be made an error. */
+record SavingAsyncContext(AsyncContext container, Exchange exchange) implements AsyncContext {
+  @Override
+  public void complete() {
+    exchange.complete(container);
+  }
+
+  @Override
+  public void start(Runnable work) {
+    container.start(() -> exchange.help(work));
+  }
+
+  @Override
+  public void addListener(AsyncListener listener) {
+    container.addListener(new Told(listener, exchange));
+  }
+
+  @Override
+  public void addListener(
+      AsyncListener listener, ServletRequest request, ServletResponse response) {
+    container.addListener(new Told(listener, exchange), request, response);
+  }
+
+  @Override
+  public <T extends AsyncListener> T createListener(Class<T> type) throws ServletException {
+    return container.createListener(type);
+  }
+
+  @Override
+  public ServletRequest getRequest() {
+    return container.getRequest();
+  }
+
+  @Override
+  public ServletResponse getResponse() {
+    return container.getResponse();
+  }
+
+  @Override
+  public boolean hasOriginalRequestAndResponse() {
+    return container.hasOriginalRequestAndResponse();
+  }
+
+  @Override
+  public void dispatch() {
+    container.dispatch();
+  }
+
+  @Override
+  public void dispatch(String path) {
+    container.dispatch(path);
+  }
+
+  @Override
+  public void dispatch(ServletContext context, String path) {
+    container.dispatch(context, path);
+  }
+
+  @Override
+  public void setTimeout(long millis) {
+    container.setTimeout(millis);
+  }
+
+  @Override
+  public long getTimeout() {
+    return container.getTimeout();
+  }
+
+  /** A listener may complete the request through its event, as at a time-out. */
+  private record Told(AsyncListener listener, Exchange exchange) implements AsyncListener {
+    @Override
+    public void onComplete(AsyncEvent event) throws IOException {
+      listener.onComplete(wrap(event));
+    }
+
+    @Override
+    public void onTimeout(AsyncEvent event) throws IOException {
+      listener.onTimeout(wrap(event));
+    }
+
+    @Override
+    public void onError(AsyncEvent event) throws IOException {
+      listener.onError(wrap(event));
+    }
+
+    @Override
+    public void onStartAsync(AsyncEvent event) throws IOException {
+      listener.onStartAsync(wrap(event));
+    }
+
+    private AsyncEvent wrap(AsyncEvent event) {
+      return new AsyncEvent(
+          exchange.wrap(event.getAsyncContext()),
+          event.getSuppliedRequest(),
+          event.getSuppliedResponse(),
+          event.getThrowable());
+    }
+  }
+}

@@ -1,0 +1,55 @@
+package io.oneheap.spring.session;
+
+import java.lang.ref.Reference;
+import java.lang.ref.ReferenceQueue;
+import java.lang.ref.WeakReference;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** Keeps a value for as long as its key lives. A value must not refer to its key. Thread-safe. */
+final class WeakIdentityMap<V> {
+  private final Map<Key, V> values = new ConcurrentHashMap<>();
+  private final ReferenceQueue<Object> collected = new ReferenceQueue<>();
+
+  private static final class Key extends WeakReference<Object> {
+    private final int hash;
+
+    Key(Object object, @Nullable ReferenceQueue<Object> queue) {
+      super(object, queue);
+      hash = System.identityHashCode(object);
+    }
+
+    @Override
+    public boolean equals(@Nullable Object other) {
+      Object object = get();
+      return other == this || (object != null && other instanceof Key key && key.refersTo(object));
+    }
+
+    @Override
+    public int hashCode() {
+      return hash;
+    }
+  }
+
+  @Nullable V get(Object key) {
+    return values.get(new Key(key, null));
+  }
+
+  V computeIfAbsent(Object key, Supplier<V> value) {
+    V known = get(key);
+    return known != null ? known : values.computeIfAbsent(keep(key), same -> value.get());
+  }
+
+  void put(Object key, V value) {
+    values.put(keep(key), value);
+  }
+
+  private Key keep(Object key) {
+    for (Reference<?> gone = collected.poll(); gone != null; gone = collected.poll()) {
+      values.remove((Key) gone);
+    }
+    return new Key(key, collected);
+  }
+}

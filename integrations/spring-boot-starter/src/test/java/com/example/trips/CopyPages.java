@@ -1,0 +1,225 @@
+package com.example.trips;
+
+import static com.example.trips.TripSite.note;
+import static com.example.trips.TripSite.pause;
+
+import com.example.trips.Trip.Train;
+import io.oneheap.Heap;
+import io.oneheap.spring.session.OneHeapSession;
+import io.oneheap.spring.session.OneHeapSessionRepository;
+import jakarta.servlet.http.HttpSession;
+import java.io.IOException;
+import java.io.Serializable;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.ConcurrentModificationException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.bind.annotation.SessionAttributes;
+import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
+
+/** Pages that change a copied attribute. */
+@RestController
+class CopyPages {
+  private final Heap heap;
+  private final OneHeapSessionRepository sessions;
+  private volatile SseEmitter stream;
+
+  CopyPages(Heap heap, OneHeapSessionRepository sessions) {
+    this.heap = heap;
+    this.sessions = sessions;
+  }
+
+  @GetMapping("/begin")
+  String begin(HttpSession session) {
+    session.setAttribute("trip", new Trip());
+    session.setAttribute("train", new Train());
+    return session.getId();
+  }
+
+  @GetMapping("/add")
+  void add(HttpSession session, String seat) {
+    Trip.of(session).seats.append(seat);
+  }
+
+  @GetMapping("/show")
+  String show(HttpSession session) {
+    return Trip.train(session).free + " " + Trip.of(session).seats;
+  }
+
+  /** Spring sets the attribute again when the poll ends. */
+  @RestController
+  @SessionAttributes("trip")
+  static class Poll {
+    @GetMapping("/poll")
+    Callable<String> poll(String gate) {
+      return () -> {
+        pause(gate);
+        return "no news";
+      };
+    }
+  }
+
+  @GetMapping("/addLater")
+  Callable<String> addLater(HttpSession session, String gate, boolean set) {
+    Trip trip = Trip.of(session);
+    return () -> {
+      pause(gate);
+      Trip.of(session); // A newer object must not hide a change to the older one.
+      trip.seats.append("9Z");
+      if (set) {
+        session.setAttribute("trip", trip);
+      }
+      return "added";
+    };
+  }
+
+  @GetMapping("/addAfterwards")
+  void addAfterwards(HttpSession session, String gate, String by) {
+    Trip kept = Trip.of(session);
+    new Thread(
+            () -> {
+              pause(gate);
+              try {
+                OneHeapSession found = sessions.findById(session.getId());
+                Trip trip = by.equals("repository") ? found.getAttribute("trip") : kept;
+                trip.seats.append("9Z");
+                if (by.equals("session")) {
+                  session.setAttribute("trip", trip);
+                } else {
+                  found.setAttribute("trip", trip);
+                }
+                note("saved " + gate);
+              } catch (ConcurrentModificationException e) {
+                note("refused " + gate);
+              }
+            })
+        .start();
+  }
+
+  @GetMapping("/addNested")
+  String addNested(HttpSession session) {
+    Trip.of(session).seats.append("1A");
+    sessions.withLock(session.getId(), same -> same.<Trip>getAttribute("trip").seats.append("2B"));
+    return show(session);
+  }
+
+  @GetMapping("/take")
+  void take(HttpSession session, String gate) {
+    Trip.of(session).take(Trip.train(session), "1A");
+    pause(gate);
+  }
+
+  @GetMapping("/decline")
+  String decline(HttpSession session) {
+    Trip trip = Trip.of(session);
+    Train train = Trip.train(session);
+    trip.seats.append("1A");
+    try {
+      heap.atomically(
+          List.of(train),
+          () -> {
+            trip.take(train, "2B");
+            session.setAttribute("trip", trip);
+            trip.take(train, "3C");
+            throw new IllegalStateException("The card was declined");
+          });
+    } catch (IllegalStateException declined) {
+      trip.seats.append("4D");
+    }
+    return show(session);
+  }
+
+  @GetMapping("/declineLater")
+  Callable<String> declineLater(HttpSession session) {
+    return () -> decline(session);
+  }
+
+  @GetMapping("/accept")
+  void accept(HttpSession session, String gate) {
+    Trip trip = Trip.of(session);
+    Train train = Trip.train(session);
+    heap.atomically(List.of(train), () -> trip.take(train, "1A"));
+    pause(gate);
+  }
+
+  @GetMapping("/saved")
+  String saved(String id) {
+    OneHeapSession session = sessions.findById(id);
+    return session.<Train>getAttribute("train").free
+        + " "
+        + session.<Trip>getAttribute("trip").seats;
+  }
+
+  record Checkout(Trip trip) implements Serializable {}
+
+  @GetMapping("/checkout")
+  String checkout(HttpSession session) {
+    if (session.getAttribute("checkout") == null) {
+      session.setAttribute("checkout", new Checkout(Trip.of(session)));
+    }
+    Trip trip = ((Checkout) session.getAttribute("checkout")).trip;
+    return (trip == Trip.of(session)) + " " + trip.seats;
+  }
+
+  @GetMapping("/remove")
+  void remove(HttpSession session, String name) {
+    session.removeAttribute(name);
+  }
+
+  /** Its collections are the agent's, and its record's constructor copies a shared list. */
+  record History(List<Trip> all, List<Trip> view, Map<String, Trip> recent, Notes notes)
+      implements Serializable {}
+
+  record Notes(StringBuilder text, List<String> lines) implements Serializable {
+    Notes {
+      lines = new ArrayList<>(lines);
+    }
+  }
+
+  @GetMapping("/history")
+  String history(HttpSession session) {
+    if (session.getAttribute("history") == null) {
+      List<Trip> all = new ArrayList<>(List.of(new Trip()));
+      Map<String, Trip> recent = new LinkedHashMap<>(4, 0.75f, true);
+      recent.put("York", new Trip());
+      recent.put("Bath", new Trip());
+      Notes notes = new Notes(new StringBuilder(), List.of());
+      session.setAttribute(
+          "history", new History(all, Collections.unmodifiableList(all), recent, notes));
+    }
+    History history = (History) session.getAttribute("history");
+    history.all.add(new Trip());
+    history.recent.get(history.recent.keySet().iterator().next());
+    history.notes.lines.add("x");
+    return history.view.size() + " " + history.recent.keySet() + " " + history.notes.lines;
+  }
+
+  @GetMapping("/stream")
+  SseEmitter stream(HttpSession session) throws IOException {
+    stream = new SseEmitter(0L);
+    stream.send("seats " + Trip.of(session).seats);
+    return stream;
+  }
+
+  /** The stream's other thread must not wait for this request's change. */
+  @GetMapping("/addAndTell")
+  void addAndTell(HttpSession session) {
+    Trip.of(session).seats.append("1A");
+    CompletableFuture.runAsync(
+            () -> {
+              try {
+                stream.send("heartbeat");
+                stream.complete();
+              } catch (IOException e) {
+                throw new IllegalStateException(e);
+              }
+            })
+        .join();
+  }
+}

@@ -1,0 +1,117 @@
+package com.example.trips;
+
+import static com.example.trips.TripSite.note;
+import static com.example.trips.TripSite.pause;
+
+import io.oneheap.spring.session.OneHeapSessionRepository;
+import io.oneheap.spring.session.SessionBusyException;
+import jakarta.servlet.http.HttpServletRequest;
+import jakarta.servlet.http.HttpSession;
+import java.security.Principal;
+import java.util.concurrent.Callable;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.util.WebUtils;
+
+/** Pages about a session's lock, id and time. */
+@RestController
+class RequestPages {
+  private final OneHeapSessionRepository sessions;
+  private final Object programsLock = new Object();
+
+  RequestPages(OneHeapSessionRepository sessions) {
+    this.sessions = sessions;
+  }
+
+  @GetMapping("/name")
+  String name(Principal principal) {
+    return principal == null ? "nobody" : principal.getName();
+  }
+
+  @GetMapping("/id")
+  String id(HttpServletRequest request) {
+    HttpSession session = request.getSession(false);
+    return session == null ? "none" : session.getId();
+  }
+
+  @GetMapping("/rotate")
+  String rotate(HttpServletRequest request) {
+    return request.changeSessionId();
+  }
+
+  @GetMapping("/invalidate")
+  void invalidate(HttpSession session) {
+    session.invalidate();
+  }
+
+  @GetMapping("/curse")
+  void curse(HttpSession session) {
+    session.setAttribute("cursed", true);
+  }
+
+  @GetMapping("/timeout")
+  void timeout(HttpSession session, int seconds) {
+    session.setMaxInactiveInterval(seconds);
+  }
+
+  @GetMapping("/accessed")
+  long accessed(String id) {
+    return sessions.findById(id).getLastAccessedTime().toEpochMilli();
+  }
+
+  @GetMapping("/hold")
+  void hold(HttpSession session, String gate, Integer seconds) {
+    pause(gate);
+    if (seconds != null) {
+      session.setMaxInactiveInterval(seconds);
+    }
+  }
+
+  @GetMapping("/idLater")
+  Callable<String> idLater(HttpServletRequest request, String gate) {
+    return () -> {
+      pause(gate);
+      return request.getSession().getId();
+    };
+  }
+
+  @GetMapping("/count")
+  Callable<Integer> count(HttpSession session, String gate) {
+    return () -> {
+      synchronized (WebUtils.getSessionMutex(session)) {
+        int before = session.getAttribute("count") instanceof Integer count ? count : 0;
+        if (gate == null) {
+          Thread.sleep(5);
+        } else {
+          pause(gate);
+        }
+        session.setAttribute("count", before + 1);
+        return before + 1;
+      }
+    };
+  }
+
+  @GetMapping("/job")
+  void job(HttpSession session, String gate) {
+    new Thread(
+            () -> {
+              synchronized (programsLock) {
+                pause(gate);
+                try {
+                  session.removeAttribute("seat");
+                } catch (SessionBusyException e) {
+                  note("told of the deadlock " + e.getMessage().contains("this thread holds"));
+                }
+              }
+            })
+        .start();
+  }
+
+  @GetMapping("/behindJob")
+  void behindJob(HttpSession session) {
+    note("behind " + session.getId());
+    synchronized (programsLock) {
+      session.setAttribute("seat", "1A");
+    }
+  }
+}

@@ -1,0 +1,125 @@
+package com.example.trips;
+
+import jakarta.servlet.http.HttpSessionEvent;
+import jakarta.servlet.http.HttpSessionListener;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Semaphore;
+import java.util.concurrent.atomic.LongAdder;
+import org.springframework.boot.SpringApplication;
+import org.springframework.boot.autoconfigure.SpringBootApplication;
+import org.springframework.boot.autoconfigure.condition.ConditionalOnBooleanProperty;
+import org.springframework.boot.web.servlet.ServletRegistrationBean;
+import org.springframework.context.annotation.Bean;
+import org.springframework.security.config.annotation.web.builders.HttpSecurity;
+import org.springframework.security.core.session.SessionRegistry;
+import org.springframework.security.core.session.SessionRegistryImpl;
+import org.springframework.security.core.userdetails.User;
+import org.springframework.security.core.userdetails.UserDetailsService;
+import org.springframework.security.web.SecurityFilterChain;
+import org.springframework.web.bind.annotation.GetMapping;
+import org.springframework.web.bind.annotation.RestController;
+import org.springframework.web.socket.TextMessage;
+import org.springframework.web.socket.WebSocketSession;
+import org.springframework.web.socket.config.annotation.EnableWebSocket;
+import org.springframework.web.socket.config.annotation.WebSocketConfigurer;
+import org.springframework.web.socket.config.annotation.WebSocketHandlerRegistry;
+import org.springframework.web.socket.handler.TextWebSocketHandler;
+import org.springframework.web.socket.server.support.HttpSessionHandshakeInterceptor;
+
+/** An application that uses sessions from other threads, and in other awkward ways. */
+@SpringBootApplication
+@RestController
+@EnableWebSocket
+public class TripSite implements WebSocketConfigurer, HttpSessionListener {
+  private static final Map<String, LongAdder> EVENTS = new ConcurrentHashMap<>();
+  private static final Map<String, Semaphore> GATES = new ConcurrentHashMap<>();
+
+  public static void main(String[] arguments) {
+    SpringApplication.run(TripSite.class, arguments);
+  }
+
+  static void note(String event) {
+    EVENTS.computeIfAbsent(event, any -> new LongAdder()).increment();
+  }
+
+  /** Waits until the test releases this gate. */
+  static void pause(String gate) {
+    note("at " + gate);
+    gate(gate).acquireUninterruptibly();
+  }
+
+  private static Semaphore gate(String name) {
+    return GATES.computeIfAbsent(name, any -> new Semaphore(0));
+  }
+
+  @GetMapping("/release")
+  void release(String gate) {
+    gate(gate).release();
+  }
+
+  @GetMapping("/events")
+  long events(String named) {
+    return EVENTS.getOrDefault(named, new LongAdder()).sum();
+  }
+
+  @GetMapping("/token")
+  String token() {
+    return "none";
+  }
+
+  @Override
+  public void sessionDestroyed(HttpSessionEvent event) {
+    note("ended " + event.getSession().getId());
+    if (event.getSession().getAttribute("cursed") != null) {
+      TripSite.<RuntimeException>raise(new IOException("Expected by the test"));
+    }
+  }
+
+  @SuppressWarnings("unchecked") // As Kotlin and Lombok do.
+  private static <T extends Throwable> void raise(Throwable failure) throws T {
+    throw (T) failure;
+  }
+
+  @Override
+  public void registerWebSocketHandlers(WebSocketHandlerRegistry registry) {
+    TextWebSocketHandler echo =
+        new TextWebSocketHandler() {
+          @Override
+          protected void handleTextMessage(WebSocketSession socket, TextMessage message)
+              throws IOException {
+            socket.sendMessage(message);
+          }
+        };
+    registry.addHandler(echo, "/echo").addInterceptors(new HttpSessionHandshakeInterceptor());
+  }
+
+  @Bean
+  ServletRegistrationBean<TripServlet> servlet() {
+    return new ServletRegistrationBean<>(new TripServlet(), "/servlet/*");
+  }
+
+  @Bean
+  SecurityFilterChain security(HttpSecurity http) {
+    return http.securityMatcher("/login", "/logout", "/name", "/echo")
+        .csrf(csrf -> csrf.disable())
+        .formLogin(login -> {})
+        .sessionManagement(
+            sessions ->
+                sessions.sessionConcurrency(
+                    limit -> limit.maximumSessions(1).maxSessionsPreventsLogin(true)))
+        .build();
+  }
+
+  @Bean
+  @ConditionalOnBooleanProperty("trips.own-registry")
+  SessionRegistry registry() {
+    return new SessionRegistryImpl();
+  }
+
+  @Bean
+  UserDetailsService users() {
+    return name -> User.withUsername(name).password("{noop}correct-horse").roles("USER").build();
+  }
+}

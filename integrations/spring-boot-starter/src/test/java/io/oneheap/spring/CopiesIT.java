@@ -1,0 +1,144 @@
+package io.oneheap.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import java.io.IOException;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.net.http.WebSocketHandshakeException;
+import java.nio.file.Files;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A copied attribute follows the heap's rules, whichever thread has it. */
+class CopiesIT extends OnTripSite {
+  @Test
+  void aPollThatSpringEndsBySettingTheAttributeUndoesNothing() {
+    var poll = paused("/poll");
+    user.get(b, "/add?seat=2B");
+    assertThat(resume(poll).body()).isEqualTo("no news");
+    assertEverywhere("10 2B");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/addLater?set=true", "/addLater?set=false", "/servlet/addLater"})
+  void aChangeToAnOutdatedObjectFailsItsRequest(String path) {
+    var slow = paused(path);
+    user.get(b, "/add?seat=2B");
+    assertThat(resume(slow).statusCode()).isEqualTo(500);
+    assertEverywhere("10 2B");
+  }
+
+  @Test
+  void aCommittedResponseBreaksOffIfItsLastChangeFails() {
+    var slow = paused("/servlet/addLater?flushed");
+    user.get(b, "/add?seat=2B");
+    assertThatThrownBy(() -> resume(slow)).hasCauseInstanceOf(IOException.class);
+    assertEverywhere("10 2B");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/addLater?set=true", "/addLater?set=false", "/servlet/addLater"})
+  void aChangeOnAnotherThreadIsSavedWithTheResponse(String path) {
+    assertThat(resume(paused(path)).statusCode()).isEqualTo(200);
+    assertEverywhere("10 9Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"session", "repository", "both"})
+  void settingAChangedObjectSavesItAfterItsRequest(String by) {
+    var request = paused("/addAfterwards?by=" + by);
+    request.join();
+    resume(request);
+    await(() -> a.events("saved " + gate) == 1);
+    assertEverywhere("10 9Z");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"session", "both"})
+  void settingAKeptObjectIsRefusedOnceItIsOutdated(String by) {
+    var request = paused("/addAfterwards?by=" + by);
+    user.get(b, "/add?seat=2B");
+    resume(request);
+    await(() -> a.events("refused " + gate) == 1);
+    assertEverywhere("10 2B");
+  }
+
+  @Test
+  void withLockInARequestHasThatRequestsObject() {
+    assertThat(user.get(a, "/addNested")).isEqualTo("10 1A2B");
+    assertEverywhere("10 1A2B");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"/decline", "/declineLater"})
+  void aBodyOfAtomicallyThatThrowsLeavesACopyAsItWas(String path) {
+    assertThat(user.get(a, path)).isEqualTo("10 1A4D");
+    assertEverywhere("10 1A4D");
+  }
+
+  @Test
+  void aBodyOfAtomicallySavesACopyInItsBatch() {
+    var request = paused("/accept");
+    assertThat(a.get("/saved?id=" + id)).isEqualTo("9 1A");
+    resume(request);
+  }
+
+  @Test
+  void aLostLeaseDropsTheChangeToACopyToo_andFreesTheSession() {
+    var request = paused("/take");
+    a.process().freeze();
+    try {
+      assertThat(user.get(b, "/show")).isEqualTo("10 ");
+    } finally {
+      a.process().thaw();
+    }
+    assertThat(resume(request).statusCode()).isEqualTo(500);
+    assertEverywhere("10 ");
+    for (int i = 0; i < 30; i++) { // Each of the container's threads serves some.
+      new Client().get(a, "/begin");
+    }
+  }
+
+  @Test
+  void anObjectThatTwoAttributesReachStaysOneObject() {
+    user.get(a, "/checkout");
+    user.get(b, "/add?seat=1A");
+    assertThat(user.get(a, "/checkout")).isEqualTo("true 1A");
+    user.get(b, "/remove?name=checkout");
+    user.get(a, "/add?seat=2B");
+    assertEverywhere("10 1A2B");
+  }
+
+  @Test
+  void viewsRecordsAndAccessOrderBehaveAsInOneJvm() {
+    assertThat(List.of(a, b, a))
+        .map(node -> user.get(node, "/history"))
+        .containsExactly("2 [Bath, York] [x]", "3 [York, Bath] [x, x]", "4 [Bath, York] [x, x, x]");
+  }
+
+  @Test
+  void aStreamDoesNotWaitForAnotherRequestsChange() {
+    var stream = user.send(user.request(a, "/stream"), BodyHandlers.ofLines()).join().body();
+    user.get(a, "/addAndTell");
+    assertThat(stream).anyMatch(line -> line.endsWith("heartbeat"));
+    assertEverywhere("10 1A");
+  }
+
+  @Test
+  void aSocketMayKeepALoginAndSharedAttributes_butNoCopyThatCanChange() throws Exception {
+    user.logIn(a, "socket");
+    assertThatThrownBy(() -> new EchoSocket(user, a))
+        .hasCauseInstanceOf(WebSocketHandshakeException.class);
+    assertThat(Files.readString(a.process().log())).contains("in its attribute \"trip\"");
+
+    user.get(a, "/remove?name=trip");
+    assertThat(new EchoSocket(user, a).echo("hello")).isEqualTo("hello");
+  }
+
+  private void assertEverywhere(String shown) {
+    assertThat(List.of(a, b)).map(node -> user.get(node, "/show")).containsOnly(shown);
+  }
+}

@@ -1,0 +1,76 @@
+package io.oneheap.spring;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.example.trips.TripSite;
+import io.oneheap.cluster.Await;
+import io.oneheap.cluster.LocalCluster;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.TestInstance;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** {@link TripSite} on two nodes. Each test has a user with a new session, and a gate. */
+@Timeout(180)
+@TestInstance(TestInstance.Lifecycle.PER_CLASS)
+abstract class OnTripSite {
+  LocalCluster servers;
+  SiteNode a;
+  SiteNode b;
+  Client user;
+  String id;
+  String gate;
+
+  @BeforeAll
+  void start(@TempDir Path directory) throws IOException {
+    servers = LocalCluster.start(directory, SiteNode.SERVERS.withSize(1));
+    a = SiteNode.launch(servers, SiteNode.JVM, TripSite.class);
+    b = SiteNode.launch(servers, SiteNode.JVM, TripSite.class);
+    a.awaitServing();
+    b.awaitServing();
+  }
+
+  @AfterAll
+  void stop() {
+    a.close();
+    b.close();
+    servers.killAll();
+  }
+
+  @BeforeEach
+  void begin() {
+    user = new Client();
+    id = user.get(a, "/begin");
+    gate = UUID.randomUUID().toString();
+  }
+
+  CompletableFuture<HttpResponse<String>> send(SiteNode node, String path) {
+    return user.send(user.request(node, path), BodyHandlers.ofString());
+  }
+
+  /** Starts a request on {@link #a}, and returns once that has reached the gate. */
+  CompletableFuture<HttpResponse<String>> paused(String path) {
+    var response = send(a, path + (path.contains("?") ? "&" : "?") + "gate=" + gate);
+    await(() -> a.events("at " + gate) == 1);
+    return response;
+  }
+
+  HttpResponse<String> resume(CompletableFuture<HttpResponse<String>> paused) {
+    a.get("/release?gate=" + gate);
+    return paused.join();
+  }
+
+  static void await(BooleanSupplier condition) {
+    assertThat(Await.within(Duration.ofSeconds(90), condition)).isTrue();
+  }
+}

@@ -1,0 +1,139 @@
+package io.oneheap.spring;
+
+import static io.oneheap.spring.Client.location;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.example.site.Site;
+import com.example.trips.TripSite;
+import io.oneheap.cluster.Await;
+import java.io.IOException;
+import java.net.http.HttpResponse;
+import java.net.http.HttpResponse.BodyHandlers;
+import java.nio.file.Files;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A session's lock, id and time, among requests that overlap or fail. */
+class RequestsIT extends OnTripSite {
+  @ParameterizedTest
+  @ValueSource(strings = {"", "?async"})
+  void anotherThreadCommitsNothingBeforeTheRequestIsSaved_andDoesNotWait(String query) {
+    var request = paused("/servlet/takeAndJoin" + query);
+    assertThat(resume(request).body()).isEqualTo("taken");
+    assertThat(a.events(gate + " committed false")).isOne();
+    assertThat(user.get(b, "/show")).isEqualTo("9 ");
+  }
+
+  @Test
+  void anotherThreadStreamsAtOnceIfNothingIsUnsaved() {
+    var request = user.request(a, "/servlet/flushAndJoin?gate=" + gate);
+    assertThat(user.send(request, BodyHandlers.ofLines()).join().body().findFirst())
+        .contains("news");
+    a.get("/release?gate=" + gate);
+  }
+
+  @Test
+  void aPollThatBeganBeforeALoginSetsNoCookie() {
+    var poll = paused("/idLater");
+    String renewed = user.get(b, "/rotate");
+    HttpResponse<String> answer = resume(poll);
+    assertThat(answer.headers().allValues("Set-Cookie")).isEmpty();
+    assertThat(answer.statusCode()).isEqualTo(503);
+    assertThat(user.get(a, "/id")).isEqualTo(renewed);
+  }
+
+  @Test
+  void aLimitOnSessionsHoldsAcrossNodes() {
+    user.logIn(a, "pat");
+    assertThat(location(new Client().logIn(b, "pat"))).endsWith("/login?error");
+    user.post(b, "/logout", "none", "");
+    Client tablet = new Client();
+    tablet.logIn(a, "pat");
+    assertThat(tablet.get(b, "/name")).isEqualTo("pat");
+  }
+
+  @Test
+  void anotherUnnamedApplicationIsRefused_andSoIsALimitThatOnlyOneNodeWouldKnow()
+      throws IOException {
+    try (SiteNode other = SiteNode.launch(servers, SiteNode.JVM, Site.class);
+        SiteNode limited =
+            SiteNode.launch(servers, SiteNode.JVM, TripSite.class, "--trips.own-registry=true")) {
+      await(() -> !other.process().isRunning() && !limited.process().isRunning());
+      assertThat(Files.readString(other.process().log()))
+          .contains(TripSite.class.getName(), "spring.application.name");
+      assertThat(Files.readString(limited.process().log()))
+          .contains("SpringSessionBackedSessionRegistry");
+    }
+  }
+
+  @Test
+  void aListenersCheckedExceptionStopsNoLogout_andNoExpiry() {
+    user.get(a, "/curse");
+    Client oldCookie = user.copy();
+    user.get(a, "/invalidate");
+    assertThat(oldCookie.get(b, "/id")).isEqualTo("none");
+
+    Client cursed = new Client();
+    cursed.get(a, "/curse");
+    cursed.get(a, "/timeout?seconds=1");
+    String later = "ended " + user.get(a, "/begin");
+    user.get(a, "/timeout?seconds=3");
+    await(() -> a.events(later) + b.events(later) == 1);
+  }
+
+  /** With a timeout of 64 s, an access is recorded once the last is 2 s old. */
+  @ParameterizedTest
+  @ValueSource(strings = {"/hold", "/hold?seconds=63", "/servlet/ping"})
+  void theEndOfEveryRequestIsAnAccess(String path) {
+    user.get(a, "/timeout?seconds=64");
+    var slow = path.startsWith("/hold") ? paused(path) : null;
+    Await.sleep(Duration.ofMillis(2200));
+    long before = System.currentTimeMillis();
+    assertThat((slow == null ? user.visit(a, path) : resume(slow)).statusCode()).isEqualTo(200);
+    assertThat(Await.within(Duration.ofSeconds(45), () -> b.number("/accessed?id=" + id) >= before))
+        .isTrue();
+  }
+
+  @Test
+  void theSessionsMutexExcludesANodesOtherThreads() {
+    assertThat(Stream.generate(() -> send(a, "/count")).limit(20).toList())
+        .map(response -> response.join().body())
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.rangeClosed(1, 20).mapToObj(Integer::toString).toList());
+  }
+
+  @Test
+  void anUpdateUnderThatMutexFailsIfAnotherNodeGotInBetween() {
+    var slow = paused("/count");
+    assertThat(user.get(b, "/count")).isEqualTo("1");
+    assertThat(resume(slow).statusCode()).isEqualTo(500);
+    assertThat(user.get(a, "/count")).isEqualTo("2");
+  }
+
+  @Test
+  void aJobIsToldOfADeadlockWithARequest() {
+    var job = paused("/job");
+    job.join();
+    var request = send(a, "/behindJob");
+    await(() -> a.events("behind " + id) == 1);
+    resume(job);
+    assertThat(request.join().statusCode()).isEqualTo(200);
+    assertThat(a.events("told of the deadlock true")).isOne();
+  }
+
+  @Test
+  void onlySoManyRequestsWaitLongForOneSession() {
+    var slow = paused("/hold");
+    List<CompletableFuture<HttpResponse<String>>> crowd =
+        Stream.generate(() -> send(b, "/id")).limit(40).toList();
+    await(() -> crowd.stream().filter(CompletableFuture::isDone).count() >= 8);
+    resume(slow);
+    assertThat(crowd).map(response -> response.join().statusCode()).containsOnly(200, 503);
+  }
+}

@@ -1,0 +1,226 @@
+package io.oneheap.spring.copy;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.UnshareableException;
+import java.io.IOException;
+import java.io.ObjectOutputStream;
+import java.io.Serializable;
+import java.math.BigDecimal;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import org.junit.jupiter.api.Test;
+
+/** A rebuilt copy behaves as its original does, or is refused. */
+class FaithfulCopiesTest {
+  private final UnknownFields unknown = new UnknownFields();
+  private Copier copier = copier(Map.of());
+
+  record Basket(List<String> seats, BigDecimal fare) implements Serializable {
+    Basket {
+      seats = new ArrayList<>(seats);
+      fare = fare.setScale(2);
+    }
+  }
+
+  record Cents(int amount) implements Serializable {
+    Cents {
+      amount *= 100;
+    }
+  }
+
+  static class Fares extends LinkedHashMap<String, Integer> {
+    final List<String> history = new ArrayList<>();
+
+    @Override
+    public Integer put(String seat, Integer fare) {
+      history.add(seat);
+      return super.put(seat, fare);
+    }
+  }
+
+  static class Recent extends LinkedHashMap<String, String> {
+    private int room = 2;
+
+    Recent() {
+      super(4, 0.75f, true);
+    }
+
+    @Override
+    protected boolean removeEldestEntry(Map.Entry<String, String> eldest) {
+      return size() > room;
+    }
+  }
+
+  static class Order implements Serializable {
+    final Set<Line> lines = new HashSet<>();
+    String number = "7";
+  }
+
+  static class Line implements Serializable {
+    final Order order;
+
+    Line(Order order) {
+      this.order = order;
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Line line && line.order.number.equals(order.number);
+    }
+
+    @Override
+    public int hashCode() {
+      return order.number.hashCode();
+    }
+  }
+
+  static class Priced implements Serializable {
+    transient long cents;
+  }
+
+  static class Quote extends Priced {
+    private void writeObject(ObjectOutputStream out) throws IOException {
+      out.writeLong(cents);
+    }
+  }
+
+  static class Ticket implements Serializable {
+    String seat;
+  }
+
+  @Test
+  void aChangeToTheListThatARecordsConstructorMadeIsNoticed() {
+    Watch watch = unpack(new Basket(List.of("1A"), BigDecimal.ONE));
+    assertThat(watch.hasChanged()).isFalse();
+    ((Basket) watch.root()).seats().add("2B");
+    assertThat(watch.hasChanged()).isTrue();
+  }
+
+  @Test
+  void aRecordThatWouldComeBackOtherwiseIsRefused() {
+    assertRefused(new Cents(3), "Cents");
+    Basket basket = new Basket(List.of("1A"), BigDecimal.ONE);
+    assertRefused(List.of(basket, basket.seats()), "nothing else");
+  }
+
+  @Test
+  void anOverridingPutDoesNotRunAgain() {
+    Fares fares = new Fares();
+    fares.put("1A", 30);
+    assertThat(copy(fares)).containsEntry("1A", 30);
+    assertThat(copy(fares).history).containsExactly("1A");
+  }
+
+  @Test
+  void aSetInACycleFindsItsElements() {
+    Order original = new Order();
+    original.lines.add(new Line(original));
+    Order order = copy(original);
+    assertThat(order.lines.remove(new Line(order))).isTrue();
+  }
+
+  @Test
+  void aReadOnlyViewFollowsItsList_andKeepsItsComparator() {
+    List<String> seats = new ArrayList<>();
+    List<List<String>> both = copy(List.of(Collections.unmodifiableList(seats), seats));
+    both.get(1).add("1A");
+    assertThat(both.get(0)).containsExactly("1A");
+
+    Map<String, Integer> vouchers = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
+    vouchers.put("SPRING", 5);
+    assertThat(copy(Collections.unmodifiableMap(vouchers)).get("spring")).isEqualTo(5);
+    assertRefused(Collections.unmodifiableSet(new HashMap<>().keySet()), "KeySet");
+  }
+
+  @Test
+  void aMapKeepsAccessOrder() {
+    Recent original = new Recent();
+    original.put("York", "");
+    original.put("Bath", "");
+    Recent recent = copy(original);
+    recent.get("York");
+    recent.put("Hull", "");
+    assertThat(recent.keySet()).containsExactly("York", "Hull");
+  }
+
+  @Test
+  void aTransientFieldThatAnotherClassSerializesIsRefused() {
+    assertRefused(new Quote(), "writeObject");
+  }
+
+  @Test
+  void aFieldThatOnlyAnotherReleaseHasIsSavedAgain() {
+    Object[] newer = {'o', Ticket.class.getName(), 5, 2, "railcard", "senior", "seat", "1A"};
+    Ticket ticket = (Ticket) copier.unpack(newer, unknown).root();
+    ticket.seat = "2B";
+    assertThat(pack(ticket))
+        .containsExactly('o', newer[1], 5, 2, "seat", "2B", "railcard", "senior");
+  }
+
+  @Test
+  void aRenamedClassAndFieldAreStoredUnderTheirFirstNames_andReadUnderEither() {
+    String name = Ticket.class.getName();
+    copier = copier(Map.of(name, "com.example.Pass", name + "#seat", "place"));
+    Object[] first = {'o', "com.example.Pass", 3, 1, "place", "1A"};
+    for (Object[] stored : List.of(first, new Object[] {'o', name, 3, 1, "seat", "1A"})) {
+      assertThat(pack(copier.unpack(stored, unknown).root())).isEqualTo(first);
+    }
+  }
+
+  @Test
+  void restoringUndoesChangesInPlace() {
+    Order order = new Order();
+    order.lines.add(new Line(order));
+    StringBuilder notes = new StringBuilder("a");
+    int[] counts = {1};
+    Watch watch = copier.pack(List.of(order, notes, counts), part -> false, unknown).watch();
+    order.lines.clear();
+    order.number = "8";
+    notes.append("b");
+    counts[0]++;
+
+    assertThat(watch.restore()).isTrue();
+    assertThat(order.lines.contains(new Line(new Order()))).isTrue();
+    assertThat(order.number + notes + counts[0]).isEqualTo("7a1");
+  }
+
+  private static Copier copier(Map<String, String> renames) {
+    return new Copier(
+        List.of("io.oneheap.spring"), Copier.class.getClassLoader(), new ReflectedClasses(renames));
+  }
+
+  private void assertRefused(Object value, String reason) {
+    assertThatThrownBy(() -> pack(value))
+        .isInstanceOf(UnshareableException.class)
+        .hasMessageContaining(reason);
+  }
+
+  private Object[] pack(Object value) {
+    return copier
+        .pack(
+            value,
+            part ->
+                part instanceof BigDecimal || Objects.equals(part, String.CASE_INSENSITIVE_ORDER),
+            unknown)
+        .tokens();
+  }
+
+  private Watch unpack(Object value) {
+    return copier.unpack(pack(value), unknown);
+  }
+
+  @SuppressWarnings("unchecked")
+  private <T> T copy(T value) {
+    return (T) unpack(value).root();
+  }
+}

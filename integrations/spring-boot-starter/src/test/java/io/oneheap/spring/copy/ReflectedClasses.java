@@ -1,0 +1,39 @@
+package io.oneheap.spring.copy;
+
+import io.oneheap.FrameworkHooks;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Collectors;
+import org.springframework.beans.DirectFieldAccessor;
+
+/** Stands in for the agent, in a JVM that opens {@code java.util}. */
+record ReflectedClasses(Map<String, String> renames) implements FrameworkHooks.Classes {
+  @Override
+  public String storedName(String typeName) {
+    return renames.getOrDefault(typeName, typeName);
+  }
+
+  @Override
+  public List<String> namesNow(String storedName) {
+    return renames.keySet().stream().filter(now -> renames.get(now).equals(storedName)).toList();
+  }
+
+  @Override
+  public Map<String, String> storedNames(Class<?> type, Collection<String> members) {
+    return members.stream()
+        .collect(
+            Collectors.toMap(
+                name -> name, name -> renames.getOrDefault(type.getName() + "#" + name, name)));
+  }
+
+  @Override
+  public Object wrappedBy(Object view) {
+    return new DirectFieldAccessor(view).getPropertyValue(view instanceof Map ? "m" : "c");
+  }
+
+  @Override
+  public boolean keepsAccessOrder(Map<?, ?> linkedHashMap) {
+    return (boolean) new DirectFieldAccessor(linkedHashMap).getPropertyValue("accessOrder");
+  }
+}

@@ -1,0 +1,13 @@
+# A copy kept a change that the heap had dropped (fixed)
+
+**How it showed.** Ten seats became eleven after a lost lease, or after a body of `atomically` threw.
+
+**Cause.** The changed object stayed cached on the node, and the same request or the next one saved it.
+
+**Fix.** No object outlasts its request, and a failed save drops the request's objects. Copies take part in
+`atomically`: they are written before the body and at its end, and put back in place if it throws. See
+[session-copies.md](session-copies.md).
+
+**Test.** `CopiesIT.aLostLease…`, `aBodyOfAtomicallyThatThrows…` and `aBodyOfAtomicallySaves…`.
+
+**Cost.** A look at the request's copies before and after each `atomically`.

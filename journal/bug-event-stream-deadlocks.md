@@ -1,0 +1,9 @@
+# A server-sent event deadlocked with the session's lock (fixed)
+
+**How it showed.** A heartbeat and a request waited for each other for 30 s.
+
+**Cause.** Both had the node's one object of a copy, so the heartbeat's flush tried to save the request's change.
+
+**Fix.** Each request has its own object. See [session-copies.md](session-copies.md).
+
+**Test.** `CopiesIT.aStreamDoesNotWaitForAnotherRequestsChange`.

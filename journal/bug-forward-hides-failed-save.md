@@ -1,0 +1,9 @@
+# A forward on Jetty hid a failed save (fixed)
+
+**How it showed.** The response was 200, and the change was gone.
+
+**Cause.** A copy failed only once, and Jetty swallowed that exception as it closed the response.
+
+**Fix.** The failure stays with the request. Every later save throws it, until the error page.
+
+**Test.** `ContainersIT.aForwardHidesNoFailedSave`.

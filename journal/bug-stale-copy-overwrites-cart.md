@@ -1,0 +1,13 @@
+# An asynchronous request wrote its old copy over a newer one (fixed)
+
+**How it showed.** A long poll in a `@SessionAttributes` controller undid a seat that another node had confirmed.
+
+**Cause.** `setAttribute` took an outdated object of a copy for a new value, and Spring makes that call itself.
+
+**Fix.** The node remembers which version each object came from. Setting an outdated one does nothing if it is
+unchanged, and throws if it is changed. Outdated objects stay watched. See [session-copies.md](session-copies.md).
+
+**Test.** `CopiesIT.aPollThatSpringEnds…`, `aChangeToAnOutdatedObject…` and `settingAKeptObject…`.
+
+**Cost.** Each request unpacks the copies that it reads. A request that re-reads over 64 versions stops watching those
+in the middle.
