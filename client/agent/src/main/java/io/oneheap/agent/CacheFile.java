@@ -7,11 +7,7 @@ import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.time.Duration;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,8 +18,6 @@ import org.jspecify.annotations.Nullable;
 final class CacheFile implements Runnable {
   /** A start that surveyed fewer classes has too little to gain. */
   private static final int FEWEST_MISSES = 200;
-
-  private static final int MOST_FILES = 8;
 
   /** By then an application has started. It may be killed later, or run for months. */
   private static final Duration START = Duration.ofMinutes(1);
@@ -66,25 +60,12 @@ final class CacheFile implements Runnable {
             Runtime.version().toString(),
             System.getProperty("java.class.path"),
             System.getProperty("jdk.module.path"));
-    Path path = directory().resolve(Long.toHexString(Checksum.of(key.getBytes(UTF_8))));
+    CacheDirectory directory = CacheDirectory.open();
+    Path path = directory.file(Checksum.of(key.getBytes(UTF_8)));
     file = path;
-    // The file holds code, so it must be this user's own. Only its owner can write it.
-    if (Files.exists(path) && Files.getOwner(path).equals(Files.getOwner(home()))) {
+    if (directory.isOwn(path)) {
       libraries.decode(Files.readAllBytes(path));
     }
-  }
-
-  private static Path home() {
-    return Path.of(System.getProperty("user.home"));
-  }
-
-  private static Path directory() throws IOException {
-    String chosen = System.getenv("XDG_CACHE_HOME");
-    Path caches = chosen == null || chosen.isEmpty() ? home().resolve(".cache") : Path.of(chosen);
-    if (!caches.isAbsolute()) {
-      throw new IOException("The user has no home directory");
-    }
-    return caches.resolve("oneheap").resolve("woven");
   }
 
   private synchronized void save() {
@@ -92,26 +73,12 @@ final class CacheFile implements Runnable {
     file = null;
     try {
       if (path != null && libraries.misses() >= FEWEST_MISSES) {
-        Path directory = Files.createDirectories(directory());
-        Path whole = Files.write(Files.createTempFile(directory, "new", ""), libraries.encode());
-        Files.move(whole, path, StandardCopyOption.ATOMIC_MOVE);
-        deleteOldest(directory);
+        CacheDirectory.open().write(path, libraries.encode());
       }
     } catch (IOException goesWithout) {
       // The next start weaves again.
     } finally {
       libraries.close();
-    }
-  }
-
-  private static void deleteOldest(Path directory) throws IOException {
-    Map<Path, Long> ages = new HashMap<>();
-    try (Stream<Path> files = Files.list(directory)) {
-      files.forEach(each -> ages.put(each, -each.toFile().lastModified()));
-    }
-    for (Map.Entry<Path, Long> old :
-        ages.entrySet().stream().sorted(Map.Entry.comparingByValue()).skip(MOST_FILES).toList()) {
-      Files.deleteIfExists(old.getKey());
     }
   }
 }

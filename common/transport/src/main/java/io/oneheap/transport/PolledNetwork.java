@@ -42,12 +42,13 @@ public final class PolledNetwork implements Network, Executor, AutoCloseable {
   }
 
   /**
-   * Accepts connections until this is closed.
+   * Accepts connections until this is closed. A caller's first frame must be small.
    *
+   * @param strangers how many callers may be waiting to send theirs
    * @throws UncheckedIOException if the port is taken, or the host is not this machine
    */
-  public void listen(Address address, Connection.Listener listener) {
-    sockets.listen(address, listener, loop, this::write);
+  public void listen(Address address, Connection.Listener listener, int strangers) {
+    sockets.listen(address, listener, strangers, loop, this::write);
   }
 
   @Override

@@ -1,6 +1,7 @@
 package io.oneheap.transport;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.AdaptiveRecvByteBufAllocator;
 import io.netty.channel.ChannelHandlerContext;
@@ -33,6 +34,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   private static final System.Logger LOG = System.getLogger(SocketConnection.class.getName());
   private static final int LINGER_MILLIS = 2_000;
 
+  /** Bounds a caller's first frame, and each read before it. */
+  private static final int GREETING_BYTES = 4 << 10;
+
+  private static final int OPERATOR_FRAME_BYTES = 1 << 20;
+
   private final EventLoop loop;
   private final Listener listener;
   private final Executor writer;
@@ -47,6 +53,10 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   private @Nullable NioSocketChannel channel;
   private @Nullable Dialler dialler;
   private boolean ended;
+
+  /** What to do on a caller's first frame. Null after it, and if this side dialled. */
+  private volatile @Nullable Runnable onGreeting;
+
   private long reads;
 
   /** The socket is written by tasks given to {@code writer}, on any thread. */
@@ -63,7 +73,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     this.writer = writer;
   }
 
-  void accept(NioSocketChannel socket) {
+  void accept(NioSocketChannel socket, Runnable greeted) {
+    onGreeting = greeted;
     host = socket.remoteAddress().getHostString();
     attach(socket, false);
   }
@@ -71,21 +82,13 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
   private void attach(NioSocketChannel socket, boolean dialled) {
     channel = socket;
     socket.config().setOption(ChannelOption.TCP_NODELAY, true);
-    socket
-        .config()
-        .setRecvByteBufAllocator(
-            new AdaptiveRecvByteBufAllocator(1 << 10, 16 << 10, Limits.FRAME_TARGET_BYTES));
+    socket.config().setRecvByteBufAllocator(new ReadSizes());
     socket.pipeline().addLast(new FirstByte(security.isTls(), this::fail));
     if (security.isTls()) {
       tls = new TlsLayer(security, dialled, handshakes, this);
       socket.pipeline().addLast(tls);
     }
-    int header = FRAME_HEADER_BYTES;
-    socket
-        .pipeline()
-        .addLast(
-            new LengthFieldBasedFrameDecoder(header + Limits.FRAME_BYTES, 0, header, 0, header),
-            this);
+    socket.pipeline().addLast(new Frames(), this);
   }
 
   /** Looking up a name blocks, so it happens on {@code resolver}. */
@@ -166,6 +169,18 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
     close();
   }
 
+  /** Frees the socket at once, unless its caller has greeted. Any thread may call this. */
+  void turnAway() {
+    later(
+        loop,
+        () -> {
+          if (onGreeting != null) {
+            fail("it had not greeted, and too many callers were waiting to");
+            Objects.requireNonNull(channel).close();
+          }
+        });
+  }
+
   @Override
   public void close() {
     if (!closing) {
@@ -220,6 +235,11 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
       close();
     } else if (!closing) {
       listener.received(this, ByteBufUtil.getBytes(frame));
+      Runnable greeted = onGreeting;
+      if (greeted != null && !closing) {
+        onGreeting = null;
+        greeted.run();
+      }
     }
   }
 
@@ -249,6 +269,51 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
       executor.execute(task);
     } catch (RejectedExecutionException networkClosed) {
       closing = true;
+    }
+  }
+
+  /** Cuts the input into frames, and buffers no more than this caller has earned. */
+  private final class Frames extends LengthFieldBasedFrameDecoder {
+    Frames() {
+      super(FRAME_HEADER_BYTES + Limits.FRAME_BYTES, 0, FRAME_HEADER_BYTES, 0, FRAME_HEADER_BYTES);
+    }
+
+    @Override
+    protected @Nullable Object decode(ChannelHandlerContext context, ByteBuf in) throws Exception {
+      if (in.readableBytes() >= FRAME_HEADER_BYTES
+          && in.getUnsignedInt(in.readerIndex()) > largestFrame()) {
+        close();
+      }
+      if (closing) {
+        in.skipBytes(in.readableBytes());
+        return null;
+      }
+      return super.decode(context, in);
+    }
+
+    private int largestFrame() {
+      if (onGreeting != null) {
+        return GREETING_BYTES;
+      }
+      return certified == Party.OPERATOR ? OPERATOR_FRAME_BYTES : Limits.FRAME_BYTES;
+    }
+  }
+
+  /** Reads in small steps until the caller has greeted. */
+  private final class ReadSizes extends AdaptiveRecvByteBufAllocator {
+    ReadSizes() {
+      super(1 << 10, 16 << 10, Limits.FRAME_TARGET_BYTES);
+    }
+
+    @Override
+    @SuppressWarnings("deprecation") // Netty's own signature has this type.
+    public Handle newHandle() {
+      return new DelegatingHandle(super.newHandle()) {
+        @Override
+        public ByteBuf allocate(ByteBufAllocator memory) {
+          return onGreeting == null ? super.allocate(memory) : memory.ioBuffer(GREETING_BYTES);
+        }
+      };
     }
   }
 }

@@ -31,6 +31,9 @@ import java.util.concurrent.TimeUnit;
  */
 @SuppressWarnings("FutureReturnValueIgnored")
 public final class SocketNetwork implements Network, AutoCloseable {
+  /** The most callers that a port keeps before their first frames. A large heap's nodes fit. */
+  public static final int MAX_STRANGERS = 1024;
+
   private static final long CLOSE_SECONDS = 2;
 
   private final EventLoopGroup loops;
@@ -57,29 +60,35 @@ public final class SocketNetwork implements Network, AutoCloseable {
   }
 
   /**
-   * Accepts connections until this is closed.
+   * Accepts connections until this is closed. A caller's first frame must be small.
    *
    * @throws UncheckedIOException if the port is taken, or the host is not this machine
    */
   public void listen(Address address, Connection.Listener listener) {
-    listen(address, listener, loops, Runnable::run);
+    listen(address, listener, MAX_STRANGERS, loops, Runnable::run);
   }
 
   void listen(
-      Address address, Connection.Listener listener, EventLoopGroup readers, Executor writer) {
+      Address address,
+      Connection.Listener listener,
+      int strangers,
+      EventLoopGroup readers,
+      Executor writer) {
     security.requireAllowed(address);
+    Lobby lobby = new Lobby(strangers);
     ChannelFuture bound =
         new ServerBootstrap()
             .group(loops, readers)
             .channel(NioServerSocketChannel.class)
             .option(ChannelOption.SO_REUSEADDR, true)
+            .handler(lobby)
             .childHandler(
                 new ChannelInitializer<NioSocketChannel>() {
                   @Override
                   protected void initChannel(NioSocketChannel channel) {
                     new SocketConnection(
                             channel.eventLoop(), listener, writer, security, handshakes)
-                        .accept(channel);
+                        .accept(channel, () -> lobby.leave(channel));
                   }
                 })
             .bind(new InetSocketAddress(address.host(), address.port()))

@@ -29,7 +29,10 @@ import org.jspecify.annotations.Nullable;
 final class TlsLayer extends ByteToMessageDecoder {
   private static final int HEADER_BYTES = 5;
   private static final int MAX_RECORD_BYTES = 17 << 10;
-  private static final int MAX_EARLY_BYTES = 1 << 20;
+
+  /** Reading stops at this while a helper works. Below it, a caller that leaves is noticed. */
+  private static final int MAX_EARLY_BYTES = 4 << 10;
+
   private static final long HANDSHAKE_SECONDS = 10;
   private static final long RECHECK_SECONDS = 2;
 
@@ -89,9 +92,6 @@ final class TlsLayer extends ByteToMessageDecoder {
 
   @Override
   protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> unused) {
-    if (helped && in.readableBytes() > MAX_EARLY_BYTES) {
-      fail("it sent too much before the handshake ended");
-    }
     while (!failed && !helped && in.readableBytes() >= HEADER_BYTES) {
       int length = HEADER_BYTES + in.getUnsignedShort(in.readerIndex() + 3);
       if (length > MAX_RECORD_BYTES) {
@@ -104,6 +104,17 @@ final class TlsLayer extends ByteToMessageDecoder {
     }
     if (failed) {
       in.skipBytes(in.readableBytes());
+    } else if (helped && in.readableBytes() >= MAX_EARLY_BYTES) {
+      context.channel().config().setAutoRead(false);
+    }
+  }
+
+  @Override
+  public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+    if (context.channel().config().isAutoRead()) {
+      super.channelReadComplete(context);
+    } else {
+      context.fireChannelReadComplete(); // The superclass would ask for another read.
     }
   }
 
@@ -174,6 +185,7 @@ final class TlsLayer extends ByteToMessageDecoder {
   }
 
   private void resume(ChannelHandlerContext context) {
+    context.channel().config().setAutoRead(true);
     try {
       channelRead(context, Unpooled.EMPTY_BUFFER);
     } catch (Exception e) {
@@ -215,7 +227,8 @@ final class TlsLayer extends ByteToMessageDecoder {
             }
           } catch (SSLException e) {
             fail(security.explain(e));
-          } catch (RuntimeException e) {
+          } catch (RuntimeException | Error e) {
+            // A stranger's certificate can overflow the JDK's parser. Only this link has suffered.
             fail(e.toString());
           }
         });

@@ -134,7 +134,7 @@ class SocketNetworkTest {
     Address polledAddress = freeAddress();
     try (PolledNetwork polled = new PolledNetwork("polled", Security.LOOPBACK)) {
       Events owner = new Events();
-      polled.listen(polledAddress, owner);
+      polled.listen(polledAddress, owner, SocketNetwork.MAX_STRANGERS);
       nodes.dial(polledAddress, node);
       node.next(Connection.class).send(new byte[] {7});
       TimeUnit.MILLISECONDS.sleep(100);

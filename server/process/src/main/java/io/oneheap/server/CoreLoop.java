@@ -57,8 +57,9 @@ final class CoreLoop implements Executor, AutoCloseable {
     network.execute(() -> deliver(event));
   }
 
-  void listen(Address address, Connection.Listener listener) {
-    network.listen(address, new CertificateCheck(new Relay(listener, false), failures::report));
+  void listen(Address address, Connection.Listener listener, int strangers) {
+    network.listen(
+        address, new CertificateCheck(new Relay(listener, false), failures::report), strangers);
   }
 
   /** Only a server of this one's own stripe is sent heartbeats. */

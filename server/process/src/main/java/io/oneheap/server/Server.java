@@ -1,6 +1,7 @@
 package io.oneheap.server;
 
 import com.sun.management.OperatingSystemMXBean;
+import com.sun.management.UnixOperatingSystemMXBean;
 import io.oneheap.admin.client.StripeServers;
 import io.oneheap.admin.console.HttpEndpoint;
 import io.oneheap.protocol.net.Address;
@@ -14,6 +15,7 @@ import io.oneheap.stripe.core.Host;
 import io.oneheap.stripe.core.ServerCore;
 import io.oneheap.stripe.settings.ServerSettings;
 import io.oneheap.transport.Security;
+import io.oneheap.transport.SocketNetwork;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
@@ -28,6 +30,7 @@ import org.slf4j.LoggerFactory;
 /** Runs a {@link ServerCore} on real sockets and a real disk. The thread that makes it owns it. */
 final class Server {
   private static final Logger LOG = LoggerFactory.getLogger(Server.class);
+  private static final int HTTP_CALLERS = 256;
 
   private final @Nullable Address http;
   private final Security security;
@@ -56,7 +59,7 @@ final class Server {
           (peer, listener) ->
               loop.dial(route.apply(peer), settings.servers().contains(peer), listener);
       ServerCore core = new ServerCore(settings, host(disk, peers, memory));
-      loop.listen(listen, core);
+      loop.listen(listen, core, shareOfDescriptors(4, SocketNetwork.MAX_STRANGERS));
       announce(settings, directory, listen);
       Address own = settings.servers().get(settings.self());
       Topology reached =
@@ -64,11 +67,27 @@ final class Server {
       StripeServers stripe =
           new StripeServers(reached.servers(settings.stripe()), settings.self(), security);
       try (HttpEndpoint unused =
-          http == null ? null : new HttpEndpoint(http, stripe, settings.topology(), reached)) {
+          http == null
+              ? null
+              : new HttpEndpoint(
+                  http,
+                  shareOfDescriptors(8, HTTP_CALLERS),
+                  stripe,
+                  settings.topology(),
+                  reached)) {
         loop.run(core, () -> stopping);
       }
       core.close();
     }
+  }
+
+  /** Callers without credentials must leave the disk and the nodes their file descriptors. */
+  private static int shareOfDescriptors(int parts, int most) {
+    long limit =
+        ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+            ? unix.getMaxFileDescriptorCount()
+            : 0;
+    return limit > 0 ? (int) Math.min(most, limit / parts) : most;
   }
 
   private static Host host(Disk disk, Network peers, DirectMemory memory) {

@@ -22,6 +22,10 @@ import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.logging.Handler;
+import java.util.logging.Level;
+import java.util.logging.LogRecord;
+import java.util.logging.Logger;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 import picocli.CommandLine;
@@ -105,6 +109,10 @@ public final class ServerMain implements Callable<Integer> {
         .putIfAbsent(
             "java.util.logging.SimpleFormatter.format",
             "%1$tFT%1$tT.%1$tL%1$tz %4$s %3$s - %5$s%6$s%n");
+    // Its first line loads files, and would fail for good if no descriptor were free just then.
+    for (Handler handler : Logger.getLogger("").getHandlers()) {
+      handler.getFormatter().format(new LogRecord(Level.INFO, ""));
+    }
     // A thread that dies has lost events, or left the state broken. The mirrors take over.
     Thread.setDefaultUncaughtExceptionHandler(
         (thread, failure) -> {

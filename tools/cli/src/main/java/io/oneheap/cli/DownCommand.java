@@ -20,6 +20,7 @@ final class DownCommand extends Subcommand {
   boolean run() {
     LocalCluster cluster = LocalCluster.open(directory, ClusterSpec.defaults());
     cluster.stopAll();
+    cluster.requireDirectoriesFree();
     print("The servers are stopped. The heap stays in " + cluster.directory());
     return true;
   }

@@ -48,10 +48,11 @@ final class RotateCommand extends Subcommand {
         files.addAuthority();
         print("Each role trusts a new authority too. The next step is `rotate certificates`.");
       }
-      case "drop-authority" -> {
-        files.dropOldAuthority();
-        print("Each role trusts only the newest authority.");
-      }
+      case "drop-authority" ->
+          print(
+              files.dropOldAuthority()
+                  ? "Each role trusts only the newest authority."
+                  : "There was no older authority, so nothing was revoked. Begin with `rotate add-authority`.");
       default -> require(false, "The step is certificates, add-authority or drop-authority");
     }
     print("First copy the changed files in " + directory + " to every machine that has them.");

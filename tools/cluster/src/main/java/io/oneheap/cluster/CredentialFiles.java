@@ -1,7 +1,9 @@
 package io.oneheap.cluster;
 
+import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
 import static java.nio.file.StandardOpenOption.SYNC;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.nio.file.attribute.PosixFilePermission.GROUP_READ;
 
 import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Party;
@@ -11,6 +13,9 @@ import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.PrivateKey;
 import java.security.cert.CertificateEncodingException;
@@ -18,6 +23,7 @@ import java.security.cert.X509Certificate;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.bouncycastle.util.io.pem.PemObject;
 import org.bouncycastle.util.io.pem.PemWriter;
@@ -55,14 +61,16 @@ public record CredentialFiles(Path directory) {
     write(issue(authority(), servers, life));
   }
 
-  /** Makes an authority that every role trusts beside the old one, and that signs from now on. */
+  /**
+   * Makes an authority that every role trusts beside the earlier ones, and that signs from now on.
+   * It is always new, since any earlier one may have signed the key that is to be revoked.
+   */
   public void addAuthority() {
-    Credentials authority = authority();
-    trust(authority.authorities().size() > 1 ? authority : Authority.create(authority.chain()));
+    trust(Authority.create(authority().authorities()));
   }
 
-  /** Has every role trust only the newest authority. */
-  public void dropOldAuthority() {
+  /** Has every role trust only the newest authority, and returns whether any trusted another. */
+  public boolean dropOldAuthority() {
     Credentials authority = authority();
     for (Party party : Party.values()) {
       X509Certificate own = read(party).certificate();
@@ -73,7 +81,10 @@ public record CredentialFiles(Path directory) {
                 + " copy the files, first.");
       }
     }
+    boolean dropped =
+        Stream.of(Party.values()).anyMatch(party -> read(party).authorities().size() > 1);
     trust(new Credentials(authority.key(), authority.chain(), authority.chain()));
+    return dropped;
   }
 
   private void trust(Credentials authority) {
@@ -139,11 +150,23 @@ public record CredentialFiles(Path directory) {
               PosixFilePermissions.asFileAttribute(access));
       Files.writeString(draft, text.toString(), WRITE, SYNC);
       if (Files.exists(file)) {
-        Files.setOwner(draft, Files.getOwner(file)); // Root may renew a service's file.
+        keepAccess(file, draft);
       }
       Files.move(draft, file, StandardCopyOption.ATOMIC_MOVE);
     } catch (IOException | CertificateEncodingException e) {
       throw new ClusterException("Could not write " + file, e);
     }
+  }
+
+  /** Root may renew a file that a service reads as its owner, or through its group. */
+  private static void keepAccess(Path file, Path draft) throws IOException {
+    PosixFileAttributes before = Files.readAttributes(file, PosixFileAttributes.class);
+    var after = Files.getFileAttributeView(draft, PosixFileAttributeView.class, NOFOLLOW_LINKS);
+    Set<PosixFilePermission> permissions = after.readAttributes().permissions();
+    if (before.permissions().contains(GROUP_READ) && permissions.add(GROUP_READ)) {
+      after.setGroup(before.group());
+      after.setPermissions(permissions);
+    }
+    after.setOwner(before.owner());
   }
 }

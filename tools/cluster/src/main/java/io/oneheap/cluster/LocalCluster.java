@@ -8,6 +8,7 @@ import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.protocol.operator.ServerStatus;
 import io.oneheap.replication.backup.BackupFile;
+import io.oneheap.replication.disk.FileDirectory;
 import io.oneheap.replication.storage.Survivor;
 import io.oneheap.transport.Security;
 import java.io.IOException;
@@ -205,6 +206,22 @@ public final class LocalCluster implements AutoCloseable {
     servers.forEach(LocalServer::stop);
   }
 
+  /** Throws if a process that the pid files do not name has a server's directory open. */
+  public void requireDirectoriesFree() {
+    for (LocalServer server : servers) {
+      try {
+        if (FileDirectory.isInUse(server.directory())) {
+          throw new ClusterException(
+              ("A process still uses %s, and no pid file here names it. `oneheap status --servers"
+                      + " %s` shows each server's pid: end those processes.")
+                  .formatted(server.directory(), addresses()));
+        }
+      } catch (IOException e) {
+        throw new ClusterException("Could not tell whether " + server + " runs", e);
+      }
+    }
+  }
+
   /** Ends every server as a crash does. */
   public void killAll() {
     servers.forEach(LocalServer::kill);
@@ -221,6 +238,7 @@ public final class LocalCluster implements AutoCloseable {
     if (servers.stream().anyMatch(LocalServer::isRunning)) {
       throw new ClusterException("A server is still running. Stop it first with `oneheap down`.");
     }
+    requireDirectoriesFree();
     List<Survivor> survivors = ServerDisks.restartFrom(server(index).data());
     for (LocalServer other : servers(0)) {
       Path disk = other.data();

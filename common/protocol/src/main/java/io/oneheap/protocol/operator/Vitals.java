@@ -8,6 +8,7 @@ import java.util.List;
  * A server's status, with what metrics and probes need beyond it. Only an active has mirrors in
  * step, unsaved bytes and hot locks, and only it adds to the two distributions.
  *
+ * @param mirrorsApart whether this active's two mirrors do not reach each other
  * @param catchUpDoneBytes how much of {@code catchUpTotalBytes} it has
  * @param activations how often this process has become the active
  * @param leaseExpiries how many nodes it has expired for their silence
@@ -18,6 +19,7 @@ import java.util.List;
 public record Vitals(
     ServerStatus status,
     long mirrorsInStep,
+    boolean mirrorsApart,
     long freeDiskBytes,
     long catchUpDoneBytes,
     long catchUpTotalBytes,
@@ -61,7 +63,7 @@ public record Vitals(
 
   public void write(Output out) {
     status.write(out);
-    out.writeVar(mirrorsInStep);
+    out.writeVar(mirrorsInStep).writeBoolean(mirrorsApart);
     out.writeSigned(freeDiskBytes).writeVar(catchUpDoneBytes).writeVar(catchUpTotalBytes);
     out.writeVar(unsavedBytes)
         .writeVar(activations)
@@ -77,6 +79,7 @@ public record Vitals(
     return new Vitals(
         ServerStatus.read(in),
         in.readVar(),
+        in.readBoolean(),
         in.readSigned(),
         in.readVar(),
         in.readVar(),

@@ -15,6 +15,7 @@ import java.util.List;
  * @param catchUpDoneBytes how much of {@code catchUpTotalBytes} it has
  * @param catchUpTotalBytes what it has to load or fetch to catch up, or 0 if nothing
  * @param mirrorsInStep on the active, how many mirrors count as a copy and keep up
+ * @param mirrorsApart on the active, whether its two mirrors do not reach each other
  * @param freeDiskBytes the free space when last measured
  * @param lowDisk whether that is too little for comfort
  * @param troubles what is wrong with the disk or the peers, in sentences for an operator
@@ -31,6 +32,7 @@ public record ReplicaStatus(
     long catchUpDoneBytes,
     long catchUpTotalBytes,
     int mirrorsInStep,
+    boolean mirrorsApart,
     long freeDiskBytes,
     boolean lowDisk,
     List<String> troubles) {

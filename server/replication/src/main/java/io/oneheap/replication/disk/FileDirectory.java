@@ -53,11 +53,24 @@ public final class FileDirectory implements Directory, Closeable {
     }
   }
 
+  /** Returns whether a server or a command has this directory open. */
+  public static boolean isInUse(Path directory) throws IOException {
+    Path file = directory.resolve(LOCK_FILE);
+    if (!Files.exists(file)) {
+      return false;
+    } else if (LOCKED.contains(directory.toRealPath())) {
+      return true;
+    }
+    try (FileChannel channel = FileChannel.open(file, READ)) {
+      return channel.tryLock(0, Long.MAX_VALUE, true) == null;
+    }
+  }
+
   private static Path makeDurably(Path path) throws IOException {
     Path parent = path.getParent();
     if (parent != null && !Files.isDirectory(path)) {
       makeDurably(parent);
-      Files.createDirectories(path);
+      PrivateFiles.giveToOwnerOfDirectory(Files.createDirectories(path));
       forceNames(parent);
     }
     return path;

@@ -37,7 +37,7 @@ public final class PrivateFiles {
   }
 
   /** What root makes in a server's directory must be readable by that server. */
-  private static void giveToOwnerOfDirectory(Path file) throws IOException {
+  static void giveToOwnerOfDirectory(Path file) throws IOException {
     if (Files.getAttribute(file, UID, NOFOLLOW_LINKS).equals(ROOT)) {
       Object owner = Files.getAttribute(file.toAbsolutePath().resolveSibling("."), UID);
       if (!owner.equals(ROOT)) {

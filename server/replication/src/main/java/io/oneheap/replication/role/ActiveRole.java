@@ -28,6 +28,8 @@ import org.jspecify.annotations.Nullable;
  * a log that holds the marker holds the view's whole starting log, and outranks all older ones.
  */
 public final class ActiveRole {
+  private static final long APART_NANOS = 10_000_000_000L;
+
   private final ReplicaContext context;
   private final ReplicaStorage storage;
   private final Log log;
@@ -46,6 +48,7 @@ public final class ActiveRole {
   private @Nullable Switchover switchover;
   private long followedNanos;
   private long reachedNanos;
+  private long togetherNanos;
 
   ActiveRole(ReplicaContext context, ReplicaStorage storage, boolean unanimous) {
     this.context = context;
@@ -66,6 +69,7 @@ public final class ActiveRole {
     Arrays.fill(needs, storage.keepFrom());
     this.followedNanos = context.timing().nowNanos();
     this.reachedNanos = followedNanos;
+    this.togetherNanos = followedNanos;
   }
 
   boolean isServing() {
@@ -82,7 +86,14 @@ public final class ActiveRole {
   }
 
   int mirrorsInStep() {
-    return (int) streams.stream().filter(this::isInStep).count();
+    return (int) streams.stream().filter(s -> isInStep(s) && s.link().report().fit()).count();
+  }
+
+  /** Returns whether two mirrors follow in good standing, but one does not hear the other. */
+  boolean areMirrorsApart() {
+    return streams.size() == 2
+        && streams.stream().allMatch(stream -> stream.link().report().good())
+        && streams.stream().anyMatch(stream -> stream.link().report().goodPeers() < 2);
   }
 
   private boolean isInStep(MirrorStream stream) {
@@ -224,6 +235,16 @@ public final class ActiveRole {
     }
     if (hasNodes || !serving || streams.stream().noneMatch(this::couldServeNodes)) {
       reachedNanos = timing.nowNanos();
+    }
+    if (!areMirrorsApart()) {
+      togetherNanos = timing.nowNanos();
+    } else if (timing.since(togetherNanos) > APART_NANOS) {
+      context
+          .warnings()
+          .report(
+              "apart",
+              "The mirrors %s and %s do not reach each other, so they could not take over."
+                  .formatted(streams.get(0).link().address(), streams.get(1).link().address()));
     }
     long limitNanos = 2 * timing.patienceNanos();
     if (timing.since(followedNanos) > limitNanos) {

@@ -274,6 +274,7 @@ public final class Roles implements Link.Handler {
         doneBytes,
         totalBytes,
         active == null ? 0 : active.mirrorsInStep(),
+        active != null && active.areMirrorsApart(),
         storage.freeBytes(),
         storage.isLow(),
         List.copyOf(troubles));

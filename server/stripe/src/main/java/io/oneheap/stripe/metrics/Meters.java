@@ -78,6 +78,7 @@ public final class Meters {
     return new Vitals(
         status,
         log.mirrorsInStep(),
+        log.mirrorsApart(),
         log.freeDiskBytes(),
         log.catchUpDoneBytes(),
         log.catchUpTotalBytes(),

@@ -62,6 +62,9 @@ public enum Probe {
         return new Verdict(false, "Server " + stripe.servers().get(i) + " " + state + ".");
       }
     }
+    if (all.get(stripe.self()).filter(Vitals::mirrorsApart).isPresent()) {
+      return new Verdict(false, "The other two servers do not reach each other.");
+    }
     // A mirror that lags, or is cut off from the active, still calls itself a mirror.
     List<Vitals> copies =
         all.stream().flatMap(Optional::stream).filter(one -> one.status().isInStep()).toList();

@@ -21,14 +21,22 @@ import io.oneheap.protocol.net.Address;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.transport.Security;
 import java.io.IOException;
+import java.lang.System.Logger.Level;
 import java.net.InetSocketAddress;
 import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.regex.Pattern;
 
 /** A server's read-only HTTP port: its metrics, its probes and the console. */
 public final class HttpEndpoint implements AutoCloseable {
+  private static final System.Logger LOG = System.getLogger(HttpEndpoint.class.getName());
+
+  /** Hosts that no other site's page can come from. */
+  private static final Pattern LOCAL_HOST =
+      Pattern.compile("(?i)localhost|[0-9.]+|\\[[0-9a-f:.]+]");
+
   /** The console loads nothing from elsewhere, and runs no script but its own. */
   private static final String POLICY = "default-src 'self'; img-src data:; frame-ancestors 'none'";
 
@@ -47,15 +55,18 @@ public final class HttpEndpoint implements AutoCloseable {
   private final ExecutorService threads = Executors.newCachedThreadPool();
   private final Security security;
   private final HttpServer http;
+  private final String ownName;
 
   /**
    * Starts to serve.
    *
+   * @param callers how many connections it keeps at most
    * @param named the servers as nodes reach them
    * @param reached the same, as this server does
    * @throws IOException if the address cannot be used; the message says why
    */
-  public HttpEndpoint(Address listen, StripeServers stripe, Topology named, Topology reached)
+  public HttpEndpoint(
+      Address listen, int callers, StripeServers stripe, Topology named, Topology reached)
       throws IOException {
     pages.put("/", file("console.html", "text/html"));
     pages.put("/console.css", file("console.css", "text/css"));
@@ -70,15 +81,17 @@ public final class HttpEndpoint implements AutoCloseable {
       pages.put("/" + probe, () -> reply(probe.check(stripe)));
     }
     security = stripe.security();
-    http = bind(listen, security);
+    http = bind(listen, callers, security);
+    ownName = listen.host();
     http.createContext("/", this::handle);
-    http.setExecutor(threads);
+    http.setExecutor(request -> threads.execute(() -> contain(request)));
     http.start();
   }
 
-  private static HttpServer bind(Address listen, Security security) throws IOException {
+  private static HttpServer bind(Address listen, int callers, Security security)
+      throws IOException {
     // Each request has a thread, so these bound the threads, and free those of silent callers.
-    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", "256");
+    System.getProperties().putIfAbsent("jdk.httpserver.maxConnections", Integer.toString(callers));
     System.getProperties().putIfAbsent("sun.net.httpserver.maxReqTime", "10");
     InetSocketAddress address = new InetSocketAddress(listen.host(), listen.port());
     security.requireAllowed(listen);
@@ -100,6 +113,15 @@ public final class HttpEndpoint implements AutoCloseable {
     }
   }
 
+  /** A stranger's certificate can overflow the JDK's parser. Only that request has suffered. */
+  private static void contain(Runnable request) {
+    try {
+      request.run();
+    } catch (RuntimeException | Error e) {
+      LOG.log(Level.WARNING, "An HTTP request failed: " + e.getClass().getName());
+    }
+  }
+
   private static Page file(String name, String type) {
     return () -> new Reply(HTTP_OK, type, Console.file(name));
   }
@@ -110,10 +132,7 @@ public final class HttpEndpoint implements AutoCloseable {
 
   private void handle(HttpExchange exchange) throws IOException {
     try (exchange) {
-      Reply reply =
-          isOperator(exchange)
-              ? answer(exchange.getRequestMethod(), exchange.getRequestURI().getPath())
-              : Reply.text(HTTP_FORBIDDEN, "This port needs the operator's certificate.");
+      Reply reply = answer(exchange);
       Headers headers = exchange.getResponseHeaders();
       headers.set("Allow", "GET, HEAD");
       headers.set("Cache-Control", "no-store");
@@ -127,6 +146,28 @@ public final class HttpEndpoint implements AutoCloseable {
         exchange.getResponseBody().write(reply.body());
       }
     }
+  }
+
+  private Reply answer(HttpExchange exchange) throws IOException {
+    if (!isOperator(exchange)) {
+      return Reply.text(HTTP_FORBIDDEN, "This port needs the operator's certificate.");
+    } else if (isForAnotherSite(exchange)) {
+      return Reply.text(
+          HTTP_FORBIDDEN, "In plain text, ask for localhost, or for " + ownName + ", as the host.");
+    }
+    return answer(exchange.getRequestMethod(), exchange.getRequestURI().getPath());
+  }
+
+  /** A page whose name has been pointed at loopback could read this port through a browser. */
+  private boolean isForAnotherSite(HttpExchange exchange) {
+    String asked = exchange.getRequestHeaders().getFirst("Host");
+    if (security.isTls()
+        || asked == null
+        || !exchange.getLocalAddress().getAddress().isLoopbackAddress()) {
+      return false;
+    }
+    String host = asked.replaceFirst(":[0-9]*$", "");
+    return !host.equalsIgnoreCase(ownName) && !LOCAL_HOST.matcher(host).matches();
   }
 
   private boolean isOperator(HttpExchange exchange) throws IOException {

@@ -198,6 +198,28 @@ class RecoveryTest extends Story {
   }
 
   @Test
+  void aMirrorWhoseDiskHasStoppedIsNotInStepThoughItLagsByLittle() {
+    stripe.maxAppendsPerTick = 0;
+    world.runFor(SECOND);
+    c.disk.setStuck(true);
+    a.append(10);
+    world.runFor(SECOND);
+
+    assertThat(a.status().mirrorsInStep()).isOne();
+  }
+
+  @Test
+  void theActiveWarnsOfMirrorsThatDoNotReachEachOther() {
+    network.cut(b.host(), c.host());
+    world.runFor(12 * SECOND);
+    assertThat(a.status().mirrorsApart()).isTrue();
+    assertThat(a.status().troubles()).anyMatch(t -> t.contains("do not reach each other"));
+
+    network.healAll();
+    await(() -> !a.status().mirrorsApart());
+  }
+
+  @Test
   void theDiskStaysBoundedWhileAMirrorIsAway() {
     c.stop(Death.KILL);
 

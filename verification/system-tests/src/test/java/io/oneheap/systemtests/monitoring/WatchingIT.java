@@ -2,6 +2,7 @@ package io.oneheap.systemtests.monitoring;
 
 import static io.oneheap.systemtests.monitoring.Operator.list;
 import static io.oneheap.systemtests.monitoring.Operator.text;
+import static java.nio.charset.StandardCharsets.US_ASCII;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.google.gson.JsonObject;
@@ -12,7 +13,10 @@ import io.oneheap.cluster.Ports;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.io.BufferedReader;
 import java.io.IOException;
+import java.io.InputStreamReader;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -115,6 +119,24 @@ class WatchingIT {
     assertThat(http.send(post.build(), HttpResponse.BodyHandlers.discarding()).statusCode())
         .isEqualTo(405);
     assertThat(code(server, "/Console.class")).isEqualTo(404);
+  }
+
+  @Test
+  void anotherSitesNameIsRefused() throws IOException {
+    awaitProbe(servers.server(0), "/live", 200);
+    assertThat(statusFor("shop.example:80")).contains("403");
+    assertThat(statusFor("localhost.shop.example")).contains("403");
+    assertThat(statusFor("localhost:" + firstPort)).contains("200");
+    assertThat(statusFor("[::1]:" + firstPort)).contains("200");
+  }
+
+  private static String statusFor(String host) throws IOException {
+    try (Socket socket = new Socket(Ports.HOST, firstPort)) {
+      String request = "HEAD / HTTP/1.1\r\nHost: " + host + "\r\n\r\n";
+      socket.getOutputStream().write(request.getBytes(US_ASCII));
+      return new BufferedReader(new InputStreamReader(socket.getInputStream(), US_ASCII))
+          .readLine();
+    }
   }
 
   private static String render(Path profile, URI page) throws Exception {

@@ -1,0 +1,43 @@
+package io.oneheap.cluster;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
+
+import io.oneheap.replication.disk.FileDirectory;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class ServerDisksTest {
+  @TempDir Path data;
+
+  @Test
+  void theStripesThatRootCreatesGoToTheOwnerOfTheDataDirectory() throws IOException {
+    assumeTrue(Files.getAttribute(data, "unix:uid").equals(0), "only root can give files away");
+    Files.setAttribute(data, "unix:uid", 4321);
+
+    ServerDisks.init(data, 2);
+
+    try (Stream<Path> all = Files.walk(data)) {
+      assertThat(all)
+          .hasSizeGreaterThan(3)
+          .allSatisfy(path -> assertThat(Files.getAttribute(path, "unix:uid")).isEqualTo(4321));
+    }
+  }
+
+  @Test
+  void aServerThatNoPidFileNamesIsNotTakenForStopped() throws IOException {
+    ClusterProperties.choose(ClusterSpec.defaults()).write(data);
+    LocalCluster cluster = LocalCluster.open(data, ClusterSpec.defaults());
+
+    try (FileDirectory unused = FileDirectory.open(cluster.server(1).directory())) {
+      assertThatThrownBy(cluster::requireDirectoriesFree).hasMessageContaining("server-1");
+      assertThatThrownBy(() -> cluster.restartFrom(0)).hasMessageContaining("still uses");
+    }
+    cluster.requireDirectoriesFree();
+  }
+}
