@@ -6,6 +6,8 @@
 
 **Fix.** `Forecast` follows each batch's steps from the object's stored length, or from the length that an unsaved batch will give it.
 It counts the padding, and the headers of new objects. A single batch that would pass the capacity by far is refused too.
+So is one that pads an object past an eighth of a small Java heap: with `-Xmx128m`, one `set` of a high bit still killed the servers.
+Even refusing it did, with less, since measuring a batch wrote out its padding. That is now written only as it is stored.
 The verdict is still the one flag in the record, so old logs replay as they did. 
 
 **Test.** `PaddingTest`.

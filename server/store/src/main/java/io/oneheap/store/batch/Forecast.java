@@ -79,6 +79,7 @@ public final class Forecast {
     private long extraBytes;
     private long createdBytes;
     private long newObjects;
+    private long largestBytes;
 
     private long id;
 
@@ -95,6 +96,11 @@ public final class Forecast {
     /** Returns what it will add, apart from the values that it sets. */
     public long bytes() {
       return extraBytes + createdBytes;
+    }
+
+    /** Returns the least size of the largest object that it makes longer. */
+    public long largestBytes() {
+      return largestBytes;
     }
 
     @Override
@@ -132,10 +138,12 @@ public final class Forecast {
     public void end() {
       Shape old = before;
       if (old != null) {
+        long leastBytes = length * Math.max(1, old.width);
         long paddingBytes = Math.max(0, length - old.length) * Math.max(1, old.width);
+        largestBytes = Math.max(largestBytes, paddingBytes > 0 ? leastBytes : 0);
         extraBytes += Math.min(paddingBytes, Limits.OBJECT_BYTES);
         // A length past the limit will be refused, and going by it would hide later padding.
-        if (length * Math.max(1, old.width) <= Limits.OBJECT_BYTES
+        if (leastBytes <= Limits.OBJECT_BYTES
             && (isNew || length != old.length)
             && Math.max(length, old.length) > FEW_SLOTS) {
           resized.add(new Shape(id, old.width, length, stamp));

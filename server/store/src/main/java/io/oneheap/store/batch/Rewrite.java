@@ -30,9 +30,15 @@ public final class Rewrite {
   private final int oldValuesOffset;
 
   private final int length;
-  private final Output fresh = new Output();
+  /** The fresh bytes, less the blanks. A batch that is then refused must not need room for those. */
+  private final Output written = new Output();
 
-  /** For each run: the size of {@link #fresh} before it, its old offset and its bytes. */
+  /** For each run of blanks: the size of {@link #written} before it, and its bytes. */
+  private final IntArrayList blanks = new IntArrayList();
+
+  private int blankBytes;
+
+  /** For each run: the fresh bytes before it, its old offset and its bytes. */
   private final IntArrayList runs = new IntArrayList();
 
   /** For each run whose slots keep their numbers: its first, its end, and how far it moves. */
@@ -53,7 +59,7 @@ public final class Rewrite {
     this.oldSize = origin.size();
     this.oldValuesOffset = slots.width() == Body.VALUES ? slots.offsetOf(0) : oldSize;
     this.length = script.length();
-    Body.writeHeader(fresh, slots.width(), length);
+    Body.writeHeader(written, slots.width(), length);
     int slot = 0;
     for (int piece = 0; piece < script.pieces(); piece++) {
       int from = script.origin(piece);
@@ -64,7 +70,7 @@ public final class Rewrite {
         addBlanks(count * Math.max(1, slots.width()));
       } else {
         int position = EditScript.flipValue(from);
-        encode(new Input(batch, position, batch.length - position), slots.width(), fresh);
+        encode(new Input(batch, position, batch.length - position), slots.width(), written);
       }
       slot += count;
     }
@@ -78,15 +84,31 @@ public final class Rewrite {
       steadyRuns.add(from + count);
       steadyRuns.add(size() - offset);
     }
-    runs.add(fresh.size());
+    runs.add(freshBytes());
     runs.add(offset);
     runs.add(bytes);
     keptBytes += bytes;
   }
 
   private void addBlanks(int bytes) {
-    int start = fresh.reserve(bytes);
-    Arrays.fill(fresh.array(), start, start + bytes, (byte) Values.NULL);
+    blanks.add(written.size());
+    blanks.add(bytes);
+    blankBytes += bytes;
+  }
+
+  private Output withBlanks() {
+    if (blanks.isEmpty()) {
+      return written;
+    }
+    Output all = new Output(freshBytes());
+    int taken = 0;
+    for (int i = 0; i < blanks.size(); i += 2) {
+      all.writeBytes(written.array(), taken, blanks.getInt(i) - taken);
+      taken = blanks.getInt(i);
+      int start = all.reserve(blanks.getInt(i + 1));
+      Arrays.fill(all.array(), start, all.size(), (byte) Values.NULL);
+    }
+    return all.writeBytes(written.array(), taken, written.size() - taken);
   }
 
   /** Consumes a batch's value, and writes it as a slot of a body of this width. */
@@ -112,11 +134,11 @@ public final class Rewrite {
   }
 
   int size() {
-    return fresh.size() + keptBytes;
+    return freshBytes() + keptBytes;
   }
 
   int freshBytes() {
-    return fresh.size();
+    return written.size() + blankBytes;
   }
 
   public boolean vanishes() {
@@ -165,7 +187,7 @@ public final class Rewrite {
       freshTaken = runs.getInt(i);
       from = runs.getInt(i + 1) + runs.getInt(i + 2);
     }
-    past.replacing(old, from, oldSize - from, fresh.size() - freshTaken);
+    past.replacing(old, from, oldSize - from, freshBytes() - freshTaken);
     past.end(old);
   }
 
@@ -178,6 +200,7 @@ public final class Rewrite {
    */
   public Cell writeOver(@Nullable Cell old, Cells cells, Output tail) {
     BodySource source = old == null ? origin : old;
+    Output fresh = withBlanks();
     int settled = 0;
     int freshTaken = 0;
     tail.clear();

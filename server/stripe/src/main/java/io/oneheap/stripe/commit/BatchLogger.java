@@ -186,7 +186,8 @@ public final class BatchLogger {
       return false;
     }
     Forecast.Growth growth = forecast.measure(changes, stamp);
-    if (Capacity.isFarPast(settings, saved.store(), comingBytes + growth.bytes())) {
+    if (Capacity.isFarPast(settings, saved.store(), comingBytes + growth.bytes())
+        || growth.largestBytes() > Capacity.largestRewriteBytes(settings)) {
       return false;
     }
     forecast.add(growth);

@@ -66,7 +66,7 @@ public final class CopyTracker {
     this.absences = absences;
     this.store = store;
     this.neighbours = new Neighbours(store);
-    this.histories = new PatchHistories(store);
+    this.histories = new PatchHistories(store, budgetBytes.getAsLong());
   }
 
   public void open(NodeStream stream) {

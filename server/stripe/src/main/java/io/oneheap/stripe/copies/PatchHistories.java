@@ -26,12 +26,14 @@ public final class PatchHistories {
 
   private final ObjectStore store;
   private final Shelf small = new Shelf(1 << 20);
-  private final Shelf large = new Shelf(32 << 20);
+  private final Shelf large;
 
   /** Which of the present batch's changed objects to record, by their places in its outcome. */
   private final IntArrayList chosen = new IntArrayList();
 
-  PatchHistories(ObjectStore store) {
+  /** {@code spareBytes} is the Java heap that the active has for tracking copies. */
+  PatchHistories(ObjectStore store, long spareBytes) {
+    this.large = new Shelf(Math.min(32 << 20, spareBytes / 2));
     this.store = store;
   }
 

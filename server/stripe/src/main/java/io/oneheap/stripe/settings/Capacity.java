@@ -34,6 +34,11 @@ public final class Capacity {
     return (workingBytes(settings) + unusedBytes) / 4;
   }
 
+  /** Returns how large an object the Java heap has room to work on, which takes a few copies. */
+  public static long largestRewriteBytes(ServerSettings settings) {
+    return workingBytes(settings) / 4;
+  }
+
   private static long javaBytes(long objects) {
     return Math.min(objects, Long.MAX_VALUE / 2 / JAVA_BYTES_PER_OBJECT) * JAVA_BYTES_PER_OBJECT;
   }

@@ -90,18 +90,29 @@ class JavaHeapTest {
       node.save(edits().prepend(serial, 1 << 20));
       touchAll.set(id(serial), (Object) null);
     }
-    long usualBytes = bytesAllocatedBy(touchAll);
+    long usualBytes = bytesAllocatedBy(() -> node.save(touchAll));
     other.say(s -> s.openMoment(1));
     other.hears("opened 1");
 
-    assertThat(bytesAllocatedBy(touchAll) - usualBytes).isLessThan(10 << 20);
+    assertThat(bytesAllocatedBy(() -> node.save(touchAll)) - usualBytes).isLessThan(10 << 20);
   }
 
-  private long bytesAllocatedBy(Edits batch) {
+  @Test
+  void noObjectIsPaddedPastWhatTheJavaHeapCanWorkOn() {
+    node.save(edits().create(1));
+    node.save(edits().prepend(1, 1 << 20));
+
+    long bytes = bytesAllocatedBy(() -> node.publish(edits().prepend(1, 20 << 20)));
+
+    node.hears("refused 3 STORE_FULL");
+    assertThat(bytes).isLessThan(10 << 20);
+  }
+
+  private static long bytesAllocatedBy(Runnable action) {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
 
-    node.save(batch);
+    action.run();
     return threads.getCurrentThreadAllocatedBytes() - before;
   }
 
