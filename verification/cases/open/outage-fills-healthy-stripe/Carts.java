@@ -52,14 +52,9 @@ public class Carts {
             }
           } catch (HeapException e) {
             Kit.say("After " + round + " rounds: " + e);
-            // A refusal is fair if it names the true cause, which more capacity or less data would
-            // not mend.
-            if (e.getMessage().matches("(?is).*stripe.*\\b(down|away|unreachable)\\b.*")) {
-              round = ROUNDS;
-            }
           }
           Kit.expect(
-              "a thread that keeps 20 KB on a healthy stripe is served, or told that another stripe is the cause",
+              "a thread that keeps 20 KB on a healthy stripe is served",
               round == ROUNDS);
         });
   }

@@ -1,5 +1,6 @@
 package io.oneheap.node.commit;
 
+import io.oneheap.node.link.Membership;
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Copies;
 import io.oneheap.node.conflicts.Conflicts;
@@ -96,6 +97,13 @@ public final class Results {
   }
 
   Supplier<HeapException> explain(Batch batch, Share share, Refusal reason) {
+    if (reason == Refusal.STORE_FULL) {
+      for (Membership stripe : memberships.all()) {
+        if (memberships.count() > 1 && !stripe.link.hasActive()) {
+          return Failures.fullWhileAway(stripe.stripe);
+        }
+      }
+    }
     return reason == Refusal.CONFLICT
         ? conflicts.explain(batch, share.edited)
         : Failures.refused(reason);

@@ -117,6 +117,14 @@ public final class Failures {
         });
   }
 
+  /** Removing data would not help, since no cycle of garbage runs without every stripe. */
+  public static Supplier<HeapException> fullWhileAway(int stripe) {
+    return refusal(
+        ("The servers' store is full, and stripe %d is down or unreachable. No stripe frees garbage"
+                + " until it is back. `oneheap status` shows its servers.")
+            .formatted(stripe));
+  }
+
   /** With no {@code otherLocks}, the change came from another node. */
   public static Supplier<HeapException> conflict(
       String slot, String locks, @Nullable String otherLocks) {

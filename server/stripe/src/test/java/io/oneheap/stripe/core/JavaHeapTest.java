@@ -10,6 +10,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.sun.management.ThreadMXBean;
 import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.Greeting;
+import io.oneheap.protocol.net.Connection;
 import io.oneheap.stripe.settings.ServerSettings;
 import java.lang.management.ManagementFactory;
 import java.util.List;

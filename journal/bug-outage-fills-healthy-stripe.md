@@ -1,0 +1,12 @@
+# outage-fills-healthy-stripe (open; only the message is fixed)
+
+**Showed.** While one stripe was down, another filled with garbage and told its writers to remove data, which cannot help.
+
+**Cause.** No cycle runs without every stripe.
+
+**Done.** The refusal names the stripe that the node cannot reach. `OutageGarbageScenariosTest` shows that. The case now asks for the writes to be served, and still fails.
+
+**Why the garbage stays.** The plan was to free what was made after the other stripe went down. It was worked through, and not built, because it is unsafe.
+A stripe cannot tell one that is down from one that is only cut off from it, and a batch stores a reference to a saved foreign object without that object's stripe.
+So a node can link a new object from the absent stripe, drop it here, and die. This stripe then sees exactly what it sees when the object is garbage.
+A safe fix must have nodes save, on the owner, that an object is about to be stored elsewhere. That is a new step in every such release.
