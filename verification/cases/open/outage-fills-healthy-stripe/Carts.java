@@ -53,9 +53,7 @@ public class Carts {
           } catch (HeapException e) {
             Kit.say("After " + round + " rounds: " + e);
           }
-          Kit.expect(
-              "a thread that keeps 20 KB on a healthy stripe is served",
-              round == ROUNDS);
+          Kit.expect("a thread that keeps 20 KB on a healthy stripe is served", round == ROUNDS);
         });
   }
 

@@ -40,6 +40,14 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private static final int OPERATOR_FRAME_BYTES = 1 << 20;
 
+  /** A frame of this size waits until the listener has room, and asks again this often. */
+  private static final int LARGE_FRAME_BYTES = 64 << 10;
+
+  private static final int RETRY_MILLIS = 2;
+
+  /** No sound peer sends this much without an answer. */
+  private static final long MAX_WAITING_BYTES = 2L * (Limits.FRAME_BYTES + Limits.WINDOW_BYTES);
+
   private final EventLoop loop;
   private final Listener listener;
   private final Executor writer;
@@ -275,6 +283,8 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Cuts the input into frames, and buffers no more than this caller has earned. */
   private final class Frames extends LengthFieldBasedFrameDecoder {
+    private boolean isRetryDue;
+
     Frames() {
       super(FRAME_HEADER_BYTES + Limits.FRAME_BYTES, 0, FRAME_HEADER_BYTES, 0, FRAME_HEADER_BYTES);
     }
@@ -289,7 +299,42 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
         in.skipBytes(in.readableBytes());
         return null;
       }
+      if (mustWait(in)) {
+        retrySoon(context, in);
+        return null;
+      }
       return super.decode(context, in);
+    }
+
+    private boolean mustWait(ByteBuf in) {
+      if (in.readableBytes() < LARGE_FRAME_BYTES) {
+        return false;
+      }
+      long frameBytes = in.getUnsignedInt(in.readerIndex());
+      return frameBytes >= LARGE_FRAME_BYTES
+          && in.readableBytes() >= FRAME_HEADER_BYTES + frameBytes
+          && !listener.hasRoomForLargeFrame(SocketConnection.this);
+    }
+
+    /** Reading goes on meanwhile, so that the listener sees that the peer is alive. */
+    private void retrySoon(ChannelHandlerContext context, ByteBuf in) {
+      if (in.readableBytes() > MAX_WAITING_BYTES) {
+        close();
+      } else if (!isRetryDue) {
+        isRetryDue = true;
+        loop.schedule(() -> retry(context), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    }
+
+    private void retry(ChannelHandlerContext context) {
+      isRetryDue = false;
+      if (!closing) {
+        try {
+          channelRead(context, Unpooled.EMPTY_BUFFER);
+        } catch (Throwable failed) {
+          context.fireExceptionCaught(failed); // As Netty does when it calls a handler.
+        }
+      }
     }
 
     private int largestFrame() {

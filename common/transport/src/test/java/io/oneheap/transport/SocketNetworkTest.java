@@ -130,6 +130,24 @@ class SocketNetworkTest {
   }
 
   @Test
+  void largeFrameWaitsForRoomAndKeepsItsPlace() throws Exception {
+    Connection dialled = dial();
+    server.next(Connection.class);
+    server.hasRoom = false;
+    dialled.send(new byte[] {1});
+    dialled.send(new byte[1 << 20]);
+    dialled.send(new byte[] {2});
+    assertThat(server.next(byte[].class)).containsExactly(1);
+    server.refusals.acquire(3);
+    assertThat(server.heard).isEmpty();
+
+    server.hasRoom = true;
+
+    assertThat(server.next(byte[].class)).hasSize(1 << 20);
+    assertThat(server.next(byte[].class)).containsExactly(2);
+  }
+
+  @Test
   void polledNetworkCallsOnlyItsOwnerAndKeepsOrderAcrossItsWriters() throws Exception {
     int frames = 20_000;
     Address polledAddress = freeAddress();
@@ -210,6 +228,8 @@ class SocketNetworkTest {
   }
 
   private static final class Events implements Connection.Listener {
+    final Semaphore refusals = new Semaphore(0);
+    volatile boolean hasRoom = true;
     final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
     final CountDownLatch stall = new CountDownLatch(1);
 
@@ -231,6 +251,12 @@ class SocketNetworkTest {
       if (Arrays.equals(frame, STALL)) {
         assertThatCode(stall::await).doesNotThrowAnyException();
       }
+    }
+
+    @Override
+    public boolean hasRoomForLargeFrame(Connection connection) {
+      refusals.release(hasRoom ? 0 : 1);
+      return hasRoom;
     }
 
     @Override

@@ -41,6 +41,11 @@ final class CertificateCheck implements Connection.Listener {
   }
 
   @Override
+  public boolean hasRoomForLargeFrame(Connection connection) {
+    return inner.hasRoomForLargeFrame(connection);
+  }
+
+  @Override
   public void closed(Connection connection) {
     ungreeted.remove(connection);
     inner.closed(connection);

@@ -157,6 +157,11 @@ final class CoreLoop implements Executor, AutoCloseable {
     }
 
     @Override
+    public boolean hasRoomForLargeFrame(Connection connection) {
+      return core == null || listener.hasRoomForLargeFrame(connection);
+    }
+
+    @Override
     public void closed(Connection connection) {
       heartbeat.remove(connection);
       Connection.Failure failed = connection.failure();

@@ -1,6 +1,5 @@
 package io.oneheap.simulator;
 
-import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,10 +1,10 @@
 package io.oneheap.node.commit;
 
-import io.oneheap.node.link.Membership;
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Copies;
 import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.conflicts.RecentChanges;
+import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.link.Timeline;
 import io.oneheap.node.locks.Locks;

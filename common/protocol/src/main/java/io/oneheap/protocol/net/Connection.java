@@ -44,6 +44,14 @@ public interface Connection {
   interface Listener {
     void opened(Connection connection);
 
+    /**
+     * Returns whether a large frame that has arrived may be delivered now. If not, it waits off the
+     * Java heap, with all that follows it, and this is soon asked again.
+     */
+    default boolean hasRoomForLargeFrame(Connection connection) {
+      return true;
+    }
+
     /** The frame is the listener's to keep. */
     void received(Connection connection, byte[] frame);
 

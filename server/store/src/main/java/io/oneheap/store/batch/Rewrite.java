@@ -30,7 +30,10 @@ public final class Rewrite {
   private final int oldValuesOffset;
 
   private final int length;
-  /** The fresh bytes, less the blanks. A batch that is then refused must not need room for those. */
+
+  /**
+   * The fresh bytes, less the blanks. A batch that is then refused must not need room for those.
+   */
   private final Output written = new Output();
 
   /** For each run of blanks: the size of {@link #written} before it, and its bytes. */

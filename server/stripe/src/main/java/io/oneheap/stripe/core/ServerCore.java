@@ -147,6 +147,15 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     }
   }
 
+  /** Each node's unsaved batches are bounded, but many nodes' would still fill the Java heap. */
+  @Override
+  public boolean hasRoomForLargeFrame(Connection connection) {
+    Caller caller = callers.get(connection);
+    return caller == null
+        || caller.node == null
+        || replica.unsavedBytes() < Capacity.workingBytes(settings) / 8;
+  }
+
   @Override
   public void closed(Connection connection) {
     Caller caller = callers.remove(connection);

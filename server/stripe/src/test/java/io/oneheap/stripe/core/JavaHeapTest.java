@@ -110,6 +110,22 @@ class JavaHeapTest {
     assertThat(bytes).isLessThan(10 << 20);
   }
 
+  @Test
+  void aNodesLargeFrameWaitsWhileMuchIsUnsaved() {
+    ServerCore core = stripe.active().core;
+    Connection newcomer = new QuietConnection();
+    core.opened(newcomer);
+    core.received(newcomer, Greeting.NODE.frame());
+    stripe.holdDisks();
+    assertThat(core.hasRoomForLargeFrame(newcomer)).isTrue();
+
+    node.publish(edits().create(1, "x".repeat(2 << 20)));
+    assertThat(core.hasRoomForLargeFrame(newcomer)).isFalse();
+
+    stripe.releaseDisks();
+    assertThat(core.hasRoomForLargeFrame(newcomer)).isTrue();
+  }
+
   private static long bytesAllocatedBy(Runnable action) {
     var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
     long before = threads.getCurrentThreadAllocatedBytes();
@@ -121,5 +137,18 @@ class JavaHeapTest {
   private static List<Integer> numbersAfter(String prefix, List<String> lines) {
     assertThat(lines).allMatch(line -> line.startsWith(prefix));
     return lines.stream().map(line -> Integer.valueOf(line.substring(prefix.length()))).toList();
+  }
+
+  private static final class QuietConnection implements Connection {
+    @Override
+    public void send(byte[] frame) {}
+
+    @Override
+    public long queuedBytes() {
+      return 0;
+    }
+
+    @Override
+    public void close() {}
   }
 }
