@@ -66,6 +66,7 @@ final class AllowList {
       expand(
           """
           java/lang/Object. wait finalize
+          java/lang/String. intern
           java/lang/Math. random
           java/lang/StrictMath. random
           java/lang/Integer. getInteger

@@ -116,7 +116,9 @@ final class Checks {
     boolean isNamed = declarer.reach() == Reach.INSTANCES;
     boolean isFinal = (field.access & ACC_FINAL) != 0;
     if ((field.access & ACC_STATIC) == 0) {
-      if (!isNamed || declarer.isShared(field)) {
+      if (declarer.name().startsWith("java/")) { // Such as an AbstractList's modCount.
+        return new Check.Trap("uses the per-node field " + name);
+      } else if (!isNamed || declarer.isShared(field)) {
         return null; // An object of any other class is a value, or the section has made it.
       }
       return isFinal && declarer.isEnum()
@@ -234,6 +236,8 @@ final class Checks {
       return new Check.Operands("locking", List.of(Code.OBJECT));
     } else if (!allows(declarer, call)) {
       return calls(declarer, call);
+    } else if (call.name.equals("clone") && !call.owner.startsWith("[")) {
+      return new Check.Operands("cloning", List.of(Code.OBJECT));
     } else if (ITERATING.contains(call.name) && MAYBE_UNORDERED.matcher(call.owner).matches()) {
       return new Check.Operands(
           "ordering", erased(Stream.concat(Stream.of(Code.OBJECT), parameters.stream()).toList()));

@@ -158,12 +158,13 @@ public final class Installation {
     return Stream.empty();
   }
 
-  /** Does {@link #load} for a class that must be in the named packages. */
+  /** Loads a class of the named packages by the name that it has in this node's code. */
   public Class<?> loadNamed(String name) {
-    if (!packages.contain(name.replace('.', '/'))) {
-      throw new UnshareableException(name + " is outside the agent's packages.");
-    }
-    return load(name);
+    return Stream.of(name)
+        .filter(any -> packages.contain(name.replace('.', '/')))
+        .flatMap(this::find)
+        .findAny()
+        .orElseThrow(() -> new UnshareableException("The agent's packages have no " + name + "."));
   }
 
   private List<ClassLoader> loaders() {

@@ -21,6 +21,7 @@ final class Body extends ServedBody {
   final Surroundings surroundings;
   private final long startNanos = System.nanoTime();
   private final List<FinalField> constantsRead = new ArrayList<>(0);
+  private List<Object> inputs = List.of();
   private List<Object> copiedInputs = List.of();
   private int loops;
 
@@ -36,7 +37,8 @@ final class Body extends ServedBody {
   /** Takes the parcel that has brought the inputs. */
   void begin(Parcel parcel) {
     copiedInputs = parcel.copiedObjects();
-    parcel.copies().forEach(this::reaching);
+    inputs = parcel.copies();
+    inputs.forEach(this::reaching);
   }
 
   List<FinalField> constantsRead() {
@@ -71,10 +73,8 @@ final class Body extends ServedBody {
     }
     constantsRead.add(constant);
     constant.objects().forEach(this::reaching);
-    for (Object input : copiedInputs) {
-      if (constant.objects().stream().anyMatch(part -> part.getClass() == input.getClass())) {
-        throw trap("is given what may be " + constant.name);
-      }
+    if (inputs.stream().anyMatch(constant::mayContain)) {
+      throw trap("is given what may be " + constant.name);
     }
   }
 
@@ -82,6 +82,8 @@ final class Body extends ServedBody {
   public void using(Class<?> type) {
     if (UnguardedCode.isIn(type)) {
       throw trap("uses a " + type.getName() + ", which has native methods or a library's");
+    } else if (!CodeDigest.covers(type)) {
+      throw trap("uses a " + type.getName() + ", whose class file its loader does not list");
     }
     super.using(type);
   }

@@ -26,7 +26,6 @@ import java.util.zip.CRC32;
  * packages, Java's version, and the default locale, charset and time zone. Not for programs.
  */
 public final class CodeDigest {
-  private static final String SUFFIX = ".class";
   private static final long PLATFORM =
       StableHash.ofText(
           Runtime.version().feature() + Charset.defaultCharset().name() + System.lineSeparator());
@@ -35,6 +34,14 @@ public final class CodeDigest {
   private record Listing(int changes, Set<String> classNames, long hash) {}
 
   private static volatile Listing latest = new Listing(-1, Set.of(), 0);
+
+  private static final ClassValue<Boolean> IS_NAMED =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          return Installation.get().packages().contain(type);
+        }
+      };
 
   private CodeDigest() {}
 
@@ -53,9 +60,10 @@ public final class CodeDigest {
     return StableHash.combine(hash, TimeZone.getDefault().getID().hashCode());
   }
 
-  /** Returns false if a class was generated, or its loader cannot list its package. */
+  /** Returns false for a class of the named packages that was generated, or cannot be listed. */
   static boolean covers(Class<?> type) {
-    return listing().classNames().contains(type.getName());
+    Class<?> source = type.isHidden() ? type.getNestHost() : type;
+    return listing().classNames().contains(source.getName()) || !IS_NAMED.get(source);
   }
 
   private static Listing listing() {
@@ -71,11 +79,7 @@ public final class CodeDigest {
           new HashSet<>(installation.redefinedClasses().entrySet());
       try {
         for (ClassLoader loader : installation.wovenLoaders()) {
-          for (String prefix : installation.packages().prefixes()) {
-            for (URL directory : Collections.list(loader.getResources(prefix))) {
-              addFiles(directory, prefix, files);
-            }
-          }
+          files.addAll(ClassFiles.of(loader, installation.packages().prefixes()).entrySet());
         }
       } catch (IOException | URISyntaxException | RuntimeException e) {
         files.clear(); // Then it covers no class, and matches no node that offers one.
@@ -89,38 +93,5 @@ public final class CodeDigest {
       latest = new Listing(changes, classNames, hash);
     }
     return latest;
-  }
-
-  /** Adds each class's internal name with the CRC-32 of its file, which a jar has ready. */
-  private static void addFiles(URL directory, String prefix, Set<Map.Entry<String, Long>> files)
-      throws IOException, URISyntaxException {
-    if (directory.openConnection() instanceof JarURLConnection connection) {
-      connection.setUseCaches(false); // Otherwise closing it would close it for others too.
-      String start = connection.getEntryName();
-      try (JarFile jar = connection.getJarFile()) {
-        jar.stream()
-            .filter(entry -> entry.getName().startsWith(start) && entry.getName().endsWith(SUFFIX))
-            .forEach(
-                entry ->
-                    files.add(
-                        Map.entry(
-                            classNameOf(prefix + entry.getName().substring(start.length())),
-                            entry.getCrc())));
-      }
-      return;
-    }
-    Path root = Path.of(directory.toURI());
-    try (Stream<Path> paths = Files.walk(root, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path path : paths.filter(each -> each.toString().endsWith(SUFFIX)).toList()) {
-        String name = prefix + root.relativize(path).toString().replace(File.separatorChar, '/');
-        CRC32 checksum = new CRC32();
-        checksum.update(Files.readAllBytes(path));
-        files.add(Map.entry(classNameOf(name), checksum.getValue()));
-      }
-    }
-  }
-
-  private static String classNameOf(String file) {
-    return file.substring(0, file.length() - SUFFIX.length());
   }
 }

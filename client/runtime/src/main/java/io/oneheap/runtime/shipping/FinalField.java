@@ -1,5 +1,9 @@
 package io.oneheap.runtime.shipping;
 
+import io.oneheap.UnshareableException;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.IdentityHashMap;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.state.Handle;
@@ -30,14 +34,44 @@ final class FinalField {
   private static final int MAX_DEPTH = 16;
   private static final Map<String, FinalField> BY_NAME = new ConcurrentHashMap<>();
 
-  /**
-   * What the field holds.
-   *
-   * @param hash null if any part can change
-   * @param objects the unshared objects in it that are not values
-   */
-  private record Contents(
-      List<@Nullable Object> values, @Nullable Long hash, List<Object> objects) {}
+  /** What the field holds. */
+  private static final class Contents {
+    final List<@Nullable Object> values;
+
+    /** The unshared objects in it that are not values. */
+    final List<Object> objects = new ArrayList<>();
+
+    /** The hash of each value in it, by which the other node finds its own instance. */
+    final IdentityHashMap<Object, Long> keys = new IdentityHashMap<>();
+
+    final Map<Long, Object> byKey = new HashMap<>();
+
+    /** The hashes that more than one instance has. */
+    final Set<Long> ambiguous = new HashSet<>();
+
+    /** The classes of the parts that a copy could not be told from, or would not equal. */
+    final Set<Class<?>> classes = new HashSet<>();
+
+    /** Null if any part can change. */
+    final @Nullable Long hash;
+
+    Contents(List<@Nullable Object> values, String name) {
+      this.values = values;
+      hash = hashAll(values, name, true, this, 0);
+    }
+
+    @Nullable Long note(Object value, @Nullable Long key) {
+      if (key != null && !(value instanceof Enum) && keys.put(value, key) == null) {
+        if (byKey.put(key, value) != null) {
+          ambiguous.add(key);
+        }
+        if (Identity.isEqualOnlyToItself(value)) {
+          classes.add(value.getClass());
+        }
+      }
+      return key;
+    }
+  }
 
   final String name;
   private final Field field;
@@ -69,33 +103,53 @@ final class FinalField {
 
   /** Returns null if a part can change, or if the class has not been initialised yet. */
   @Nullable Long hash() {
-    return JdkInternals.isInitialised(declarer()) ? contents().hash() : null;
+    return JdkInternals.isInitialised(declarer()) ? contents().hash : null;
   }
 
   /** Tells whether the field is static, and holds this very object. */
   boolean holds(Object value) {
-    return Modifier.isStatic(field.getModifiers()) && contents().values().get(0) == value;
+    return Modifier.isStatic(field.getModifiers()) && contents().values.get(0) == value;
   }
 
   Object value() {
-    return requireNonNull(contents().values().get(0));
+    return requireNonNull(contents().values.get(0));
   }
 
   List<Object> objects() {
-    return contents().objects();
+    return contents().objects;
   }
 
   boolean reaches(Object instance) {
     return objects().stream().anyMatch(part -> part == instance);
   }
 
+  /** Tells whether an input, which is a copy, may stand for a part of this field's contents. */
+  boolean mayContain(Object input) {
+    return contents().classes.contains(input.getClass());
+  }
+
+  /** Returns what {@link #part} needs to find a value that the field reaches, or else null. */
+  @Nullable Long keyOf(Object value) throws Parcel.CannotSend {
+    Contents contents = contents();
+    Long key = contents.keys.get(value);
+    if (contents.ambiguous.contains(key)) {
+      throw new Parcel.CannotSend("one of several equal parts of " + name);
+    }
+    return key;
+  }
+
+  Object part(long key) {
+    Object part = contents().byKey.get(key);
+    if (part == null) {
+      throw new UnshareableException("A part of " + name + " was shared during the call.");
+    }
+    return part;
+  }
+
   private Contents contents() {
     Contents contents = known;
-    if (contents == null || !areUnshared(contents.objects())) {
-      List<@Nullable Object> values = read();
-      List<Object> objects = new ArrayList<>();
-      Long hash = hashAll(values, name, true, objects, 0);
-      contents = new Contents(values, hash, objects);
+    if (contents == null || !areUnshared(contents.objects)) {
+      contents = new Contents(read(), name);
       known = contents;
     }
     return contents;
@@ -122,9 +176,11 @@ final class FinalField {
     }
   }
 
-  private static @Nullable Long hashOf(@Nullable Object value, List<Object> objects, int depth) {
-    if (value == null || Shared.isSlotValue(value)) {
-      return StableHash.ofText(value == null ? "" : value.getClass().getName() + value);
+  private static @Nullable Long hashOf(@Nullable Object value, Contents contents, int depth) {
+    if (value == null) {
+      return StableHash.ofText("");
+    } else if (Shared.isSlotValue(value)) {
+      return contents.note(value, StableHash.ofText(value.getClass().getName() + value));
     }
     Handle handle = Shared.handleOf(value);
     Object kind = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
@@ -137,11 +193,12 @@ final class FinalField {
       // The order of an immutable set or map differs between JVMs.
       boolean isOrdered = !(value instanceof Set || value instanceof Map);
       List<?> members = value instanceof Map ? inPairs(parts) : Arrays.asList(parts);
-      return hashAll(members, valueKind.name(), isOrdered, objects, depth);
+      return contents.note(value, hashAll(members, valueKind.name(), isOrdered, contents, depth));
     }
-    objects.add(value);
+    contents.objects.add(value);
+    contents.classes.add(value.getClass());
     return kind instanceof Layout layout && layout.isImmutable()
-        ? hashAll(Arrays.asList(layout.realValues(value)), layout.name(), true, objects, depth)
+        ? hashAll(Arrays.asList(layout.realValues(value)), layout.name(), true, contents, depth)
         : null;
   }
 
@@ -155,10 +212,10 @@ final class FinalField {
   }
 
   private static @Nullable Long hashAll(
-      List<?> parts, String seed, boolean isOrdered, List<Object> objects, int depth) {
+      List<?> parts, String seed, boolean isOrdered, Contents contents, int depth) {
     long hash = StableHash.ofText(seed);
     for (Object part : parts) {
-      Long next = depth < MAX_DEPTH ? hashOf(part, objects, depth + 1) : null;
+      Long next = depth < MAX_DEPTH ? hashOf(part, contents, depth + 1) : null;
       if (next == null) {
         return null;
       }

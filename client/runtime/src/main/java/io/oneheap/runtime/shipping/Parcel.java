@@ -38,6 +38,8 @@ final class Parcel {
   private static final int LITERAL = -2;
   private static final int CONSTANT = -3;
   private static final int ELEMENTS = -4;
+  private static final int PART_OF_CONSTANT = -5;
+  private static final int JDK_CONSTANT = -6;
 
   /** The most that a value takes on the wire, apart from its characters and parts. */
   private static final int VALUE_BYTES = 12;
@@ -57,7 +59,7 @@ final class Parcel {
   }
 
   private final boolean onlyRecords;
-  private final List<Object> copies;
+  private final List<Object> copies = new ArrayList<>(4);
   private long bytesLeft = MAX_BYTES;
 
   /** Set while a shipped section's answer is packed. */
@@ -65,17 +67,7 @@ final class Parcel {
 
   Parcel(Site site) {
     // With no guards, the copy of any other object could pass for a second one.
-    this(site.form == Site.Form.DELEGATED, new ArrayList<>(4));
-  }
-
-  private Parcel(boolean onlyRecords, List<Object> copies) {
-    this.onlyRecords = onlyRecords;
-    this.copies = copies;
-  }
-
-  /** Returns one that can unpack what this one packs from now on. */
-  Parcel otherEnd() {
-    return new Parcel(onlyRecords, new ArrayList<>(copies));
+    onlyRecords = site.form == Site.Form.DELEGATED;
   }
 
   List<Object> copies() {
@@ -125,7 +117,7 @@ final class Parcel {
     plain(value);
     if (depth > MAX_DEPTH) {
       throw new CannotSend("objects that nest too deep");
-    } else if (value == null || (Shared.isSlotValue(value) && !(value instanceof String))) {
+    } else if (value == null || Identity.isCachedBox(value)) {
       return value;
     }
     for (int number = 0; number < copies.size(); number++) {
@@ -149,19 +141,25 @@ final class Parcel {
         return new Composite(MARKED, new @Nullable Object[] {CONSTANT, plain(constant.name)});
       }
     }
+    // Interning the string itself would always succeed.
+    if (value instanceof String text && (Object) new String(text).intern() == value) {
+      return new Composite(MARKED, new Object[] {LITERAL, text});
+    }
     for (FinalField constant : constants) {
       if (constant.reaches(value)) {
         throw new CannotSend("a part of " + constant.name);
       }
+      Long key = constant.keyOf(value);
+      if (key != null) {
+        return new Composite(
+            MARKED, new @Nullable Object[] {PART_OF_CONSTANT, plain(constant.name), plain(key)});
+      }
     }
-    // Interning the string itself would always succeed.
-    return value instanceof String text && (Object) new String(text).intern() == value
-        ? new Composite(MARKED, new Object[] {LITERAL, text})
-        : null;
+    return null;
   }
 
   private Object packCopy(Object value, int depth) throws CannotSend {
-    if (value instanceof String) {
+    if (Shared.isSlotValue(value)) {
       return value;
     }
     Object kind = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
@@ -169,7 +167,11 @@ final class Parcel {
       throw new CannotSend("a Set.of or Map.of, whose order differs between nodes");
     } else if (kind instanceof ValueKind valueKind) {
       @Nullable Object[] parts = packAll(valueKind.parts(value), depth);
-      return new Composite(Kinds.typeOf(valueKind), parts);
+      Composite copy = new Composite(Kinds.typeOf(valueKind), parts);
+      String name = JdkConstants.nameOf(value);
+      return name == null
+          ? copy
+          : new Composite(MARKED, new @Nullable Object[] {JDK_CONSTANT, plain(name), copy});
     } else if (kind instanceof Layout layout && canCopy(value, layout)) {
       return packObject(layout, packAll(layout.realValues(value), depth));
     } else if (constantsRead != null
@@ -234,9 +236,9 @@ final class Parcel {
   }
 
   @Nullable Object unpack(@Nullable Object packed) {
-    if (packed instanceof String text) {
-      copies.add(text);
-      return text;
+    if (packed != null && Shared.isSlotValue(packed) && !Identity.isCachedBox(packed)) {
+      copies.add(packed);
+      return packed;
     }
     if (!(packed instanceof Composite composite)) {
       return Shared.decode(packed);
@@ -244,7 +246,7 @@ final class Parcel {
     List<@Nullable Object> parts = composite.parts();
     Object copy;
     if (composite.type() != MARKED) {
-      copy = Kinds.valueKindOf(composite.type()).make(unpackFrom(0, parts.toArray()).toArray());
+      copy = unpackValue(composite);
     } else {
       int mark = (Integer) requireNonNull(parts.get(0));
       if (mark == EARLIER_COPY) {
@@ -253,13 +255,26 @@ final class Parcel {
       copy =
           switch (mark) {
             case LITERAL -> ((String) requireNonNull(parts.get(1))).intern();
-            case CONSTANT -> FinalField.named((String) requireNonNull(parts.get(1))).value();
+            case CONSTANT -> constantIn(parts).value();
+            case PART_OF_CONSTANT -> constantIn(parts).part((Long) requireNonNull(parts.get(2)));
+            case JDK_CONSTANT ->
+                JdkConstants.named(
+                    (String) requireNonNull(parts.get(1)),
+                    unpackValue((Composite) requireNonNull(parts.get(2))));
             case ELEMENTS -> unpackElements(parts);
             default -> unpackObject((Layout) Kinds.kindOf(mark), parts);
           };
     }
     copies.add(copy);
     return copy;
+  }
+
+  private static FinalField constantIn(List<@Nullable Object> parts) {
+    return FinalField.named((String) requireNonNull(parts.get(1)));
+  }
+
+  private Object unpackValue(Composite packed) {
+    return Kinds.valueKindOf(packed.type()).make(unpackFrom(0, packed.parts().toArray()).toArray());
   }
 
   @SuppressWarnings("unchecked")

@@ -17,7 +17,7 @@ record Surroundings(long digest, List<@Nullable Object> constants) {
 
   static void packInto(List<@Nullable Object> message, Parcel parcel, Site site)
       throws Parcel.CannotSend {
-    if (site.form != Site.Form.OPERATION && !CodeDigest.covers(site.owner)) {
+    if (!CodeDigest.covers(site.owner)) {
       throw new Parcel.CannotSend("code that its class loader does not list");
     }
     List<FinalField> constants = List.copyOf(site.constants);

@@ -36,28 +36,21 @@ final class Thrown {
   private static final int FIELDS = 4;
   private static final int MAY_SUPPRESS = 5;
 
+  private static final VarHandle MESSAGE_FIELD = PrivateFields.find(Throwable.class, "detailMessage");
+  private static final VarHandle CAUSE_FIELD = PrivateFields.find(Throwable.class, "cause");
+
   /** Null if the exception's constructor has turned suppression off. */
   private static final VarHandle SUPPRESSED =
       PrivateFields.find(Throwable.class, "suppressedExceptions");
 
   private Thrown() {}
 
-  /** Refuses whatever the copy would not show faithfully. */
+  /**
+   * Refuses whatever the copy would not show faithfully. It reads fields, since an override of
+   * {@code getMessage} or {@code getCause} must run on the caller's thread.
+   */
   static Composite pack(Throwable thrown, Parcel parcel, Site site) throws Parcel.CannotSend {
-    Parcel otherEnd = parcel.otherEnd();
-    Composite packed = pack(thrown, parcel, site, 0);
-    Throwable copy;
-    try {
-      copy = unpack(packed, otherEnd, site, List.of());
-    } catch (UnshareableException e) {
-      throw cannotSend(thrown, "is not from the JDK or the agent's packages");
-    }
-    for (Throwable each = thrown; each != null; each = each.getCause(), copy = copy.getCause()) {
-      if (copy == null || !Objects.equals(each.getMessage(), copy.getMessage())) {
-        throw cannotSend(each, "builds its message anew");
-      }
-    }
-    return packed;
+    return pack(thrown, parcel, site, 0);
   }
 
   private static Composite pack(Throwable thrown, Parcel parcel, Site site, int depth)
@@ -66,17 +59,21 @@ final class Thrown {
       throw cannotSend(thrown, "has suppressed exceptions, or too many causes");
     } else if (Shared.handleOf(thrown) != null) {
       throw cannotSend(thrown, "is shared");
+    } else if (classNamed(thrown.getClass().getName(), site.owner) != thrown.getClass()) {
+      throw cannotSend(thrown, "is not from the JDK or the agent's packages");
     }
     List<@Nullable Object> fields = new ArrayList<>();
     for (Field field : fieldsOf(thrown.getClass())) {
       fields.add(parcel.plain(field.toString()));
       fields.add(parcel.pack(valueOf(field, thrown)));
     }
-    Throwable cause = thrown.getCause();
+    // The JVM describes a null pointer only when asked. A cause of itself stands for none yet.
+    boolean isDescribed = thrown.getClass() == NullPointerException.class;
+    Throwable cause = (Throwable) CAUSE_FIELD.get(thrown);
     return row(
         parcel.plain(thrown.getClass().getName()),
-        parcel.plain(thrown.getMessage()),
-        cause == null ? null : pack(cause, parcel, site, depth + 1),
+        parcel.plain(isDescribed ? thrown.getMessage() : (String) MESSAGE_FIELD.get(thrown)),
+        cause == null || (Object) cause == thrown ? null : pack(cause, parcel, site, depth + 1),
         packFrames(thrown, parcel, site),
         row(fields.toArray()),
         parcel.plain((Object) SUPPRESSED.get(thrown) != null));
@@ -147,26 +144,32 @@ final class Thrown {
     return copy;
   }
 
-  @SuppressWarnings("EmptyCatch")
   private static Class<?> classOf(List<@Nullable Object> parts, Class<?> declarer) {
     String name = String.valueOf(parts.get(CLASS));
-    try {
-      if (isJdk(name) || Installation.get().packages().contain(name.replace('.', '/'))) {
-        return Class.forName(name, false, declarer.getClassLoader()).asSubclass(Throwable.class);
-      }
-    } catch (ClassNotFoundException | ClassCastException e) {
-      // It is reported below.
+    Class<?> type = classNamed(name, declarer);
+    if (type == null) {
+      throw new UnshareableException(
+          "It threw %s: %s. This node has no such exception in the agent's packages."
+              .formatted(name, parts.get(MESSAGE)));
     }
-    throw new UnshareableException(
-        "It threw %s: %s. This node has no such exception in the agent's packages."
-            .formatted(name, parts.get(MESSAGE)));
+    return type;
   }
 
-  /** The JDK's transient fields are caches, such as that of a NullPointerException's message. */
+  private static @Nullable Class<?> classNamed(String name, Class<?> declarer) {
+    try {
+      return isJdk(name) || Installation.get().packages().contain(name.replace('.', '/'))
+          ? Class.forName(name, false, declarer.getClassLoader()).asSubclass(Throwable.class)
+          : null;
+    } catch (ClassNotFoundException | ClassCastException e) {
+      return null;
+    }
+  }
+
+  /** A NullPointerException's fields only cache its message. */
   private static List<Field> fieldsOf(Class<?> type) {
     List<Field> fields = new ArrayList<>();
     for (Class<?> each = type; each != Throwable.class; each = each.getSuperclass()) {
-      int left = Modifier.STATIC | (isJdk(each.getName()) ? Modifier.TRANSIENT : 0);
+      int left = Modifier.STATIC | (each == NullPointerException.class ? Modifier.TRANSIENT : 0);
       for (Field field : each.getDeclaredFields()) {
         if ((field.getModifiers() & left) == 0 && !ReflectiveAccess.isHandleField(field)) {
           fields.add(field);

@@ -1,5 +1,9 @@
 package io.oneheap.runtime.shipping;
 
+import io.oneheap.runtime.types.WovenFields;
+import io.oneheap.runtime.jvm.Installation;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.sharing.Shared;
@@ -58,6 +62,22 @@ public final class Traps {
     if (body != null && one != null && Identity.isLostInCopying(one) && one.equals(other)) {
       throw body.trap("compares a " + one.getClass().getTypeName() + " with ==");
     }
+  }
+
+  /** Precedes a call of the JDK's {@code clone}, which copies every field. */
+  public static void cloning(@Nullable Object original) {
+    Body body = Body.current();
+    if (body != null && original != null && hasPerNodeFields(original.getClass())) {
+      throw body.trap("clones the per-node fields of a " + original.getClass().getName());
+    }
+  }
+
+  private static boolean hasPerNodeFields(Class<?> type) {
+    return Installation.get().packages().contain(type)
+        && (Arrays.stream(type.getDeclaredFields())
+                .filter(field -> !field.isSynthetic() && !Modifier.isStatic(field.getModifiers()))
+                .anyMatch(field -> WovenFields.numberOf(field) < 0)
+            || hasPerNodeFields(type.getSuperclass()));
   }
 
   public static void hashing(@Nullable Object value) {

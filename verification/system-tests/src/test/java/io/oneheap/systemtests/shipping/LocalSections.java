@@ -1,5 +1,8 @@
 package io.oneheap.systemtests.shipping;
 
+import java.util.Comparator;
+import java.util.ConcurrentModificationException;
+import java.util.Iterator;
 import io.oneheap.systemtests.shipping.Store.Coupon;
 import io.oneheap.systemtests.shipping.Store.Order;
 import io.oneheap.systemtests.shipping.Store.Size;
@@ -398,5 +401,50 @@ final class LocalSections {
       nanos = System.nanoTime();
     }
     return before <= nanos && nanos <= System.nanoTime();
+  }
+
+  @Cause("clones the per-node fields")
+  static Object clonesATransientField(Store store) throws CloneNotSupportedException {
+    store.quote.region = "north";
+    Store.Quote copy;
+    synchronized (store) {
+      store.nextId++;
+      copy = store.quote.copy();
+    }
+    return copy.region;
+  }
+
+  @Cause("modCount")
+  static Object countsAChangeInAFieldOfTheJdk(Store store) {
+    Iterator<Integer> walk = store.tape.iterator();
+    synchronized (store) {
+      store.tape.add(0);
+    }
+    try {
+      return walk.next();
+    } catch (ConcurrentModificationException e) {
+      return "noticed";
+    }
+  }
+
+  @Cause("is given what may be")
+  static Object isGivenAConstantComparator(Store store) {
+    Comparator<String> order = Store.SHORTEST;
+    synchronized (store) {
+      store.nextId++;
+      return Store.SHORTEST.equals(order);
+    }
+  }
+
+  @Cause("String.intern")
+  static Object internsAnInput(Store store) {
+    String user = "user " + System.nanoTime();
+    String known = new String(user).intern();
+    String interned;
+    synchronized (store) {
+      store.nextId++;
+      interned = user.intern();
+    }
+    return interned == known;
   }
 }

@@ -314,4 +314,38 @@ final class Sections {
     }
     return store.lock.isLocked();
   }
+
+  @SuppressWarnings("BoxedPrimitiveEquality")
+  static Object valuesKeepTheirIdentity(Store store) {
+    Long given = 1000 + Store.PID;
+    Long input;
+    Long constant;
+    BigDecimal part;
+    Instant ofTheJdk;
+    synchronized (store) {
+      store.nextId++;
+      input = given;
+      constant = Store.NOT_FOUND;
+      part = Store.FEES.get(1);
+      ofTheJdk = Instant.MAX;
+    }
+    return List.of(
+        input == given, constant == Store.NOT_FOUND, part == Store.FEES.get(1), ofTheJdk == Instant.MAX);
+  }
+
+  static Object buildsAMessageOnItsCallersThread(Store store) {
+    Store.USER.set("ada");
+    try {
+      synchronized (store) {
+        if (++store.nextId > 0) {
+          throw new Store.Greeting();
+        }
+      }
+      return "";
+    } catch (Store.Greeting e) {
+      return e.getMessage();
+    } finally {
+      Store.USER.remove();
+    }
+  }
 }

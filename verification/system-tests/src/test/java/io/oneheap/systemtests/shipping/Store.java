@@ -1,5 +1,8 @@
 package io.oneheap.systemtests.shipping;
 
+import java.util.AbstractList;
+import java.util.Comparator;
+import java.math.BigDecimal;
 import io.oneheap.unwoven.Label;
 import io.oneheap.unwoven.Noisy;
 import java.util.ArrayList;
@@ -27,6 +30,9 @@ final class Store {
   static final Map<String, Integer> RATES_VIEW = Collections.unmodifiableMap(RATES);
   static final ThreadLocal<String> USER = ThreadLocal.withInitial(() -> "nobody");
   static final Label LABEL = new Label("jam");
+  static final Long NOT_FOUND = -1000L;
+  static final List<BigDecimal> FEES = List.of(new BigDecimal("1.50"), new BigDecimal("-1"));
+  static final Comparator<String> SHORTEST = Comparator.comparingInt(String::length);
   static int localCount;
 
   record Order(String item, int count) {}
@@ -95,6 +101,48 @@ final class Store {
     }
   }
 
+  /** Its message is looked up for the thread's user. */
+  static final class Greeting extends RuntimeException {
+    private static final long serialVersionUID = 1;
+
+    Greeting() {
+      super("Sorry, ");
+    }
+
+    @Override
+    public String getMessage() {
+      return super.getMessage().endsWith(" ") ? super.getMessage() + USER.get() : super.getMessage();
+    }
+  }
+
+  static final class Quote implements Cloneable {
+    transient String region = "";
+
+    Quote copy() throws CloneNotSupportedException {
+      return (Quote) super.clone();
+    }
+  }
+
+  static final class Tape extends AbstractList<Integer> {
+    int size = 2;
+
+    @Override
+    public Integer get(int index) {
+      return index;
+    }
+
+    @Override
+    public int size() {
+      return size;
+    }
+
+    @Override
+    public void add(int index, Integer any) {
+      size++;
+      modCount++;
+    }
+  }
+
   static final class Borrowed implements Noisy {}
 
   final ReentrantLock lock = new ReentrantLock();
@@ -112,6 +160,8 @@ final class Store {
   final Label label = new Label("tea");
   final Set<String> tags = Set.of("hot", "cold", "sweet");
   final Sign sign = new Sign();
+  final Quote quote = new Quote();
+  final Tape tape = new Tape();
   Object latest = "";
   long nextId;
   long tickets;
