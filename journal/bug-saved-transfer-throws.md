@@ -5,7 +5,7 @@
 
 **Cause:** one exception stood for "nothing is saved" and "some is saved".
 
-**Fix:** a section notes its first save: an inner release, a downgrade, or a shipped or delegated call. From then on
+**Fix:** a section notes its first save: an inner release, a downgrade, a `wait` after a write, or a shipped or delegated call. From then on
 `Failures.in` turns a lost lease or heap into `PartlySavedException`, and a refusal into `LaterBatchRefusedException`.
 
 **Choices:** the first is an `OutcomeUnknownException`, and no subclass of what it replaces, so an existing handler that

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.tuple;
 import io.oneheap.HeapException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.node.delegation.Run;
+import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
@@ -79,6 +80,35 @@ class ShippingScenariosTest extends Story {
     sim.await("the transfer", payer::isIdle);
     assertThat(sim.trace.count("refused")).isPositive();
     assertThat(transfer.tookEffect()).isTrue();
+  }
+
+  @Test
+  void aSectionThatTheStripeHasTimedOutIsNotOfferedAgain() {
+    Payer payer = payerOfAHotLock();
+    Transfer transfer = sim.transfers.newTransfer(WALLET, HOT, 0);
+    transfer.isHeldUp = true;
+    payer.make(transfer);
+    aWhile();
+    long calls = a.core.statistics().callsSent();
+    sim.world.runFor(4 * SECOND);
+    assertThat(a.core.statistics().callsSent()).isEqualTo(calls);
+    transfer.isHeldUp = false;
+    sim.await("the transfer", payer::isIdle);
+    assertThat(transfer.tookEffect()).isTrue();
+  }
+
+  @Test
+  void aDeclinedSectionWaitsForTheObjectsThatItsOfferHasCreated() {
+    Booker booker = bookerOfAColdLock();
+    sim.world.runFor(3 * SECOND);
+    Handle made = booker.core.create(Ids.of(++lastSerial, 0), 2, Slots.of());
+    List<Creation> found = new ArrayList<>();
+    Runnable resumeSaves = holdSaves();
+    booker.offerWith(made, () -> found.add(made.creation));
+    aWhile();
+    resumeSaves.run();
+    sim.await("the answer", booker.steps::isEmpty);
+    assertThat(found).containsExactly(Creation.SAVED);
   }
 
   /** Leaves the lock hot and on {@code b}, and returns a thread of {@code a}. */
@@ -454,6 +484,17 @@ class ShippingScenariosTest extends Story {
     void offer(String section, @Nullable Handle session) {
       offer(
           HOT, new Object[] {section, session}, answer -> {}, () -> body(strand, section, session));
+    }
+
+    void offerWith(Handle input, Runnable whenDeclined) {
+      offer(
+          HOT,
+          new Object[] {"read", input},
+          answer -> {},
+          () -> {
+            whenDeclined.run();
+            body(strand, "read", null);
+          });
     }
 
     private void body(Strand runner, String section, @Nullable Handle session) {

@@ -91,6 +91,15 @@ final class CallExecutor {
     wake();
   }
 
+  void tick(long nowNanos) {
+    if (!queue.isEmpty()) {
+      queue.declineStale(nowNanos);
+      if (queue.isEmpty()) {
+        executors.due(this);
+      }
+    }
+  }
+
   /** Returns a run for the worker, or null if there is none after all. */
   @Nullable Run lendTo(Strand thread, long nowNanos) {
     Handle target = lock;

@@ -241,6 +241,11 @@ public final class CallExecutors {
     nowNanos = clock.getAsLong();
     dueAtTick.forEach(this::due);
     dueAtTick.clear();
+    for (Flow flow : flows.values()) {
+      if (flow.executor != null) {
+        flow.executor.tick(nowNanos);
+      }
+    }
     setAside.tick();
     brought.tick();
     while (!flows.isEmpty() && nowNanos - flows.get(flows.firstLongKey()).lastNanos > WARM_NANOS) {

@@ -111,6 +111,12 @@ final class CallQueue {
     return calls;
   }
 
+  /** So a call that only waits is declined here, and one that the stripe times out has run. */
+  void declineStale(long nowNanos) {
+    declineStale(ready, nowNanos);
+    declineStale(unready, nowNanos);
+  }
+
   void declineAll() {
     ready.forEach(Replies::decline);
     unready.forEach(Replies::decline);

@@ -1,5 +1,7 @@
 package io.oneheap.node.delegation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.commit.Batches;
@@ -14,6 +16,7 @@ import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.HeldLock;
+import io.oneheap.node.state.Horizon;
 import io.oneheap.node.state.Lock;
 import io.oneheap.node.state.Ticks;
 import io.oneheap.node.strand.ChangeClock;
@@ -23,13 +26,17 @@ import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.message.ToStripe;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -58,6 +65,9 @@ public final class Calls {
 
     boolean isOffer;
 
+    /** The batch that creates the new objects of an offer. */
+    @Nullable Batch creations;
+
     private long sentAtTick;
 
     private final Strand caller;
@@ -66,7 +76,7 @@ public final class Calls {
     final Batch fate = new Batch(0, Batch.SEVERAL, 0);
 
     private @Nullable Object[] answer = Parcels.DECLINED;
-    private boolean outlivedConnection;
+    boolean outlivedConnection;
 
     private Call(Strand caller, Handle lock, Membership owner, @Nullable Object[] arguments) {
       this.owner = owner;
@@ -164,10 +174,27 @@ public final class Calls {
               (stripe, number, parcel) -> stripe.call(lock.id(), number, origin, parcel));
     }
     @Nullable Object[] answer = await(strand, call);
-    strand.section.hasSaved |= answer != null && answer.length > 0 && strand.holds.count() > 0;
-    // Without a new try, a failover would put every caller in the lock's queue.
-    boolean again = answer != null && answer.length == 0 && call.outlivedConnection;
-    return again ? call(strand, lock, arguments) : answer;
+    if (answer == null) {
+      return null;
+    } else if (answer.length == 0) {
+      // Without a new try, a failover would put every caller in the lock's queue.
+      return call.outlivedConnection ? call(strand, lock, arguments) : answer;
+    }
+    takeIn(strand, call, new Receipt((Composite) requireNonNull(answer[0])));
+    return Arrays.copyOfRange(answer, 1, answer.length);
+  }
+
+  /** Has the strand count what a call has written as its own. Returns those objects' ids. */
+  LongSet takeIn(Strand strand, Call call, Receipt receipt) {
+    Horizon answered = new Horizon(call.answeredAt, Dependencies.NONE, call.fate.stamp);
+    LongSet written = new LongLinkedOpenHashSet(2);
+    receipt.forEachWrite(
+        (id, slot) -> {
+          strand.reads.shippedWrites.add(id, slot, answered);
+          written.add(id);
+        });
+    strand.section.hasSaved |= receipt.isSaved() && strand.holds.count() > 0;
+    return written;
   }
 
   /** The body's changes count as made under its caller's locks too. */
@@ -183,11 +210,7 @@ public final class Calls {
   /** Returns whether the strand had better take the lock than make a call. */
   boolean staysHere(Strand strand, Handle lock) {
     boolean stays =
-        !strand.section.awaitingResult
-            && (strand.isAtomic()
-                || strand.body() != null
-                || strand.shipped != null
-                || executors.runsHere(lock));
+        !strand.section.awaitingResult && (!strand.mayCallElsewhere() || executors.runsHere(lock));
     if (stays) {
       stalls.done(strand);
     }
@@ -244,11 +267,14 @@ public final class Calls {
 
   /** Returns the call's answer, or null if the strand must wait. */
   @Nullable Object @Nullable [] await(Strand strand, Call call) {
-    if (!call.fate.isSettled() && !memberships.isStopped() && stalls.mayWait(strand)) {
-      call.fate.wakeWhenSettled(strand.waiter);
+    // In place, the section reads those objects, so its moment must not be older than they are.
+    Batch last = call.fate.isSettled() && call.creations != null ? call.creations : call.fate;
+    if (!last.isSettled() && !memberships.isStopped() && stalls.mayWait(strand)) {
+      last.wakeWhenSettled(strand.waiter);
       return null;
     }
     byStrand.remove(strand);
+    strand.viewpoint().raiseFloor(last.stamp);
     strand.viewpoint().raiseFloor(call.fate.stamp);
     strand.restartMoment();
     stalls.done(strand);

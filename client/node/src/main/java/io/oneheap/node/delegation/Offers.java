@@ -10,9 +10,7 @@ import io.oneheap.node.locks.PartlySaved;
 import io.oneheap.node.sections.Sections;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Creation;
-import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Horizon;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
@@ -26,7 +24,6 @@ import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Shipment.HeldLock;
 import io.oneheap.protocol.Want;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -51,6 +48,12 @@ public final class Offers {
   private static final int PROMPT_WEIGHT = MAX_DECLINES / 2;
 
   private static final long LATE_NANOS = 500_000_000;
+
+  /**
+   * A holder declines a call that has waited for 1 s, and the stripe any call after 3 s. One that
+   * ran for so long would do so on every try.
+   */
+  private static final long TIMED_OUT_NANOS = 2_500_000_000L;
 
   private static final Outcome DECLINED = new Outcome(null, null);
   private static final Outcome TOO_MUCH =
@@ -123,9 +126,10 @@ public final class Offers {
     if (answer == null) {
       return null;
     }
-    int declines =
-        strand.section.declines + (calls.ageNanos(call) < LATE_NANOS ? PROMPT_WEIGHT : 1);
-    boolean again = answer.length == 0 && !call.isQueued && declines < MAX_DECLINES;
+    long ageNanos = calls.ageNanos(call);
+    int declines = strand.section.declines + (ageNanos < LATE_NANOS ? PROMPT_WEIGHT : 1);
+    boolean timedOut = ageNanos >= TIMED_OUT_NANOS && !call.outlivedConnection && !call.isQueued;
+    boolean again = answer.length == 0 && !call.isQueued && !timedOut && declines < MAX_DECLINES;
     strand.section.declines = again ? declines : 0;
     lock.isShipped = answer.length > 0;
     if (answer.length == 0) {
@@ -177,6 +181,7 @@ public final class Offers {
             parcel,
             (stripe, number, packed) -> stripe.offer(lock.id(), number, wants, shipment, packed));
     call.isOffer = true;
+    call.creations = creations;
     return offer(strand, lock, parcel);
   }
 
@@ -223,16 +228,9 @@ public final class Offers {
   private void takeIn(Strand strand, Calls.Call call, Receipt receipt) {
     shipped++;
     Object section = call.arguments[0];
-    Horizon answered = new Horizon(call.answeredAt, Dependencies.NONE, call.fate.stamp);
-    LongSet written = new LongLinkedOpenHashSet(2);
-    receipt.read(
-        type -> footprints.learn(section, type),
-        (id, slot) -> {
-          strand.reads.shippedWrites.add(id, slot, answered);
-          written.add(id);
-        });
+    receipt.forEachFetchedType(type -> footprints.learn(section, type));
+    LongSet written = calls.takeIn(strand, call, receipt);
     if (receipt.isSaved()) {
-      strand.section.hasSaved = strand.holds.count() > 0;
       drafting.dropDrafts(strand);
       needs.onSaved(call.owner, written);
       PartlySaved.shipped(memberships, strand, call.lock, String.valueOf(section));

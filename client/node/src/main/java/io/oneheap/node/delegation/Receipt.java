@@ -11,7 +11,7 @@ import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What the holder tells a shipped call's node, as the first value of the answer. A call that is
+ * What the holder tells a call's node, as the first value of the answer. A shipped call that is
  * sent back has its cause there instead.
  *
  * <p>Its parts are the types of the objects that the body had to wait for, each an {@code Integer}.
@@ -66,14 +66,18 @@ final class Receipt {
     return value.type() == SAVED;
   }
 
-  void read(IntConsumer fetchedTypes, Writes writes) {
+  void forEachFetchedType(IntConsumer action) {
+    value.parts().stream()
+        .takeWhile(Integer.class::isInstance)
+        .forEach(type -> action.accept((Integer) type));
+  }
+
+  void forEachWrite(Writes writes) {
     long id = 0;
     for (Object part : value.parts()) {
       if (part instanceof Long next) {
         id = next;
-      } else if (part instanceof Integer type && id == 0) {
-        fetchedTypes.accept(type);
-      } else if (part instanceof Integer slot) {
+      } else if (part instanceof Integer slot && id != 0) {
         writes.wrote(id, slot);
       }
     }

@@ -1,7 +1,5 @@
 package io.oneheap.node.delegation;
 
-import static java.util.Objects.requireNonNull;
-
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.ShippedBody;
 import io.oneheap.node.strand.Strand;
@@ -122,6 +120,7 @@ public final class Run {
     isInCall = true;
     strand.viewpoint().serve(call.floor());
     strand.drafts.beginUndoable();
+    strand.askedAboutOtherLock = false;
     Shipment shipment = call.shipment;
     if (shipment != null) {
       strand.shipped = new ShippedBody(lock, shipment.locks(), nowNanos);
@@ -135,6 +134,7 @@ public final class Run {
 
   private boolean isStopped() {
     return strand.section.failure != null
+        || strand.askedAboutOtherLock
         || (strand.shipped != null && strand.shipped.trap != null);
   }
 
@@ -148,10 +148,8 @@ public final class Run {
     }
     boolean wrote = strand.writes().count() != writesBefore;
     parcel.clear();
-    if (body != null) {
-      boolean goesOn = wrote && !requireNonNull(call.shipment).locks().isEmpty();
-      Values.write(parcel, Receipt.of(wrote, body.fetched, goesOn ? strand.drafts : null));
-    }
+    List<Handle> fetched = body == null ? List.of() : body.fetched;
+    Values.write(parcel, Receipt.of(wrote, fetched, wrote && call.goesOn() ? strand.drafts : null));
     if (!Parcels.write(parcel, values)) {
       sendBack("hands back too much");
       return;

@@ -61,6 +61,11 @@ final class ServedCall {
     this.stripes = membership.bit();
   }
 
+  /** Returns whether its caller has a section that could go on to write. */
+  boolean goesOn() {
+    return shipment == null ? !callersLocks.isEmpty() : !shipment.locks().isEmpty();
+  }
+
   /**
    * Returns the floor of its body, which also covers any batch that the stripe made it wait for.
    */

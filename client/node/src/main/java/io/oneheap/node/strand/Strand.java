@@ -55,6 +55,9 @@ public final class Strand {
   /** Set while the strand runs a section that was shipped to it. */
   public @Nullable ShippedBody shipped;
 
+  /** Set once a delegated body relies on not holding a lock, which its caller may well hold. */
+  public boolean askedAboutOtherLock;
+
   /** The delegated method whose body the strand is in, and the only lock that it may enter. */
   private @Nullable String body;
 
@@ -91,7 +94,7 @@ public final class Strand {
   }
 
   public boolean holds(Handle handle) {
-    return shipped != null ? shipped.holds(handle) : holds.on(handle) != null;
+    return shipped != null ? shipped.holds(handle) : holdOn(handle) != null;
   }
 
   /** Returns how many times over the strand holds a lock, and so must release it. */
@@ -99,8 +102,16 @@ public final class Strand {
     if (shipped != null) {
       return shipped.depth(handle);
     }
-    Hold hold = holds.on(handle);
+    Hold hold = holdOn(handle);
     return hold == null ? 0 : hold.depth - (holds.kept.contains(handle) ? 1 : 0);
+  }
+
+  private @Nullable Hold holdOn(Handle handle) {
+    Hold hold = holds.on(handle);
+    if (hold == null && body != null) {
+      askedAboutOtherLock = true;
+    }
+    return hold;
   }
 
   public boolean isAtomic() {
@@ -169,8 +180,13 @@ public final class Strand {
 
   /** Returns whether a section on this lock could run elsewhere, with the strand's drafts. */
   public boolean mayOffer(Handle lock) {
-    return isUntroubled()
-        && !holds(lock)
+    return isUntroubled() && !holds(lock) && mayCallElsewhere();
+  }
+
+  /** Returns whether a call, shipped or delegated, would see elsewhere all that it sees here. */
+  public boolean mayCallElsewhere() {
+    return body == null
+        && shipped == null
         && !isAtomic()
         && !viewpoint.keepsItsMoment()
         && writes.refusal() == null

@@ -3,6 +3,8 @@ package io.oneheap.runtime.monitors;
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Failures;
+import io.oneheap.node.strand.Section;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
@@ -223,23 +225,36 @@ public final class HeapLock {
   }
 
   private boolean sleepAmong(Waiters waiters, long limitNanos) {
+    Section section = node.strand().section;
+    boolean saves = section.hasSaved || node.strand().hasDrafts();
     Handle generation = waiters.join();
     int writes = holds(Mode.WRITE);
     int reads = holds(Mode.READ);
     List<Handle> held = new ArrayList<>(Collections.nCopies(writes + reads, handle));
     held.addAll(gate == null ? List.of() : Collections.nCopies(writes, gate));
-    retakeAfter(
-        () -> {
-          node.releaseAll(node.strand(), held);
-          try {
-            waiters.sleep(generation, limitNanos);
-          } catch (InterruptedException e) {
-            Thread.currentThread().interrupt(); // It is thrown once the lock is back.
-          }
-        },
-        writes,
-        reads);
+    try {
+      retakeAfter(
+          () -> {
+            node.releaseAll(node.strand(), held);
+            section.hasSaved = saves; // The program's block goes on, though its lock is away.
+            sleep(waiters, generation, limitNanos);
+          },
+          writes,
+          reads);
+    } finally {
+      section.hasSaved &= node.strand().holds.count() > 0;
+    }
     return waiters.leave(generation);
+  }
+
+  private void sleep(Waiters waiters, Handle generation, long limitNanos) {
+    try {
+      waiters.sleep(generation, limitNanos);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt(); // It is thrown once the lock is back.
+    } catch (HeapException e) {
+      throw Failures.in(node.strand().section, e);
+    }
   }
 
   private void requireWriting() {

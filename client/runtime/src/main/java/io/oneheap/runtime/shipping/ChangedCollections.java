@@ -14,7 +14,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The collections that a shipped section has changed. An iterator shows only its own thread's
+ * The collections that another node has changed for a call. An iterator shows only its own thread's
  * changes, so the caller must count these as its own.
  */
 final class ChangedCollections {

@@ -2,24 +2,14 @@ package io.oneheap.runtime.shipping;
 
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.types.StableHash;
-import java.io.File;
 import java.io.IOException;
-import java.net.JarURLConnection;
 import java.net.URISyntaxException;
-import java.net.URL;
 import java.nio.charset.Charset;
-import java.nio.file.FileVisitOption;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.TimeZone;
-import java.util.jar.JarFile;
-import java.util.stream.Stream;
-import java.util.zip.CRC32;
 
 /**
  * A hash of all that a section's result may depend on without a guard: the class files of the named

@@ -6,7 +6,6 @@ import io.oneheap.node.delegation.Run;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
-import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
@@ -65,7 +64,7 @@ final class Delegation {
     @Nullable Object[] answer = message == null ? null : Shared.node().delegate(lock, message);
     return answer == null || answer.length == 0
         ? DroppedFrames.<Locals, Throwable>watch(() -> runInPlace(lock, site, inputs))
-        : Answer.open(parcel, site, answer);
+        : Answer.open(parcel, site, ChangedCollections.takeFrom(answer));
   }
 
   private static @Nullable Object @Nullable [] pack(Parcel parcel, Site site, Locals inputs) {
@@ -84,7 +83,7 @@ final class Delegation {
     Node node = Shared.node();
     Strand strand = node.strand();
     InPlace body = new InPlace(strand, lock, site);
-    node.acquire(strand, lock, Mode.WRITE);
+    node.acquireMonitor(strand, lock);
     try {
       body.begin();
       Locals outputs = site.invoke(inputs.values);
@@ -126,8 +125,10 @@ final class Delegation {
     ExecutorThread.guard(body);
     try {
       body.using(site.owner);
-      answer = outcomeOf(site, message);
-    } catch (RuntimeException | Error e) {
+      Parcel parcel = new Parcel(site);
+      answer = outcomeOf(parcel, site, message);
+      answer = answer == null ? null : body.changed.appendTo(answer, parcel);
+    } catch (Parcel.CannotSend | RuntimeException | Error e) {
       answer = null; // It may be this node's own trouble. If not, the caller meets it in place.
     } finally {
       ExecutorThread.guard(null);
@@ -140,8 +141,8 @@ final class Delegation {
     }
   }
 
-  private static @Nullable Object @Nullable [] outcomeOf(Site site, @Nullable Object[] message) {
-    Parcel parcel = new Parcel(site);
+  private static @Nullable Object @Nullable [] outcomeOf(
+      Parcel parcel, Site site, @Nullable Object[] message) {
     List<@Nullable Object> inputs = parcel.unpackFrom(1, message);
     try {
       return packOutcome(parcel, site, site.invoke(inputs), null);

@@ -1,11 +1,8 @@
 package io.oneheap.runtime.shipping;
 
-import io.oneheap.UnshareableException;
-import java.util.HashSet;
-import java.util.HashMap;
-import java.util.IdentityHashMap;
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.fields.Layout;
 import io.oneheap.runtime.jvm.Installation;
@@ -20,6 +17,9 @@ import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;

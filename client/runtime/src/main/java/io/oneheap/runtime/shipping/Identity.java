@@ -1,6 +1,5 @@
 package io.oneheap.runtime.shipping;
 
-import java.util.Comparator;
 import io.oneheap.runtime.fields.Hashes;
 import io.oneheap.runtime.fields.Layout;
 import io.oneheap.runtime.jvm.OwnCode;
@@ -9,6 +8,7 @@ import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.EnumHashes;
 import io.oneheap.runtime.types.Kinds;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;

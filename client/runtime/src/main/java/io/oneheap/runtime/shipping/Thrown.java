@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
-import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -36,7 +35,8 @@ final class Thrown {
   private static final int FIELDS = 4;
   private static final int MAY_SUPPRESS = 5;
 
-  private static final VarHandle MESSAGE_FIELD = PrivateFields.find(Throwable.class, "detailMessage");
+  private static final VarHandle MESSAGE_FIELD =
+      PrivateFields.find(Throwable.class, "detailMessage");
   private static final VarHandle CAUSE_FIELD = PrivateFields.find(Throwable.class, "cause");
 
   /** Null if the exception's constructor has turned suppression off. */

@@ -1,13 +1,13 @@
 package io.oneheap.runtime.shipping;
 
-import io.oneheap.runtime.types.WovenFields;
-import io.oneheap.runtime.jvm.Installation;
-import java.lang.reflect.Modifier;
-import java.util.Arrays;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
+import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
+import io.oneheap.runtime.types.WovenFields;
+import java.lang.reflect.Modifier;
+import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -61,6 +61,8 @@ class PartlySavedIT {
       from.balance--;
       if (shape.equals("delegated")) {
         to.credit();
+      } else if (shape.equals("waited")) {
+        from.wait(1);
       } else {
         synchronized (to) {
           if (shape.equals("nested")) {
@@ -77,7 +79,7 @@ class PartlySavedIT {
     TestNode paused = cluster.node();
     TestNode other = cluster.node();
     Map<String, Pending<Void>> payments = new LinkedHashMap<>();
-    for (String shape : List.of("nested", "delegated", "downgraded", "unsaved")) {
+    for (String shape : List.of("nested", "delegated", "downgraded", "waited", "unsaved")) {
       payments.put(shape, paused.start(heap -> pay(heap, shape)));
       Cue.awaitFrom(paused, payments.get(shape), shape);
     }

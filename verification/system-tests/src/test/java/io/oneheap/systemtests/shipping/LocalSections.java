@@ -1,8 +1,5 @@
 package io.oneheap.systemtests.shipping;
 
-import java.util.Comparator;
-import java.util.ConcurrentModificationException;
-import java.util.Iterator;
 import io.oneheap.systemtests.shipping.Store.Coupon;
 import io.oneheap.systemtests.shipping.Store.Order;
 import io.oneheap.systemtests.shipping.Store.Size;
@@ -10,7 +7,10 @@ import java.lang.annotation.Retention;
 import java.lang.annotation.RetentionPolicy;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.ConcurrentModificationException;
 import java.util.HashSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Set;

@@ -330,7 +330,10 @@ final class Sections {
       ofTheJdk = Instant.MAX;
     }
     return List.of(
-        input == given, constant == Store.NOT_FOUND, part == Store.FEES.get(1), ofTheJdk == Instant.MAX);
+        input == given,
+        constant == Store.NOT_FOUND,
+        part == Store.FEES.get(1),
+        ofTheJdk == Instant.MAX);
   }
 
   static Object buildsAMessageOnItsCallersThread(Store store) {

@@ -1,13 +1,13 @@
 package io.oneheap.systemtests.shipping;
 
-import java.util.AbstractList;
-import java.util.Comparator;
-import java.math.BigDecimal;
 import io.oneheap.unwoven.Label;
 import io.oneheap.unwoven.Noisy;
+import java.math.BigDecimal;
+import java.util.AbstractList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -111,7 +111,9 @@ final class Store {
 
     @Override
     public String getMessage() {
-      return super.getMessage().endsWith(" ") ? super.getMessage() + USER.get() : super.getMessage();
+      return super.getMessage().endsWith(" ")
+          ? super.getMessage() + USER.get()
+          : super.getMessage();
     }
   }
 

@@ -1,0 +1,9 @@
+# merge-meets-younger-key: fixed
+
+**Showed:** about one `merge` in 2,500 with a new key object threw `HeapUnavailableException` in a healthy cluster.
+
+**Cause:** the offer created the key in a batch of its own. If the offer was declined, the call ran in place in a moment that could be older than that batch.
+
+**Fix:** a caller waits for that batch before it goes on, and raises its floor to it.
+
+**Test:** `ShippingScenariosTest`. **Cost:** a declined offer with new objects waits for one save.
