@@ -30,11 +30,14 @@ import java.util.Deque;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
+import java.util.LinkedList;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentHashMap.KeySetView;
+import java.util.function.BiFunction;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassWriter;
@@ -208,6 +211,11 @@ final class ShellGenerator {
             Method entries = ownEntrySet();
             callSuper(code, entries.getName(), Type.getMethodDescriptor(entries));
             code.visitMethodInsn(INVOKEINTERFACE, "java/util/Set", "iterator", iterator, true);
+          } else if (plainType
+              == LinkedList.class) { // Its iterator calls the shell's listIterator.
+            code.loadThis();
+            code.push(0);
+            call(code, INVOKESPECIAL, plain, "listIterator", "(I)Ljava/util/ListIterator;");
           } else {
             callSuper(code, "iterator", iterator);
           }
@@ -272,6 +280,14 @@ final class ShellGenerator {
       code.loadThis();
       code.push(true);
       code.putField(self, UNGUARDED, Type.BOOLEAN_TYPE);
+    }
+    if (plainType == ConcurrentHashMap.class && method.getName().equals("replaceAll")) {
+      code.loadThis();
+      code.loadArg(0);
+      Type function = Type.getType(BiFunction.class);
+      String descriptor = Type.getMethodDescriptor(function, Type.getType(Shell.class), function);
+      call(code, INVOKESTATIC, Type.getType(Early.class), "untilShared", descriptor);
+      code.storeArg(0);
     }
     // A bridge method of the superclass would call back into this class, so go past it.
     Method narrowest =

@@ -32,6 +32,11 @@ public final class Contents {
 
   private int clears;
 
+  /** Plain for the same reason. */
+  private @Nullable PutOff putOff;
+
+  private record PutOff(Thread thread, Runnable change) {}
+
   /** Errors call the collection by {@code name}. */
   public Contents(Handle handle, String name) {
     this(handle, name, null);
@@ -62,7 +67,21 @@ public final class Contents {
     return Shared.node();
   }
 
+  /** Has a change made once this thread next looks at the collection. Null withdraws it. */
+  public void putOff(@Nullable Runnable change) {
+    putOff = change == null ? null : new PutOff(Thread.currentThread(), change);
+  }
+
+  private void catchUp() {
+    PutOff due = putOff;
+    if (due != null && due.thread == Thread.currentThread()) {
+      putOff = null;
+      due.change.run();
+    }
+  }
+
   public Edits edits() {
+    catchUp();
     return edits;
   }
 
@@ -77,6 +96,7 @@ public final class Contents {
   }
 
   public Slots read() {
+    catchUp();
     return onlyVersion != null ? onlyVersion : Shared.read(handle);
   }
 

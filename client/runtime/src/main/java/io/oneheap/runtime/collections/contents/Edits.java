@@ -8,28 +8,37 @@ import org.jspecify.annotations.Nullable;
  * cannot tell an iterating thread's own changes from those of others. Each change makes a new one.
  */
 public final class Edits {
-  static final Edits NONE = new Edits(-1, null);
+  static final Edits NONE = new Edits(-1, null, 0);
 
   private final long thread;
   private final Edits lastResize;
 
-  private Edits(long thread, @Nullable Edits lastResize) {
+  /** How many elements this node has replaced since then. */
+  private final long replacements;
+
+  private Edits(long thread, @Nullable Edits lastResize, long replacements) {
+    this.replacements = replacements;
     this.thread = thread;
     this.lastResize = lastResize == null ? this : lastResize;
   }
 
   /** Returns the state after this thread has replaced an element. */
   Edits replaced() {
-    return new Edits(Thread.currentThread().getId(), lastResize);
+    return new Edits(Thread.currentThread().getId(), lastResize, replacements + 1);
   }
 
   /** Returns the state after this thread has added or removed elements. */
   static Edits resized() {
-    return new Edits(Thread.currentThread().getId(), null);
+    return new Edits(Thread.currentThread().getId(), null, 0);
   }
 
   public boolean isByThisThread() {
     return thread == Thread.currentThread().getId();
+  }
+
+  /** Returns how many elements this node has replaced since, or 0 if it has also resized. */
+  public long replacementsSince(Edits earlier) {
+    return lastResize == earlier.lastResize ? replacements - earlier.replacements : 0;
   }
 
   boolean isResizedByThisThreadSince(Edits earlier) {

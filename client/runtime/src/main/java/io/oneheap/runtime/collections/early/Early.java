@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.CopyOnWriteArraySet;
+import java.util.function.BiFunction;
 import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -179,6 +180,20 @@ public final class Early {
         "The collection became shared during a call of "
             + call
             + ", which may or may not have taken effect. Share it before other threads use it.");
+  }
+
+  /**
+   * Ends the JDK's {@code replaceAll}, which would retry for ever in the table that sharing
+   * empties.
+   */
+  public static <K, V> BiFunction<K, V, V> untilShared(Shell map, BiFunction<K, V, V> function) {
+    Objects.requireNonNull(function);
+    return (key, value) -> {
+      if (map.oneheapBacking() != null) {
+        throw new ConcurrentModificationException();
+      }
+      return function.apply(key, value);
+    };
   }
 
   /** The heap's own errors come from a nested call that already went to the backing. */

@@ -231,7 +231,7 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
 
   @Override
   public void replaceAll(UnaryOperator<E> operator) {
-    apply(() -> slots.replaceAll(operator));
+    apply(() -> range.replaceAllAtOnce(operator));
   }
 
   @Override

@@ -18,6 +18,12 @@ public final class SlotDeque<E extends @Nullable Object> extends SlotList<E> imp
     this.allowsNull = allowsNull;
   }
 
+  /** The one that allows null is a {@code LinkedList}. */
+  @Override
+  boolean removesAsItGoes() {
+    return allowsNull;
+  }
+
   @Override
   public void add(int index, E element) {
     super.add(index, allowsNull ? element : Objects.requireNonNull(element));

@@ -7,13 +7,13 @@ import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.Edits;
 import io.oneheap.runtime.collections.contents.LateSpliterators;
 import io.oneheap.runtime.collections.contents.ReadAhead;
+import io.oneheap.runtime.collections.contents.Replacements;
 import io.oneheap.runtime.sharing.Places;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collection;
 import java.util.Comparator;
-import java.util.ConcurrentModificationException;
 import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
@@ -56,6 +56,9 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
     return version.length();
   }
 
+  /** Precedes a write, and throws if the elements may not be where this list last saw them. */
+  void requireInPlace() {}
+
   void splice(int slot, int removed, int inserted) {
     contents.splice(slot, removed, inserted);
   }
@@ -78,6 +81,7 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
     long id = contents.handle().id();
     Slots version = contents.read();
     int slot = offset() + Objects.checkIndex(index, size(version));
+    requireInPlace();
     E previous = contents.get(version, slot);
     Object stored = contents.encode(element);
     Places.overwrite(id, slot, version, slot, () -> contents.set(slot, stored));
@@ -149,13 +153,15 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
   @Override
   public boolean removeIf(Predicate<? super E> filter) {
     Objects.requireNonNull(filter);
-    Edits before = contents.edits();
-    List<E> elements = oneVersion();
-    BitSet unwanted = new BitSet();
-    for (int index = 0; index < elements.size(); index++) {
-      unwanted.set(index, filter.test(elements.get(index)));
-    }
-    contents.edits().requireNoResizeSince(before);
+    return contents.removal(new Sieve<>(this).run(filter));
+  }
+
+  /** Returns whether the JDK's class removes each element before it tests the next. */
+  boolean removesAsItGoes() {
+    return false;
+  }
+
+  final void removeIndexes(BitSet unwanted) {
     int end = unwanted.length();
     for (int runs = 0; end > 0 && runs < MAX_SPLICES; runs++) {
       int start = unwanted.previousClearBit(end - 1) + 1;
@@ -165,7 +171,6 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
     if (end > 0) {
       closeGaps(unwanted, end);
     }
-    return contents.removal(!unwanted.isEmpty());
   }
 
   /** Removes the unwanted elements before {@code end} by moving the others down. */
@@ -183,6 +188,26 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
   @Override
   public void replaceAll(UnaryOperator<E> operator) {
     Objects.requireNonNull(operator);
+    Edits before = contents.edits();
+    requireInPlace();
+    Replacements replacements = new Replacements(contents);
+    int slot = offset();
+    for (E old : this) {
+      Slots seen = contents.read();
+      E next = operator.apply(old);
+      contents.edits().requireNoResizeSince(before);
+      Slots version = contents.read();
+      if (next != old || !version.isSameAt(slot, seen)) {
+        contents.set(slot, replacements.encode(version, slot, next));
+      }
+      slot++;
+    }
+    contents.wasSet(offset(), slot);
+  }
+
+  /** A copy-on-write list's function sees none of its own results. */
+  final void replaceAllAtOnce(UnaryOperator<E> operator) {
+    Objects.requireNonNull(operator);
     rewrite(elements -> elements.replaceAll(operator));
   }
 
@@ -196,6 +221,7 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
   private void rewrite(Consumer<List<E>> change) {
     Edits before = contents.edits();
     @Nullable Object[] old = toArray();
+    requireInPlace();
     @Nullable Object[] elements = old.clone();
     change.accept((List<E>) Arrays.asList(elements));
     contents.edits().requireNoResizeSince(before);
@@ -241,7 +267,7 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
     if (from > to) {
       throw new IllegalArgumentException("fromIndex(" + from + ") > toIndex(" + to + ")");
     }
-    return new Range<>(this, offset() + from, to - from, version.length());
+    return new SlotRange<>(this, offset() + from, to - from, version);
   }
 
   // Lists have these four from Java 21 on, and deques always.
@@ -298,45 +324,5 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
         return size;
       }
     };
-  }
-
-  /** A sublist. It fails once the list is resized other than through it. */
-  private static final class Range<E extends @Nullable Object> extends SlotList<E> {
-    private final SlotList<E> parent;
-    private final int offset;
-    private int size;
-    private int wholeLength;
-    private Edits seen;
-
-    Range(SlotList<E> parent, int offset, int size, int wholeLength) {
-      super(parent.contents);
-      this.parent = parent;
-      this.offset = offset;
-      this.size = size;
-      this.wholeLength = wholeLength;
-      seen = contents().edits();
-    }
-
-    @Override
-    int offset() {
-      return offset;
-    }
-
-    @Override
-    int size(Slots version) {
-      contents().edits().requireNoResizeSince(seen);
-      if (version.length() != wholeLength) {
-        throw new ConcurrentModificationException();
-      }
-      return size;
-    }
-
-    @Override
-    void splice(int slot, int removed, int inserted) {
-      parent.splice(slot, removed, inserted);
-      size += inserted - removed;
-      wholeLength += inserted - removed;
-      seen = contents().edits();
-    }
   }
 }

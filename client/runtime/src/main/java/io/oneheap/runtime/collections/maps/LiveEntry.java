@@ -25,6 +25,7 @@ final class LiveEntry<K extends @Nullable Object, V extends @Nullable Object>
   private final int firstSlot;
   private final int clearsAtFirst;
   private V value;
+  private boolean removed;
 
   // What the thread had done when it last read the value.
   private Edits edits;
@@ -67,27 +68,41 @@ final class LiveEntry<K extends @Nullable Object, V extends @Nullable Object>
 
   @Override
   public V setValue(V next) {
-    boolean isInMap = readAgain();
+    int entry = readAgain();
     V previous = value;
-    if (isInMap) {
+    Slots version = map.contents.read();
+    if (entry != SlotMap.ABSENT && map.find(version, key) == entry) {
       map.setValue(key, next);
+    } else if (entry != SlotMap.ABSENT) {
+      map.setValue(version, entry, map.contents.encode(next));
     }
     value = next;
     return previous;
   }
 
-  /** Returns false if the key has been removed, even if it is back. */
-  private boolean readAgain() {
+  private int readAgain() {
     Slots version = map.contents.read();
-    int slot = map.find(version, key);
-    boolean isInMap =
-        slot >= 0
-            && clearsAtFirst == map.contents.clears()
-            && map.hasStayed(firstVersion, firstSlot, version, slot);
-    if (isInMap) {
-      value = map.contents.get(version, slot + SlotMap.VALUE);
+    int entry = placeIn(version);
+    if (entry != SlotMap.ABSENT) {
+      value = map.contents.get(version, entry + SlotMap.VALUE);
     }
-    return isInMap;
+    return entry;
+  }
+
+  /** Returns {@link SlotMap#ABSENT} if the key has been removed, even if it is back. */
+  int placeIn(Slots version) {
+    if (removed || clearsAtFirst != map.contents.clears()) {
+      return SlotMap.ABSENT;
+    }
+    int entry = map.follow(firstVersion, firstSlot, version);
+    return entry != SlotMap.ABSENT && map.hasStayed(firstVersion, firstSlot, version, entry)
+        ? entry
+        : SlotMap.ABSENT;
+  }
+
+  /** Spares the search of the whole map that a missing key would cost. */
+  void removed() {
+    removed = true;
   }
 
   private static @Nullable Hold newestHoldOf(Strand strand) {

@@ -4,10 +4,12 @@ import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import java.io.Serializable;
 import java.util.AbstractSet;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableSet;
+import java.util.Set;
 import java.util.Spliterator;
 import java.util.concurrent.ConcurrentSkipListSet;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,36 @@ public final class LockingSortedKeys<E> extends AbstractSet<E>
   @Override
   public boolean remove(Object element) {
     return map.remove(element) != null;
+  }
+
+  /** As in the JDK, a set goes by its own order whatever the sizes, and a map's keys do not. */
+  @Override
+  public boolean removeAll(Collection<?> unwanted) {
+    if (!addable) {
+      return super.removeAll(unwanted);
+    }
+    boolean changed = false;
+    for (Object element : unwanted) {
+      changed |= remove(element);
+    }
+    return changed;
+  }
+
+  /** Either set may have an order that differs from {@code equals}, so each is asked. */
+  @Override
+  public boolean equals(@Nullable Object other) {
+    try {
+      return other == this
+          || isBackingOf(other)
+          || (other instanceof Set<?> set && containsAll(set) && set.containsAll(this));
+    } catch (ClassCastException | NullPointerException cannotBeHere) {
+      return false;
+    }
+  }
+
+  @Override
+  public int hashCode() {
+    return stream().mapToInt(Object::hashCode).sum();
   }
 
   @Override

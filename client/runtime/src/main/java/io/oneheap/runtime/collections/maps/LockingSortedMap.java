@@ -14,7 +14,6 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.NavigableSet;
-import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.Spliterator;
 import java.util.Spliterators;
@@ -332,37 +331,8 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     return new SharedSpliterator<>(Spliterators.spliteratorUnknownSize(walk, always | more));
   }
 
-  /** Steps from each key to the next that is there by then, as the JDK's iterators do. */
   <T> Iterator<T> walk(Function<Entry<K, V>, T> part) {
-    return new Iterator<>() {
-      private @Nullable Entry<K, V> next = firstEntry();
-      private @Nullable K last;
-
-      @Override
-      public boolean hasNext() {
-        return next != null;
-      }
-
-      @Override
-      public T next() {
-        Entry<K, V> entry = next;
-        if (entry == null) {
-          throw new NoSuchElementException();
-        }
-        last = entry.getKey();
-        next = higherEntry(entry.getKey());
-        return part.apply(entry);
-      }
-
-      @Override
-      public void remove() {
-        if (last == null) {
-          throw new IllegalStateException();
-        }
-        LockingSortedMap.this.remove(last);
-        last = null;
-      }
-    };
+    return new SkipListWalk<>(this, range, part);
   }
 
   /** A range serializes as a copy in the JDK's class. */

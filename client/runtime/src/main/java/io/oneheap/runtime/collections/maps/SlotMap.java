@@ -3,16 +3,21 @@ package io.oneheap.runtime.collections.maps;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Premises.Scope;
+import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.Edits;
 import io.oneheap.runtime.collections.contents.ReadAhead;
+import io.oneheap.runtime.collections.contents.Replacements;
 import io.oneheap.runtime.collections.contents.Walk;
 import io.oneheap.runtime.sharing.Places;
+import java.util.ConcurrentModificationException;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -49,6 +54,31 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
   /** Returns false if the slots show that a key was removed and put back between two versions. */
   boolean hasStayed(Slots before, int entryBefore, Slots now, int entryNow) {
     return true;
+  }
+
+  /** Returns whether a search may miss an entry. A key that is an object can change in place. */
+  boolean mayHide(Slots version, int entry) {
+    Object key = version.get(entry);
+    return key instanceof Ref || key instanceof Composite;
+  }
+
+  /** Returns where one version's entry is in another, by its stored key, or {@link #ABSENT}. */
+  final int follow(Slots from, int entry, Slots to) {
+    IntPredicate isIt =
+        at -> at >= 0 && at < to.length() && Objects.equals(from.get(entry), to.get(at));
+    if (isIt.test(entry)) {
+      return entry;
+    }
+    int found = find(to, contents.get(from, entry));
+    if (isIt.test(found)) {
+      return found;
+    } else if (!mayHide(from, entry)) {
+      return ABSENT;
+    }
+    return IntStream.iterate(headerSlots, at -> at < to.length(), at -> at + entrySlots)
+        .filter(isIt)
+        .findFirst()
+        .orElse(ABSENT);
   }
 
   int first(Slots version) {
@@ -164,13 +194,19 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
       int entry = find(version, pairs[i]);
       if (entry < 0) {
         fill(insert(version, entry), stored[i], stored[i + 1]);
-      } else if (!isSurelySame(version.get(entry + VALUE), stored[i + 1])) {
-        contents.set(entry + VALUE, stored[i + 1]);
       } else {
-        contents.wasSet(entry, entry + VALUE + 1);
+        setValue(version, entry, stored[i + 1]);
       }
     }
     return size() != size(before);
+  }
+
+  final void setValue(Slots version, int entry, @Nullable Object stored) {
+    if (isSurelySame(version.get(entry + VALUE), stored)) {
+      contents.wasSet(entry, entry + VALUE + 1);
+    } else {
+      contents.set(entry + VALUE, stored);
+    }
   }
 
   /** Floating-point numbers that are equal may differ in their bits, and so may values of them. */
@@ -188,12 +224,17 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
   public final void replaceAll(BiFunction<? super K, ? super V, ? extends V> function) {
     Objects.requireNonNull(function);
     Edits before = contents.edits();
-    @Nullable Object[] pairs = pairs(this);
-    for (int i = 0; i < pairs.length; i += 2) {
-      pairs[i + 1] = function.apply(Contents.cast(pairs[i]), Contents.cast(pairs[i + 1]));
+    Replacements replacements = new Replacements(contents);
+    for (Map.Entry<K, V> each : entrySet()) {
+      V next = function.apply(each.getKey(), each.getValue());
+      contents.edits().requireNoResizeSince(before);
+      Slots version = contents.read();
+      int entry = ((LiveEntry<K, V>) each).placeIn(version);
+      if (entry == ABSENT) {
+        throw new ConcurrentModificationException();
+      }
+      setValue(version, entry, replacements.encode(version, entry + VALUE, next));
     }
-    contents.edits().requireNoResizeSince(before);
-    putPairs(pairs);
   }
 
   @Override
@@ -285,6 +326,7 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
     private Slots version = walk.version();
     private int next = first(version);
     private int entry = ABSENT;
+    private @Nullable LiveEntry<K, V> given;
 
     @Override
     public boolean hasNext() {
@@ -298,6 +340,7 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
         throw new NoSuchElementException();
       }
       entry = next;
+      given = null;
       next = after(version, entry);
     }
 
@@ -313,13 +356,17 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
 
     @Override
     public Map.Entry<K, V> entry(SharedMap<K, V> written) {
-      return new LiveEntry<>((SlotMap<K, V>) written, key(), value(), version, entry);
+      given = new LiveEntry<>((SlotMap<K, V>) written, key(), value(), version, entry);
+      return given;
     }
 
     @Override
     public void remove() {
       next = delete(walk.versionToChange(entry), entry);
       walk.changed();
+      if (given != null) {
+        given.removed();
+      }
     }
   }
 }

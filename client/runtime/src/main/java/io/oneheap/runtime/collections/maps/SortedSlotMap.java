@@ -190,11 +190,25 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
   /** Returns the nearest entry after a key in this view's direction, or else before it. */
   private Map.@Nullable Entry<K, V> nearest(K key, boolean after, boolean orEqual) {
     Slots version = contents.read();
+    return copyOf(version, nearest(version, key, after, orEqual), false);
+  }
+
+  int nearest(Slots version, K key, boolean after, boolean orEqual) {
     int entry =
         after != descending
             ? Math.max(above(version, key, orEqual), start(version))
             : Math.min(above(version, key, !orEqual), end(version)) - ENTRY_SLOTS;
-    return copyOf(version, ifInRange(version, entry), false);
+    return ifInRange(version, entry);
+  }
+
+  /** An order that never gives 0, so as to keep ties, finds no key at all. */
+  @Override
+  boolean mayHide(Slots version, int entry) {
+    if (super.mayHide(version, entry)) {
+      return true;
+    }
+    Object key = contents.get(version, entry);
+    return order(version).compare(key, key) != 0;
   }
 
   @Override

@@ -1,0 +1,9 @@
+# skip-list-remove-all
+
+**Showed.** `removeAll` on a case-insensitive `ConcurrentSkipListSet` removed nothing unless its argument was the smaller.
+
+**Cause.** It inherited `AbstractSet`'s `removeAll` and `equals`, which the JDK's class overrides.
+
+**Fix.** `LockingSortedKeys` overrides both.
+
+**Test.** `CallbacksIT.aSkipListSetGoesByItsOwnOrder`.
