@@ -14,6 +14,12 @@ public final class Output {
 
   private byte[] bytes;
   private int size;
+  private int limit = Integer.MAX_VALUE;
+
+  /** Cuts {@link #writeWithin} short. */
+  private static final class Full extends RuntimeException {
+    private static final long serialVersionUID = 1;
+  }
 
   public Output() {
     this(64);
@@ -46,6 +52,22 @@ public final class Output {
     size = 0;
     if (bytes.length > 4 * Limits.FRAME_TARGET_BYTES) {
       bytes = new byte[Limits.FRAME_TARGET_BYTES];
+    }
+  }
+
+  /**
+   * Runs some writes, and returns whether the size is then within a limit. They are cut short soon
+   * after it, since one value that is repeated may be far larger encoded than in memory.
+   */
+  public boolean writeWithin(int limitBytes, Runnable writes) {
+    limit = limitBytes + MAX_VARINT_BYTES;
+    try {
+      writes.run();
+      return size <= limitBytes;
+    } catch (Full e) {
+      return false;
+    } finally {
+      limit = Integer.MAX_VALUE;
     }
   }
 
@@ -119,7 +141,11 @@ public final class Output {
 
   private void ensure(int count) {
     if (bytes.length - size < count) {
-      bytes = Arrays.copyOf(bytes, Math.max(Math.addExact(size, count), bytes.length * 2));
+      int needed = Math.addExact(size, count);
+      if (needed > limit) {
+        throw new Full();
+      }
+      bytes = Arrays.copyOf(bytes, Math.max(needed, Math.min(limit, bytes.length * 2)));
     }
   }
 }

@@ -186,6 +186,8 @@ public final class Batches {
       return conflict;
     } else if (encoded.storesCollected) {
       return Failures.refused(Refusal.COLLECTED);
+    } else if (encoded.isTooLarge()) {
+      return Failures.TOO_LARGE;
     }
     List<Long> locks = HeldLock.ids(Conflicts.writeLocksOf(strand), lock -> true);
     if (encoded.callers != null && !encoded.callers.writeLocks().isEmpty()) {

@@ -102,7 +102,7 @@ public final class EncodedBatch {
     return null;
   }
 
-  private boolean isTooLarge() {
+  boolean isTooLarge() {
     return bytes > Limits.BATCH_BYTES;
   }
 
@@ -165,12 +165,22 @@ public final class EncodedBatch {
     Share share = shareOf(memberships.stripeOf(handle.id()));
     Output out = share.changes;
     int start = out.size();
+    int room = (int) (Limits.BATCH_BYTES - bytes);
+    boolean fits = out.writeWithin(start + room, () -> write(share, handle, edit, room));
+    bytes += fits ? out.size() - start : room + 1;
+  }
+
+  private void write(Share share, Handle handle, @Nullable Edit edit, int room) {
+    Output out = share.changes;
     Changes.begin(out, handle.id());
     if (found.contains(handle)) {
       share.created.add(handle);
       Slots image = Objects.requireNonNull(handle.copy(), "a new object has an image");
       Output body = new Output();
-      image.write(body);
+      if (!body.writeWithin(room, () -> image.write(body))) {
+        bytes += room + 1;
+        return;
+      }
       Changes.create(out, handle.type, body.toInput());
       for (int slot = 0; image.width() == Body.VALUES && slot < image.length(); slot++) {
         discover(image.get(slot));
@@ -181,7 +191,6 @@ public final class EncodedBatch {
       edit.write(out, this::discover);
     }
     Changes.end(out);
-    bytes += out.size() - start;
   }
 
   private void discover(@Nullable Object value) {

@@ -1,5 +1,6 @@
 package io.oneheap.node.commit;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.strand.Failures;
@@ -80,7 +81,7 @@ final class SpanningBatch {
 
   void onRefusal(SentPart part, Refusal reason) {
     // A lock may have expired on another stripe and passed on. Then that is what to report.
-    boolean mayHaveLostLock = failure == Failures.EXPIRED || !all.maySend(stripes);
+    boolean mayHaveLostLock = failure == Failures.EXPIRED || !all.hasLeases(stripes);
     if (!batch.isSettled() && !(reason == Refusal.CONFLICT && mayHaveLostLock)) {
       failure = results.explain(batch, part.share, reason);
     }
@@ -88,6 +89,9 @@ final class SpanningBatch {
 
   void onAborted() {
     batch.votedStripes = 0;
+    if (failure == null && all.hasRetriedTooLong(sinceNanos)) {
+      failure = SpanningBatch::abortedTooOften;
+    }
     pauseTicks =
         all.random.nextInt(Math.min(Math.max(0, attempts - PROMPT_RETRIES), MAX_PAUSE_TICKS) + 1);
     all.wakeWaiting();
@@ -131,6 +135,13 @@ final class SpanningBatch {
   void onForgotten() {
     shares.forEach(share -> results.mayHaveCreated(batch, share));
     fail(Failures.FORGOTTEN);
+  }
+
+  private static HeapException abortedTooOften() {
+    return new BatchRefusedException(
+        "None of the batch was saved. The stripes that it spans gave up on each attempt for"
+            + " the whole time limit, because a part came late or met another batch. Check"
+            + " this node's links, or change less under one lock, and repeat the work.");
   }
 
   private void retryIfDue() {

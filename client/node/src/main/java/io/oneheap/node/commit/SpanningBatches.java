@@ -17,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The batches over several stripes that are under way, and the threads that they hold up. */
 public final class SpanningBatches {
+  /** However short the time limit is, a batch outlasts a part that a dead node left in its way. */
+  private static final long LEAST_RETRY_NANOS = 30_000_000_000L;
+
   final Windows windows;
   final RandomGenerator random;
 
@@ -96,7 +99,15 @@ public final class SpanningBatches {
   }
 
   boolean maySend(long stripes) {
-    return windows.haveRoom(stripes) && memberships.hasLeases(stripes);
+    return windows.haveRoom(stripes) && hasLeases(stripes);
+  }
+
+  boolean hasLeases(long stripes) {
+    return memberships.hasLeases(stripes);
+  }
+
+  boolean hasRetriedTooLong(long sinceNanos) {
+    return stalls.hasLasted(sinceNanos) && memberships.nowNanos() - sinceNanos >= LEAST_RETRY_NANOS;
   }
 
   void remove(SpanningBatch spanning) {

@@ -213,7 +213,8 @@ final class NodeAssembly {
       }
       memberships.tick();
       spanning.tick();
-      stalls.wakeOverdue();
+      stalls.tick(locks.probes::lookForHolder);
+      locks.probes.tick();
       moments.tick();
       cache.tick();
       gcReporter.tick();

@@ -137,11 +137,12 @@ public final class NodeCore {
       return held;
     }
     try {
-      return checks.finish(
-          strand,
-          checks.mayGoOn(strand, handle)
-              && node.moments.mayLock(strand)
-              && sections.enter(strand, handle, mode));
+      boolean mayGoOn = checks.mayGoOn(strand, handle) && node.moments.mayLock(strand);
+      if (!mayGoOn && strand.waiter.awaitsLock() && memberships.of(handle.id()).lease.isValid()) {
+        // It waits for another stripe now, and would keep this lock from all behind it.
+        node.locks.stopWaiting(strand, handle);
+      }
+      return checks.finish(strand, mayGoOn && sections.enter(strand, handle, mode));
     } catch (HeapException e) {
       cancel(strand, handle);
       throw e;

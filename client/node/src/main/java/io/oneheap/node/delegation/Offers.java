@@ -146,15 +146,16 @@ public final class Offers {
     List<Handle> known = new ArrayList<>(strand.drafts.handles());
     Parcels.forEachHandle(parcel, known::add);
     List<Handle> unsaved = new ArrayList<>(known);
-    List<Base> bases = packDrafts(strand, unsaved);
+    List<Base> bases = new ArrayList<>();
+    drafts.clear();
+    boolean fit =
+        drafts.writeWithin(Answers.PARCEL_BYTES, () -> bases.addAll(packDrafts(strand, unsaved)));
     if (unsaved.stream().anyMatch(handle -> handle.isCollected)) {
       return DECLINED; // In place, the release refuses the batch.
     }
     unsaved.removeIf(handle -> handle.creation == Creation.SAVED);
     Origin origin = calls.originOf(strand, highestStampOf(bases));
-    if (drafts.size() > Answers.PARCEL_BYTES
-        || strand.holds.count() > Shipment.MAX_IDS
-        || !calls.pack(lock, origin, parcel)) {
+    if (!fit || strand.holds.count() > Shipment.MAX_IDS || !calls.pack(lock, origin, parcel)) {
       return TOO_MUCH;
     }
     Batch creations = unsaved.isEmpty() ? null : newObjects.publish(unsaved);
@@ -196,14 +197,13 @@ public final class Offers {
 
   /** Fills {@link #drafts}, adds the objects that they store to a list, and returns their bases. */
   private List<Base> packDrafts(Strand strand, List<Handle> stored) {
-    drafts.clear();
     if (!strand.hasDrafts()) {
       return List.of();
     }
     List<Base> bases = Conflicts.basesOf(strand);
     strand.drafts.forEach(
         (handle, edit) -> {
-          if (edit.isEmpty() || drafts.size() > Answers.PARCEL_BYTES) {
+          if (edit.isEmpty()) {
             return;
           }
           Changes.begin(drafts, handle.id());

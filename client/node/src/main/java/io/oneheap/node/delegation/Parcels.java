@@ -23,10 +23,13 @@ final class Parcels {
 
   /** Adds values to a parcel, and returns whether they fit. */
   static boolean write(Output out, @Nullable Object[] values) {
-    for (Object value : values) {
-      Values.write(out, value);
-    }
-    return out.size() <= Answers.PARCEL_BYTES;
+    return out.writeWithin(
+        Answers.PARCEL_BYTES,
+        () -> {
+          for (Object value : values) {
+            Values.write(out, value);
+          }
+        });
   }
 
   /** Each reference becomes a handle at once, so that the node reports it from here on. */

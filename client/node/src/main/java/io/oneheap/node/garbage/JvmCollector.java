@@ -31,6 +31,10 @@ public final class JvmCollector implements LocalCollector {
   /** A shared array lets go of its handle only after one run, and the handle goes in the next. */
   private static final int FOLLOW_UPS = 2;
 
+  /** A runtime from jlink may lack it. */
+  private static final boolean HAS_MANAGEMENT =
+      ModuleLayer.boot().findModule("jdk.management").isPresent();
+
   private final ConcurrentCycles cycles = new ConcurrentCycles();
 
   /** Any run clears this. */
@@ -87,6 +91,9 @@ public final class JvmCollector implements LocalCollector {
    * idle JVM would keep it for good.
    */
   private static long survivingBytes() {
+    if (!HAS_MANAGEMENT) {
+      return Runtime.getRuntime().totalMemory() - Runtime.getRuntime().freeMemory();
+    }
     long bytes = 0;
     for (MemoryPoolMXBean pool : ManagementFactory.getMemoryPoolMXBeans()) {
       // A young collection adds to the old generation, but leaves its last figure as it was.
@@ -100,7 +107,7 @@ public final class JvmCollector implements LocalCollector {
   }
 
   private void run() {
-    boolean concurrent = cycles.areNeeded();
+    boolean concurrent = HAS_MANAGEMENT && cycles.areNeeded();
     long startNanos = System.nanoTime();
     if (concurrent) {
       cycles.run();

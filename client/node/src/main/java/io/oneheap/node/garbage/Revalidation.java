@@ -7,6 +7,7 @@ import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Stalls;
 import io.oneheap.protocol.Limits;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.Map;
 
@@ -76,8 +77,15 @@ public final class Revalidation {
     }
   }
 
+  /** A stripe rightly lacks an unsaved object, and might say so only after it is saved. */
+  private boolean isSaved(long id) {
+    Handle handle = handles.existing(id);
+    return handle != null && handle.creation == Creation.SAVED;
+  }
+
   private void ask(Membership stripe, IdWalk walk) {
-    long[] piece = walk.nextPiece(Limits.IDS_PER_MESSAGE);
+    long[] piece =
+        Arrays.stream(walk.nextPiece(Limits.IDS_PER_MESSAGE)).filter(this::isSaved).toArray();
     asked |= stripe.bit();
     stripe.link.sendUpkeep(out -> out.revalidate(piece));
   }

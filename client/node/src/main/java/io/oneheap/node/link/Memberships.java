@@ -242,11 +242,11 @@ public final class Memberships {
     return leased() != 0;
   }
 
-  /** Returns when the first lease lapsed or will lapse. */
-  public long firstLeaseEndNanos() {
-    long end = get(0).lease.endNanos();
-    for (Membership member : members) {
-      end += Math.min(0, member.lease.endNanos() - end);
+  /** Returns when the first of these stripes' leases lapsed or will lapse. */
+  public long firstLeaseEndNanos(long stripes) {
+    long end = get(Long.numberOfTrailingZeros(stripes)).lease.endNanos();
+    for (long left = stripes; left != 0; left &= left - 1) {
+      end += Math.min(0, get(Long.numberOfTrailingZeros(left)).lease.endNanos() - end);
     }
     return end;
   }

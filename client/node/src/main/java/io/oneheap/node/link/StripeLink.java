@@ -2,6 +2,7 @@ package io.oneheap.node.link;
 
 import static java.util.stream.Collectors.joining;
 
+import io.oneheap.node.state.Ticks;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.MalformedException;
@@ -40,6 +41,7 @@ public final class StripeLink {
   private @Nullable ServerConnection speaking;
   private long heap;
   private long view;
+  private long nanosWithoutActive;
 
   /** The highest stamp that the active is known to have seen. It is shown any higher one first. */
   private long shown;
@@ -181,6 +183,12 @@ public final class StripeLink {
   }
 
   void tick() {
+    nanosWithoutActive = active == null ? nanosWithoutActive + Ticks.NANOS : 0;
+    if (nanosWithoutActive >= Lease.AWAY_NANOS) {
+      // Views fall when an operator puts data back. An active that is merely deposed welcomes
+      // nobody.
+      view = 0;
+    }
     unflushed |= active != null && active.hasUnsent();
     for (ServerConnection server : servers) {
       server.tick(active, comparison.isProbing());

@@ -133,10 +133,10 @@ public final class Grants {
     }
   }
 
-  /** The recall came first, so a grant that is still here is being used. */
+  /** The recall came first. A grant that only waits for a save will answer by its return. */
   public void onProbe(long id, long ticket) {
     Lock lock = find(id);
-    if (lock != null && lock.isRecalled()) {
+    if (lock != null && lock.isKeptByThreads()) {
       linkOf(lock).send(stripe -> stripe.busy(id, ticket));
     }
   }
@@ -144,6 +144,7 @@ public final class Grants {
   public void onBusy(long id, int number) {
     Lock lock = find(id);
     for (Waiter waiter : lock == null ? List.<Waiter>of() : lock.waiters()) {
+      waiter.holderSeenNanos = clock.getAsLong();
       if (waiter.probeNumber != 0 && waiter.probeNumber <= number) {
         waiter.heardBusy = true;
         waiter.wake();
@@ -154,7 +155,7 @@ public final class Grants {
   /** Returns an idle grant so that its handle can be evicted; false if the lock is in use. */
   public boolean letGo(Handle handle) {
     Lock lock = handle.lock;
-    if (lock != null && !lock.isInUse() && mayLeave(lock)) {
+    if (lock != null && !lock.isInUse() && !ordersUnsaved(lock) && mayLeave(lock)) {
       if (lock.granted() != Mode.NONE) {
         giveBack(lock, Mode.NONE);
       }
@@ -164,6 +165,11 @@ public final class Grants {
       handle.lock = null;
     }
     return handle.lock == null;
+  }
+
+  /** The node grants an unsaved object's lock to itself, so no stripe would order its holders. */
+  private static boolean ordersUnsaved(Lock lock) {
+    return lock.handle.creation != Creation.SAVED && lock.dependencies().newestUnsettled() != null;
   }
 
   /**

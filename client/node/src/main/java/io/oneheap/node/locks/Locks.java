@@ -17,13 +17,13 @@ import io.oneheap.protocol.Mode;
  */
 public final class Locks {
   public final Grants grants;
+  public final Probes probes;
 
   private final Memberships memberships;
   private final Occupants occupants;
   private final Dependents dependents;
   private final ChangeClock changes;
   private long writeAcquisitions;
-  private int lastProbe;
 
   public Locks(
       Memberships memberships,
@@ -33,6 +33,7 @@ public final class Locks {
       ChangeClock changes) {
     this.memberships = memberships;
     this.grants = grants;
+    this.probes = new Probes(memberships);
     this.occupants = occupants;
     this.dependents = dependents;
     this.changes = changes;
@@ -72,9 +73,7 @@ public final class Locks {
     strand.waiter.hasCalled = false;
     grants.advance(lock);
     if (strand.waiter.probes && strand.waiter.probeNumber == 0 && lock.requested() != Mode.NONE) {
-      lastProbe = lastProbe % Integer.MAX_VALUE + 1;
-      strand.waiter.probeNumber = lastProbe;
-      grants.linkOf(lock).send(stripe -> stripe.probe(handle.id(), lastProbe));
+      probes.ask(lock, strand.waiter);
     }
     return entered;
   }
@@ -98,7 +97,8 @@ public final class Locks {
   }
 
   public boolean isUsedAgainst(Strand strand, Handle handle, Mode mode) {
-    return strand.waiter.heardBusy
+    // A grant may have followed the answer, and other tries are then told that this thread has it.
+    return (strand.waiter.heardBusy && !isFreeFor(strand, handle, mode))
         || (handle.lock != null && handle.lock.isUsedAgainst(strand.waiter, mode));
   }
 
@@ -172,6 +172,9 @@ public final class Locks {
     strand.waiter.endProbe();
     Lock lock = handle.lock;
     if (lock != null) {
+      if (strand.waiter.queuedFor != Mode.NONE) {
+        occupants.add(strand); // So that the next tick forgets it.
+      }
       lock.dequeue(strand.waiter);
       if (lock.requested() == Mode.WRITE && !lock.isAwaitedForWriting()) {
         // Left in the stripe's queue, the request would hold up readers on every node.

@@ -8,10 +8,13 @@ import io.oneheap.protocol.NodeReport.Use;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,6 +31,10 @@ public final class Occupants {
   public record Sighting(@Nullable Thread thread, List<Use> uses) {}
 
   private final List<Strand> strands = new ArrayList<>();
+
+  /** Those that hold nothing and are queued. There may be very many, so no tick walks them. */
+  private final Set<Strand> queued = new LinkedHashSet<>();
+
   private final ArrayDeque<Question> questions = new ArrayDeque<>();
   private final LongSupplier clock;
   private @Nullable Strand inspector;
@@ -39,7 +46,7 @@ public final class Occupants {
     this.tickedAtNanos = clock.getAsLong();
   }
 
-  /** Returns a view of those strands, and of some that have just left their locks. */
+  /** Returns a view of the strands that hold a lock, and of some others. */
   public List<Strand> strands() {
     return Collections.unmodifiableList(strands);
   }
@@ -48,6 +55,9 @@ public final class Occupants {
     if (!strand.holds.isListed) {
       strand.holds.isListed = true;
       strands.add(strand);
+      if (!queued.isEmpty()) {
+        queued.remove(strand);
+      }
     }
   }
 
@@ -70,11 +80,14 @@ public final class Occupants {
 
   public void tick() {
     tickedAtNanos = clock.getAsLong();
-    strands.removeIf(Occupants::leaves);
+    strands.removeIf(this::leaves);
   }
 
-  private static boolean leaves(Strand strand) {
-    if (!strand.waiter.awaitsLock()) {
+  private boolean leaves(Strand strand) {
+    if (strand.waiter.queuedFor != Mode.NONE && strand.holds.count() == 0) {
+      strand.holds.isListed = false;
+      queued.add(strand);
+    } else if (!strand.waiter.awaitsLock()) {
       strand.waiter.awaited = null; // It would keep the object from being collected.
       strand.holds.isListed = strand.holds.count() > 0;
     }
@@ -101,7 +114,7 @@ public final class Occupants {
   public List<Sighting> sightings() {
     long nowNanos = clock.getAsLong();
     List<Sighting> sightings = new ArrayList<>();
-    for (Strand strand : strands) {
+    for (Strand strand : Stream.concat(strands.stream(), queued.stream()).toList()) {
       List<Use> uses = new ArrayList<>();
       for (Hold hold : strand.holds.all()) {
         uses.add(use(hold.lock.handle, hold.mode, true, nowNanos - hold.sinceNanos));

@@ -240,6 +240,11 @@ public final class Lock {
     return granted().covers(waiter.queuedFor) && isAmongFirst(Math.min(AWAKE, turnEntries), waiter);
   }
 
+  /** Returns whether threads, and not only unsaved batches, keep a recalled grant here. */
+  public boolean isKeptByThreads() {
+    return isRecalled() && (turnEntries > 0 || holders < 0 || (holders > 0 && keep() == Mode.NONE));
+  }
+
   /** Returns whether more threads will use the lock before it leaves. */
   public boolean isInMidTurn() {
     return isRecalled() && turnEntries > 0;

@@ -24,6 +24,12 @@ public final class Waiter {
   public int probeNumber;
   public boolean heardBusy;
 
+  /** For how many ticks, outside any outage, its probe has had no answer. */
+  public int probeTicks;
+
+  /** When it last knew that a thread was using the lock that it waits for, or began to wait. */
+  public long holderSeenNanos;
+
   /** The lock that it last queued for, and since when, for operators. */
   public @Nullable Handle awaited;
 
@@ -47,6 +53,7 @@ public final class Waiter {
     probes = false;
     probeNumber = 0;
     heardBusy = false;
+    probeTicks = 0;
   }
 
   /** Spins for a wake-up that is about to come. Returns false if the thread should sleep for it. */

@@ -1,22 +1,31 @@
 package io.oneheap.node.strand;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.HeapException;
 import io.oneheap.node.link.Lease;
 import io.oneheap.node.link.Memberships;
+import io.oneheap.node.state.Waiter;
+import io.oneheap.protocol.Mode;
 import java.util.LinkedHashSet;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.function.LongSupplier;
 
 /**
  * The strands whose calls are waiting. Waiting for a lock that another thread holds has no limit.
  * Only time spent waiting with a lapsed lease counts towards the time limit. Any stripe's lease
- * counts, since a call may be waiting for a batch that needs that stripe.
+ * counts, since a call may be waiting for a batch that needs that stripe. But while a thread is
+ * seen to use the lock that a strand is queued for, only the stripes of the strand's own locks do.
  */
 public final class Stalls {
+  private static final int TICKS_BETWEEN_LOOKS = 4;
+
   private final Set<Strand> stalled = new LinkedHashSet<>();
   private final Memberships memberships;
   private final LongSupplier clock;
   private final long limitNanos;
+  private long outageTicks;
 
   public Stalls(Memberships memberships, LongSupplier clock, long limitNanos) {
     this.memberships = memberships;
@@ -29,6 +38,7 @@ public final class Stalls {
     if (!strand.stall.waiting) {
       strand.stall.waiting = true;
       strand.stall.sinceNanos = clock.getAsLong();
+      strand.waiter.holderSeenNanos = strand.stall.sinceNanos;
       stalled.add(strand);
       return true;
     }
@@ -46,8 +56,14 @@ public final class Stalls {
     stalled.forEach(Strand::wake);
   }
 
-  public void wakeOverdue() {
+  /** In an outage, wakes the calls that must end, and looks into why the queued ones wait. */
+  public void tick(Consumer<Waiter> lookForHolder) {
     if (!memberships.hasLeases(memberships.everyStripe()) || isAnyAway()) {
+      if (memberships.count() > 1 && outageTicks++ % TICKS_BETWEEN_LOOKS == 0) {
+        stalled.stream()
+            .filter(Stalls::isQueued)
+            .forEach(each -> lookForHolder.accept(each.waiter));
+      }
       stalled.stream().filter(each -> isOverdue(each) || givesUp(each)).forEach(Strand::wake);
     }
   }
@@ -83,12 +99,29 @@ public final class Stalls {
   }
 
   private boolean isOverdue(Strand strand) {
-    return isOverdue(strand.stall.sinceNanos);
+    if (!isQueued(strand)) {
+      return isOverdue(strand.stall.sinceNanos);
+    }
+    long own =
+        strand.holds.stripes() | memberships.of(requireNonNull(strand.waiter.awaited).id()).bit();
+    return isOverdue(strand.stall.sinceNanos, own) || isOverdue(strand.waiter.holderSeenNanos);
+  }
+
+  private static boolean isQueued(Strand strand) {
+    return strand.waiter.queuedFor != Mode.NONE && strand.waiter.awaited != null;
   }
 
   /** Returns whether a wait that began at this time has reached the limit. */
   public boolean isOverdue(long sinceNanos) {
-    long now = clock.getAsLong();
-    return Math.min(now - memberships.firstLeaseEndNanos(), now - sinceNanos) >= limitNanos;
+    return isOverdue(sinceNanos, memberships.everyStripe());
+  }
+
+  private boolean isOverdue(long sinceNanos, long stripes) {
+    return hasLasted(sinceNanos) && hasLasted(memberships.firstLeaseEndNanos(stripes));
+  }
+
+  /** Returns whether the time limit has passed since then, in an outage or not. */
+  public boolean hasLasted(long sinceNanos) {
+    return clock.getAsLong() - sinceNanos >= limitNanos;
   }
 }

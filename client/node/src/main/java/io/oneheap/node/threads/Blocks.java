@@ -43,7 +43,7 @@ public final class Blocks {
       }
       runner.run(() -> core.beginAtomic(strand));
       begun = true;
-      T result = body.get();
+      T result = Carriers.keeping(body);
       completed = true;
       return result;
     } finally {

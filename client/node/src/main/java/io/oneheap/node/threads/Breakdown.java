@@ -4,8 +4,6 @@ import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.node.moments.MomentLostException;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -14,9 +12,6 @@ import org.jspecify.annotations.Nullable;
  * stripe frees its locks when the lease expires. Thread-safe.
  */
 final class Breakdown {
-  /** Kept here, since a broken core may have lost track of them. */
-  private final Set<Thread> sleepers = ConcurrentHashMap.newKeySet();
-
   private volatile @Nullable Throwable cause;
 
   /** Ignores what the core throws on purpose. It needs no memory. */
@@ -59,21 +54,8 @@ final class Breakdown {
     }
   }
 
-  /** Runs {@code park}, which a breakdown ends. */
-  void sleep(Runnable park) {
-    sleepers.add(Thread.currentThread());
-    try {
-      if (!hasHappened()) {
-        park.run();
-      }
-    } finally {
-      sleepers.remove(Thread.currentThread());
-    }
-  }
-
-  /** Tells the sleeping threads and the operator. */
+  /** Tells the operator. */
   void announce() {
-    sleepers.forEach(Carriers::unpark);
     CoreRunner.LOG.log(System.Logger.Level.ERROR, describe(), cause);
   }
 

@@ -1,38 +1,49 @@
 package io.oneheap.node.threads;
 
 import io.oneheap.node.strand.Strand;
-import java.util.Collections;
-import java.util.Map;
-import java.util.WeakHashMap;
-import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Parks and wakes threads in a way that cannot starve virtual threads of carriers.
+ * Keeps virtual threads from being starved of carriers.
  *
  * <p>Before JDK 24, a virtual thread inside {@code synchronized} keeps its carrier while it parks.
- * If it waits for a lock that was handed to a thread with no carrier, neither may ever run. So
- * there, as for a real monitor, a thread that waits for the heap keeps its carrier. It sleeps in
- * {@link Object#wait}, for which the JDK adds a spare one.
+ * If it waits for a lock whose holder has no carrier, neither may ever run. So there, as for a real
+ * monitor, both the thread that waits for the heap and the holder of a runtime's lock keep theirs.
  */
 public final class Carriers {
   private static final boolean MONITORS_PIN = Runtime.version().feature() < 24;
-  private static final Map<Thread, Bell> BELLS = Collections.synchronizedMap(new WeakHashMap<>());
+  private static final ThreadLocal<Pin> PINS = ThreadLocal.withInitial(Pin::new);
 
-  private static final class Bell {
-    final Object pin = new Object();
-    boolean rung;
-
-    /** Only the bell's own thread uses this. */
-    boolean inMonitorWait;
+  /** A monitor that only its own thread enters. */
+  private static final class Pin {
+    /** Above 0 while the thread is known to be inside some monitor. */
+    int depth;
   }
 
   private Carriers() {}
 
   /** Says whether the thread is in a shared monitor's wait, and so cannot give up its carrier. */
   public static void inMonitorWait(boolean waiting) {
-    if (mayPin(Thread.currentThread())) {
-      bellOf(Thread.currentThread()).inMonitorWait = waiting;
+    if (mayPin()) {
+      PINS.get().depth += waiting ? 1 : -1;
+    }
+  }
+
+  /** Runs the program's code under a lock whose waiters keep their carriers. */
+  public static <T extends @Nullable Object> T keeping(Supplier<T> work) {
+    if (!mayPin()) {
+      return work.get();
+    }
+    Pin pin = PINS.get();
+    synchronized (pin) {
+      pin.depth++;
+      try {
+        return work.get();
+      } finally {
+        pin.depth--;
+      }
     }
   }
 
@@ -41,75 +52,47 @@ public final class Carriers {
     strand.thread = Thread.currentThread();
   }
 
-  /** Waits for the heap. Like {@link LockSupport#park}, it may return for no reason. */
-  static void park(Object blocker) {
-    if (mayPin(Thread.currentThread())) {
-      sleep(Long.MAX_VALUE);
-    } else {
-      LockSupport.park(blocker);
-    }
-  }
-
-  /** Waits for the program, as for an explicit lock. Thousands may, so they give up carriers. */
-  static void parkNanos(Object blocker, long nanos) {
-    if (mayPin(Thread.currentThread()) && bellOf(Thread.currentThread()).inMonitorWait) {
-      sleep(nanos);
-    } else {
-      LockSupport.parkNanos(blocker, nanos);
-    }
-  }
-
-  static void unpark(Thread thread) {
-    if (mayPin(thread)) {
-      Bell bell = bellOf(thread);
-      synchronized (bell) {
-        bell.rung = true;
-        bell.notifyAll();
-      }
-    }
-    LockSupport.unpark(thread);
+  /** Returns whether this thread would give up its carrier if it parked, but not if it waited. */
+  static boolean unmountsOnlyByParking() {
+    return mayPin() && PINS.get().depth == 0;
   }
 
   /** Offers the processor to other threads, unless that would give up the carrier. */
-  @SuppressWarnings("ThreadPriorityCheck") // Yielding decides only the cost, never the outcome.
+  @SuppressWarnings({"ThreadPriorityCheck", "EmptyCatch"}) // Yielding decides only the cost.
   static void giveWay() {
-    if (!mayPin(Thread.currentThread())) {
-      Thread.yield();
+    try {
+      if (!mayPin()) {
+        Thread.yield();
+      }
+    } catch (StackOverflowError tooDeepToUnmount) {
+      // The caller goes on polling.
     }
   }
 
-  /** Pauses briefly, without giving up the carrier. It may use up a wake-up. */
+  /** Pauses briefly, without giving up the carrier. It may use up the thread's permit to park. */
   static void nap(long nanos) {
-    if (mayPin(Thread.currentThread())) {
-      synchronized (bellOf(Thread.currentThread()).pin) {
+    if (mayPin()) {
+      synchronized (PINS.get()) {
         LockSupport.parkNanos(nanos);
       }
-    } else {
+    } else if (!tryToPark(nanos)) {
+      Bells.pause(nanos);
+    }
+  }
+
+  /** Returns false if this is a virtual thread whose stack the JVM cannot put aside. */
+  static boolean tryToPark(long nanos) {
+    try {
       LockSupport.parkNanos(nanos);
+      return true;
+    } catch (StackOverflowError tooDeepToUnmount) {
+      return false;
     }
-  }
-
-  @SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
-  private static void sleep(long nanos) {
-    Bell bell = bellOf(Thread.currentThread());
-    synchronized (bell) {
-      try {
-        if (!bell.rung) {
-          TimeUnit.NANOSECONDS.timedWait(bell, nanos);
-        }
-      } catch (InterruptedException e) {
-        Thread.currentThread().interrupt();
-      }
-      bell.rung = false;
-    }
-  }
-
-  private static Bell bellOf(Thread thread) {
-    return BELLS.computeIfAbsent(thread, unused -> new Bell());
   }
 
   /** {@code Thread.isVirtual} is newer than JDK 17. */
-  private static boolean mayPin(Thread thread) {
-    return MONITORS_PIN && thread.getClass().getName().equals("java.lang.VirtualThread");
+  private static boolean mayPin() {
+    return MONITORS_PIN
+        && Thread.currentThread().getClass().getName().equals("java.lang.VirtualThread");
   }
 }

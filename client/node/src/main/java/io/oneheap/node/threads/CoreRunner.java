@@ -15,6 +15,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ThreadFactory;
@@ -43,6 +44,7 @@ final class CoreRunner {
 
   private final Mutex mutex = new Mutex();
   private final Breakdown breakdown = new Breakdown();
+  private final Bells bells = new Bells();
   private final BusyPings busyPings = new BusyPings();
   private final SocketNetwork sockets;
   private final Network network;
@@ -115,8 +117,8 @@ final class CoreRunner {
   private void keepTime() {
     Runnable tick =
         () -> {
-          tickScheduled = false;
           onLoop(core::tick);
+          tickScheduled = false; // Only now, so that the sockets are read between any two.
         };
     while (!closed) {
       try {
@@ -147,6 +149,7 @@ final class CoreRunner {
         });
     wake();
     if (breakdown.hasHappened()) {
+      bells.ringAll(); // A broken core may have lost track of its sleepers.
       breakdown.announce();
     }
     closed = true;
@@ -212,23 +215,43 @@ final class CoreRunner {
   }
 
   private <T> T repeat(Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon) {
+    return Objects.requireNonNull(repeat(attempt, wokenSoon, Bells.FOREVER));
+  }
+
+  /** Does {@link #block}, but returns null once the time has passed. The caller then cancels. */
+  <T> @Nullable T blockFor(Supplier<@Nullable T> attempt, long limitNanos) {
+    StackRoom.forLock();
+    return repeat(attempt, () -> false, limitNanos);
+  }
+
+  private <T> @Nullable T repeat(
+      Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon, long limitNanos) {
     breakdown.refuseCall();
+    boolean isTimed = limitNanos != Bells.FOREVER;
+    long start = isTimed ? System.nanoTime() : 0;
+    boolean waited = false;
     boolean interrupted = false;
     try {
       T result;
       while ((result = inMutex(attempt, true)) == null) {
-        if (wokenSoon.getAsBoolean()) {
-          continue;
+        waited = true;
+        long leftNanos = isTimed ? limitNanos - (System.nanoTime() - start) : limitNanos;
+        if (leftNanos <= 0) {
+          break;
+        } else if (!wokenSoon.getAsBoolean() && !breakdown.hasHappened()) {
+          bells.sleep(leftNanos);
+          wake();
+          interrupted |= TimedCalls.takeInterrupt();
         }
-        breakdown.sleep(() -> Carriers.park(this));
-        wake();
-        interrupted |= TimedCalls.takeInterrupt();
       }
       return result;
     } catch (Throwable e) {
       breakdown.note(e);
       throw e;
     } finally {
+      if (waited) {
+        bells.takeDown();
+      }
       if (interrupted) {
         Thread.currentThread().interrupt();
       }
@@ -241,14 +264,17 @@ final class CoreRunner {
     StackRoom.forLock();
     breakdown.refuseCall();
     long start = System.nanoTime();
+    boolean waited = false;
     try {
-      while (!inMutex(attempt::getAsBoolean, false)) {
+      while (inMutex(() -> attempt.getAsBoolean() ? attempt : null, true) == null) {
+        waited = true;
         long leftNanos = limitNanos - (System.nanoTime() - start);
         if (leftNanos <= 0) {
           run(cancel);
           return false;
+        } else if (!breakdown.hasHappened()) {
+          bells.sleepLong(limitNanos == Bells.FOREVER ? limitNanos : leftNanos);
         }
-        breakdown.sleep(() -> Carriers.parkNanos(this, leftNanos));
         if (TimedCalls.takeInterrupt()) {
           run(cancel);
           throw new InterruptedException();
@@ -258,6 +284,10 @@ final class CoreRunner {
     } catch (RuntimeException | Error e) {
       breakdown.note(e);
       throw e;
+    } finally {
+      if (waited) {
+        bells.takeDown();
+      }
     }
   }
 
@@ -268,6 +298,9 @@ final class CoreRunner {
       breakdown.endCall();
       T result = action.get();
       sleeps = sleepsOnNull && result == null;
+      if (sleeps) {
+        bells.hang(); // Before another thread can get in and wake this one.
+      }
       return result;
     } catch (Throwable e) {
       breakdown.note(e); // Before another thread gets in.
@@ -284,7 +317,7 @@ final class CoreRunner {
       if (System.nanoTime() - start > limit.toNanos()) {
         return false;
       }
-      LockSupport.parkNanos(POLL_NANOS);
+      Bells.pause(POLL_NANOS);
     }
     return true;
   }
@@ -316,8 +349,6 @@ final class CoreRunner {
     }
     if (here) {
       send();
-      // That may have parked for a lock, and used up a wake-up. So the caller looks again.
-      Carriers.unpark(Thread.currentThread());
     } else if (schedule) {
       sockets.loop().execute(this::flush);
     }
@@ -389,7 +420,7 @@ final class CoreRunner {
   /** A wake-up takes microseconds, and one frame can end hundreds of waits. So the woken help. */
   private void wake() {
     for (Thread thread; (thread = toWake.poll()) != null; ) {
-      Carriers.unpark(thread);
+      bells.ring(thread);
     }
   }
 

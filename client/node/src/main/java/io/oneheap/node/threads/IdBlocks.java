@@ -1,13 +1,17 @@
 package io.oneheap.node.threads;
 
+import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
+import io.oneheap.OutcomeUnknownException;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.net.Topology;
-import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Hands out ids that are never reused. It reserves them a block at a time from a counter in the
@@ -21,12 +25,15 @@ final class IdBlocks {
   private final Block[] byStripe =
       IntStream.range(0, Topology.MAX_STRIPES).mapToObj(Block::new).toArray(Block[]::new);
 
-  /** What is left of the serial numbers that were last reserved on one stripe. */
+  /** What is left of the serial numbers that were last reserved on one stripe. It guards itself. */
   private static final class Block {
-    final ReentrantLock mutex = new ReentrantLock();
     final int stripe;
     long next;
     long end;
+    boolean isReserving;
+
+    /** What the last reservation threw, if its stripe was away for the whole time limit. */
+    @Nullable HeapException outage;
 
     Block(int stripe) {
       this.stripe = stripe;
@@ -39,15 +46,54 @@ final class IdBlocks {
 
   long next(int partition) {
     Block block = byStripe[node.stripeOf(Ids.of(1, partition))];
-    block.mutex.lock();
-    try {
-      if (block.next == block.end) {
-        block.next = reserve(block.stripe);
-        block.end = block.next + BLOCK;
+    while (true) {
+      synchronized (block) {
+        awaitReservation(block);
+        if (block.next != block.end) {
+          return Ids.of(block.next++, partition);
+        }
+        block.isReserving = true;
       }
-      return Ids.of(block.next++, partition);
+      refill(block);
+    }
+  }
+
+  /** The waiters share an outage, or each would start the time limit afresh. */
+  private static void awaitReservation(Block block) {
+    HeapException earlier = block.outage;
+    boolean interrupted = false;
+    while (block.isReserving && block.outage == earlier) {
+      try {
+        block.wait();
+      } catch (InterruptedException e) {
+        interrupted = true;
+      }
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+    HeapException outage = block.outage;
+    if (outage != null && outage != earlier && block.next == block.end) {
+      throw Failures.like(outage).get();
+    }
+  }
+
+  private void refill(Block block) {
+    long first = 0;
+    HeapException outage = null;
+    try {
+      first = reserve(block.stripe);
+    } catch (HeapUnavailableException | OutcomeUnknownException e) {
+      outage = e;
+      throw e;
     } finally {
-      block.mutex.unlock();
+      synchronized (block) {
+        block.next = first;
+        block.end = first == 0 ? 0 : first + BLOCK;
+        block.outage = outage == null ? block.outage : outage;
+        block.isReserving = false;
+        block.notifyAll();
+      }
     }
   }
 

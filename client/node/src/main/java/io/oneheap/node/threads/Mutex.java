@@ -1,6 +1,7 @@
 package io.oneheap.node.threads;
 
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * The lock under which a node's core runs. It is held for a microsecond or two, and sleeping for it
@@ -43,6 +44,7 @@ final class Mutex {
 
   private void await(boolean first) {
     boolean interrupted = false;
+    boolean napped = false;
     long napNanos = FIRST_NAP_NANOS;
     for (long tries = 0; !tryLock(first); tries++) {
       if (tries < SPINS) {
@@ -54,9 +56,13 @@ final class Mutex {
           isReserved = true;
         }
         Carriers.nap(napNanos);
+        napped = true;
         napNanos = first ? napNanos : Math.min(2 * napNanos, LONGEST_NAP_NANOS);
         interrupted |= Thread.interrupted();
       }
+    }
+    if (napped) {
+      LockSupport.unpark(Thread.currentThread()); // A nap may have used up the program's permit.
     }
     if (interrupted) {
       Thread.currentThread().interrupt();

@@ -4,6 +4,7 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.threads.Carriers;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Identities;
@@ -67,7 +68,9 @@ public final class AtomicHooks {
       return kind.call(handle, method, call[3], call[4]);
     }
     return DroppedFrames.watch(
-            () -> Optional.ofNullable(kind.call(handle, method, call[3], call[4])))
+            () ->
+                Carriers.keeping(
+                    () -> Optional.ofNullable(kind.call(handle, method, call[3], call[4]))))
         .orElse(null);
   }
 

@@ -6,7 +6,6 @@ import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.UnsharedLocks;
-import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.monitors.HeapLock;
@@ -190,7 +189,8 @@ final class LockCore implements Assembly {
 
   boolean tryLock(Mode mode) {
     TimeLimit limit = shared == null ? null : TimeLimit.immediate();
-    return !isUpgrade(mode) && acquire(mode, Lock::tryLock, limit, Node::acquireUnlessUsed);
+    return !isUpgrade(mode)
+        && this.<RuntimeException>acquire(mode, Lock::tryLock, limit, HeapLock.unlessUsed());
   }
 
   boolean tryLock(Mode mode, long limitNanos) throws InterruptedException {
@@ -203,9 +203,11 @@ final class LockCore implements Assembly {
                 plain -> plain.tryLock(limitNanos, TimeUnit.NANOSECONDS),
                 limit,
                 // A free lock is taken even if the limit is too short for its grant to arrive.
-                (node, strand, handle, wanted) ->
-                    node.acquire(strand, handle, wanted, limit.leftNanos())
-                        || node.acquireUnlessUsed(strand, handle, wanted));
+                limitNanos <= 0
+                    ? HeapLock.unlessUsed()
+                    : (node, strand, handle, wanted) ->
+                        node.acquire(strand, handle, wanted, limit.leftNanos())
+                            || node.acquireUnlessUsed(strand, handle, wanted));
     if (!taken) {
       WaitingLine.throwIfInterrupted();
     }

@@ -28,6 +28,8 @@ public final class HeapLock {
     boolean take(Node node, Strand strand, Handle handle, Mode mode) throws E;
   }
 
+  private static final Attempt<RuntimeException> UNLESS_USED = Node::acquireUnlessUsed;
+
   /** Waits in the way that can be interrupted, since only that lets a virtual thread unmount. */
   public static final Attempt<RuntimeException> PATIENTLY =
       (node, strand, handle, mode) -> {
@@ -54,6 +56,12 @@ public final class HeapLock {
   public HeapLock(Handle handle, boolean hasReaders) {
     this.handle = handle;
     this.gate = hasReaders ? node.guardOf(handle) : null;
+  }
+
+  /** Returns the attempt that waits only for messages. */
+  @SuppressWarnings("unchecked") // It throws nothing that is checked.
+  public static <E extends Exception> Attempt<E> unlessUsed() {
+    return (Attempt<E>) UNLESS_USED;
   }
 
   public static HeapLock monitorOf(Handle object) {
@@ -101,16 +109,20 @@ public final class HeapLock {
       return attempt.take(node, strand, handle, mode);
     } else if (isOnlyReading()) {
       throw cannotUpgrade();
-    } else if (!attempt.take(node, strand, gate, mode)) {
+    }
+    // A try that failed with the gate in hand would fail others too. It cannot deadlock.
+    boolean gateIsLast = UNLESS_USED.equals(attempt);
+    Handle first = gateIsLast ? handle : gate;
+    if (!attempt.take(node, strand, first, mode)) {
       return false;
     }
     boolean taken = false;
     try {
-      taken = attempt.take(node, strand, handle, mode);
+      taken = attempt.take(node, strand, gateIsLast ? gate : handle, mode);
       return taken;
     } finally {
       if (!taken) {
-        node.release(strand, gate);
+        node.release(strand, first);
       }
     }
   }

@@ -3,6 +3,7 @@ package io.oneheap.runtime.monitors;
 import io.oneheap.HeapException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Carriers;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.DroppedFrames;
@@ -56,7 +57,7 @@ public final class Unwinding {
       Strand strand, Handle lock, Supplier<T> work) {
     RuntimeException thrown = null;
     try {
-      return work.get();
+      return Carriers.keeping(work);
     } catch (RuntimeException e) {
       thrown = e;
       beginCleanup(e);

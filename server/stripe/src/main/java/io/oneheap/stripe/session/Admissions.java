@@ -71,6 +71,15 @@ final class Admissions {
     return member == null ? null : member.stream();
   }
 
+  /** Returns whether a node's batch or part has yet to come, and its bytes are on the move. */
+  boolean isArriving(long incarnation, long number) {
+    AdmittedNode node = nodes.get(incarnation);
+    return node != null
+        && !node.batches.hasLogged(number)
+        && node.session != null
+        && node.session.isReceiving();
+  }
+
   /** Begins a check-in. Returns null, and arranges the session's end, if it cannot go on. */
   @Nullable AdmittedNode checkIn(NodeSession session, CheckIn checkIn) {
     AdmittedNode node = nodes.get(checkIn.incarnation());

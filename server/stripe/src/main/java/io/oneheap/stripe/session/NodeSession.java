@@ -61,6 +61,7 @@ public final class NodeSession {
   private final SilenceTimer sinceAnswer = new SilenceTimer();
   private final LongSet openingSnapshots = new LongOpenHashSet();
   private long reads;
+  private long stillNanos = LONG_FRAME_NANOS;
   private long complaintLeftNanos;
   private long unreadBytes;
   private Phase phase = Phase.QUIET;
@@ -94,6 +95,7 @@ public final class NodeSession {
     complaintLeftNanos -= elapsedNanos;
     boolean isMoving = connection.reads() != reads;
     reads = connection.reads();
+    stillNanos = isMoving ? 0 : stillNanos + elapsedNanos;
     boolean isLong = sinceFrame.extend(elapsedNanos) >= LONG_FRAME_NANOS;
     boolean isUnanswered = sinceAnswer.extend(elapsedNanos) >= UNANSWERED_NANOS;
     if (!isMoving || !(isLong || isUnanswered) || admitted == null || !heard()) {
@@ -101,6 +103,11 @@ public final class NodeSession {
     }
     pong();
     return true;
+  }
+
+  /** Returns whether bytes have come lately, and what they bring is read at once. */
+  boolean isReceiving() {
+    return stillNanos < LONG_FRAME_NANOS && (isCheckingIn() || isWelcomed());
   }
 
   private void pong() {

@@ -192,7 +192,6 @@ public final class Caller {
       Promise.ONE_WRITER.check(!readUnderLostLock, "%s read under a lock that it had lost", name);
       viewpoint.vouched();
       cluster.releases.note(leaving, viewpoint);
-      uses.releaseReturned();
       endSectionIfLast();
     }
     return true;
@@ -394,7 +393,6 @@ public final class Caller {
     node.core.closeMoment(strand);
     snapshot = null;
     viewpoint.failed(failure instanceof OutcomeUnknownException);
-    uses.failed(failure);
     sectionFailed = true;
     endSectionIfLast();
     return news;
@@ -426,7 +424,6 @@ public final class Caller {
     if (held.isEmpty()) {
       sectionFailed = false;
       readUnderLostLock = false;
-      uses.sectionEnded();
       viewpoint.sectionEnded();
     }
   }

@@ -51,7 +51,7 @@ public class SimulatedCluster {
     this.setup = setup;
     trace = new Trace(world, lines);
     ServerLog.sendTo(trace);
-    lockUses = new LockUses(setup.stripes() > 1);
+    lockUses = new LockUses();
     network = new FakeNetwork(world);
     history = new BatchHistory(world, setup.placement());
     layout = new HeapLayout(history.origin, setup.placement(), setup.groups(), setup.buckets());

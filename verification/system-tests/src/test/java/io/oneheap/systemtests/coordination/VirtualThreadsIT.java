@@ -7,12 +7,15 @@ import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
@@ -78,6 +81,66 @@ class VirtualThreadsIT {
         heap ->
             assertThat(heap.snapshot(() -> Stream.of(desks(heap)).map(d -> d.visits[0]).toList()))
                 .containsOnly(2 * THREADS / DESKS));
+  }
+
+  /** Only JDK 21 to 23 could run out of carriers here. */
+  @Test
+  @Tag("newer-java")
+  void holdersThatSleepInAFunctionOrAnAtomicBodyGoOn() {
+    TestNode node = cluster.node();
+    Assumptions.assumeTrue(node.call(heap -> Runtime.version().feature()) >= 21);
+    node.run(
+        heap -> {
+          Map<String, Integer> counts = heap.root("counts", ConcurrentHashMap::new);
+          Desk desk = heap.root("desk", Desk::new);
+          runAll(QUEUE, thread -> () -> counts.merge("key", 1, (old, one) -> doze(old + one)));
+          runAll(QUEUE, thread -> () -> heap.atomically(List.of(desk), () -> doze(++desk.arrived)));
+          assertThat(counts.get("key")).isEqualTo(desk.arrived).isEqualTo(QUEUE);
+        });
+  }
+
+  /** The JVM cannot put a very deep stack aside, and throws where its thread would unmount. */
+  @Test
+  @Tag("newer-java")
+  void anOverflowAmongBusyThreadsLosesNothing() {
+    TestNode node = cluster.node();
+    Assumptions.assumeTrue(node.call(heap -> Runtime.version().feature()) >= 24);
+    node.run(
+        heap -> {
+          Desk[] desks = desks(heap);
+          long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(3);
+          runAll(8, thread -> () -> overflowUntil(desks[thread], endNanos));
+        });
+  }
+
+  private static int overflowUntil(Desk desk, long endNanos) {
+    int overflows = 0;
+    while (System.nanoTime() - endNanos < 0) {
+      try {
+        synchronized (desk) {
+          desk.arrived++;
+          descend(desk);
+        }
+      } catch (StackOverflowError expected) {
+        overflows++;
+      }
+    }
+    synchronized (desk) {
+      assertThat(desk.arrived).isEqualTo(overflows);
+    }
+    return overflows;
+  }
+
+  @SuppressWarnings("InfiniteRecursion")
+  private static void descend(Desk desk) {
+    synchronized (desk) {
+      descend(desk);
+    }
+  }
+
+  private static int doze(int result) {
+    LockSupport.parkNanos(1_000_000);
+    return result;
   }
 
   private static Desk[] desks(Heap heap) {

@@ -3,7 +3,10 @@ package io.oneheap.systemtests.faults;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.Heap;
+import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
+import io.oneheap.cluster.Await;
 import io.oneheap.cluster.LocalCluster;
 import io.oneheap.cluster.LocalServer;
 import io.oneheap.junit.TestNode;
@@ -11,6 +14,7 @@ import io.oneheap.systemtests.harness.TestCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -20,27 +24,26 @@ import org.junit.jupiter.api.io.TempDir;
 class RollbackIT {
   @RegisterExtension final TestCluster cluster = TestCluster.ofStripes(1);
 
+  @TempDir Path copies;
+
   @Test
-  void aNodeThatHasSeenLostChangesStaysOutHoweverFarTheStampsRise(@TempDir Path copies)
-      throws IOException {
+  void aNodeThatHasSeenLostChangesStaysOutUntilTheyArePutBack() throws IOException {
     LocalCluster servers = cluster.servers();
-    TestNode old = cluster.node("-Doneheap.timeout=5s");
+    TestNode old = cluster.node();
+    TestNode hasty = cluster.node("-Doneheap.timeout=5s");
     old.run(heap -> Tally.of(heap, "kept").add(1));
     servers.servers().forEach(LocalServer::freeze);
-    for (LocalServer server : servers.servers()) {
-      copy(server.directory(), copies.resolve("server-" + server.index()));
-    }
+    keepAs("early");
     servers.servers().forEach(LocalServer::thaw);
+    hasty.run(heap -> Tally.of(heap, "kept").add(1));
     old.run(heap -> Tally.of(heap, "kept").add(1));
-
     servers.killAll();
-    for (LocalServer server : servers.servers()) {
-      server.wipe();
-      copy(copies.resolve("server-" + server.index()), server.directory());
-    }
-    old.process().freeze();
-    servers.startAll();
-    servers.awaitServing();
+    keepAs("latest");
+
+    hasty.process().freeze();
+    startFrom("early");
+    servers.switchOver();
+    servers.switchOver();
     TestNode young = cluster.node();
     young.run(
         heap -> {
@@ -48,12 +51,40 @@ class RollbackIT {
             Tally.of(heap, "new").add(1);
           }
         });
-    old.process().thaw();
-
-    assertThatThrownBy(() -> old.run(heap -> Tally.of(heap, "kept").add(1)))
+    hasty.process().thaw();
+    assertThatThrownBy(() -> hasty.run(heap -> Tally.of(heap, "kept").add(1)))
         .isInstanceOf(HeapUnavailableException.class);
     assertThat(servers.active().log()).content().contains("has lost saved changes");
     assertThat(young.<Long>call(heap -> Tally.of(heap, "kept").read())).isEqualTo(1);
+
+    old.process().freeze();
+    startFrom("latest");
+    old.process().thaw();
+    assertThat(Await.within(Duration.ofMinutes(1), () -> old.call(RollbackIT::seesAll))).isTrue();
+  }
+
+  private static boolean seesAll(Heap heap) {
+    try {
+      return Tally.of(heap, "kept").read() == 3;
+    } catch (HeapException notYet) {
+      return false;
+    }
+  }
+
+  private void keepAs(String name) throws IOException {
+    for (LocalServer server : cluster.servers().servers()) {
+      copy(server.directory(), copies.resolve(name + server.index()));
+    }
+  }
+
+  private void startFrom(String name) throws IOException {
+    cluster.servers().killAll();
+    for (LocalServer server : cluster.servers().servers()) {
+      server.wipe();
+      copy(copies.resolve(name + server.index()), server.directory());
+    }
+    cluster.servers().startAll();
+    cluster.servers().awaitServing();
   }
 
   private static void copy(Path from, Path to) throws IOException {

@@ -1,0 +1,91 @@
+package io.oneheap.node.threads;
+
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Puts threads to sleep while they wait for the heap, and wakes them. Thread-safe.
+ *
+ * <p>They sleep in {@link Object#wait}, since {@link LockSupport}'s permit is the program's: in one
+ * JVM neither a monitor nor a field uses it up. Before JDK 24 a virtual thread then keeps its
+ * carrier, and the JDK adds a spare one.
+ */
+final class Bells {
+  static final long FOREVER = Long.MAX_VALUE;
+
+  private static final class Bell {
+    volatile boolean rung;
+    volatile boolean parks;
+
+    @SuppressWarnings("WaitNotInLoop") // The loop is the caller's.
+    synchronized void await(long nanos) {
+      try {
+        if (!rung) {
+          wait(nanos == FOREVER ? 0 : TimeUnit.NANOSECONDS.toMillis(nanos - 1) + 1);
+        }
+      } catch (InterruptedException e) {
+        Thread.currentThread().interrupt();
+      }
+    }
+
+    synchronized void ring() {
+      rung = true;
+      notifyAll();
+    }
+  }
+
+  private final Map<Thread, Bell> hung = new ConcurrentHashMap<>();
+
+  /** Sleeps for about this long, or until an interrupt. */
+  static void pause(long nanos) {
+    new Bell().await(nanos);
+  }
+
+  /** From now until {@link #takeDown}, no wake-up for this thread is lost. */
+  void hang() {
+    hung.computeIfAbsent(Thread.currentThread(), unused -> new Bell());
+  }
+
+  void takeDown() {
+    hung.remove(Thread.currentThread());
+  }
+
+  /** Waits for the heap. It may return for no reason. */
+  void sleep(long nanos) {
+    Bell bell = own();
+    bell.await(nanos);
+    bell.rung = false;
+  }
+
+  /** Waits for the program, as for an explicit lock. Thousands may, so they give up carriers. */
+  void sleepLong(long nanos) {
+    Bell bell = own();
+    bell.parks = Carriers.unmountsOnlyByParking();
+    if (!bell.parks || bell.rung || !Carriers.tryToPark(nanos)) {
+      bell.await(nanos);
+    }
+    bell.parks = false;
+    bell.rung = false;
+  }
+
+  void ring(Thread thread) {
+    Bell bell = hung.get(thread);
+    if (bell != null) {
+      bell.ring();
+      if (bell.parks) {
+        LockSupport.unpark(thread);
+      }
+    }
+  }
+
+  void ringAll() {
+    hung.keySet().forEach(this::ring);
+  }
+
+  private Bell own() {
+    return Objects.requireNonNull(hung.get(Thread.currentThread()));
+  }
+}

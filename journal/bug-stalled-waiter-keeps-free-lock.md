@@ -1,0 +1,9 @@
+# stalled-waiter-keeps-free-lock
+
+Fixed.
+
+- **Showed:** a free lock on a healthy stripe was kept from other nodes for the whole time limit.
+- **Cause:** a queued thread that also held a lock on an absent stripe stayed at the head of the queue, and never took its turn.
+- **Fix:** a thread leaves the queue while it waits for another stripe's lease.
+- **Test:** `SparedStripeScenariosTest.aQueuedThreadThatNeedsTheAbsentStripeKeepsNoFreeLockFromOthers`.
+- **Cost:** that thread loses its place.

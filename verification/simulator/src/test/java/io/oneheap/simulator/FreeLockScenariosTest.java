@@ -1,0 +1,70 @@
+package io.oneheap.simulator;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.protocol.Mode;
+import io.oneheap.simulator.cluster.Caller;
+import io.oneheap.simulator.cluster.Setup;
+import io.oneheap.simulator.cluster.SimulatedThread;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/**
+ * A thread of {@code a} is behind an unsaved batch through lock {@code two}. It takes lock {@code
+ * one} inside that, and its release of {@code one} returns. No thread holds or awaits {@code one}
+ * now, so {@code tryLock} on another node must get it, as in one JVM. It may wait for the save.
+ */
+class FreeLockScenariosTest extends StripesStory {
+  private Runnable save;
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 2})
+  void aLockThatItsReaderHasLeftIsFree(int stripes) {
+    begin(Setup.PLAIN.withGroups(2).withStripes(stripes));
+    SimulatedThread outer = behindAnUnsavedBatch();
+    succeeds(outer.readLocked(one.field()));
+
+    isTakenByATry(outer);
+  }
+
+  @Test
+  void aWriteLockThatWasLeftUnchangedIsFree() {
+    SimulatedThread outer = behindAnUnsavedBatch();
+    succeeds(outer.failToChange(one.field()));
+
+    isTakenByATry(outer);
+  }
+
+  @Test
+  void threadsThatOnlyWaitCostATickNothingAndOperatorsStillSeeThem() {
+    SimulatedThread holder = ran(a.thread().lock(one.lock()));
+    SimulatedThread waiter = waitsFor(one, a.thread().increment(one.field()));
+    aWhile();
+
+    assertThat(a.core.occupants().strands()).hasSize(1);
+    assertThat(a.core.occupants().sightings()).hasSize(2);
+    succeeds(holder.unlock(one.lock()), waiter);
+  }
+
+  private SimulatedThread behindAnUnsavedBatch() {
+    SimulatedThread author = ran(a.thread().lock(two.lock()).write(two.detail()));
+    save = holdSaves(sim.stripeOf(two.lock()).index);
+    waits(author.unlock(two.lock()));
+    return ran(a.thread().lock(two.lock()));
+  }
+
+  private void isTakenByATry(SimulatedThread outer) {
+    boolean[] taken = {false};
+    SimulatedThread trier = b.thread();
+    trier.tryLock(one.lock(), Mode.WRITE, Caller.Patience.FOR_MESSAGES, () -> taken[0] = true);
+    try {
+      aWhile();
+    } finally {
+      save.run();
+      outer.unlock(two.lock());
+    }
+    succeeds(trier, outer);
+    assertThat(taken[0]).as("tryLock took a lock that no thread held").isTrue();
+  }
+}
