@@ -3,6 +3,7 @@ package io.oneheap;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -37,6 +38,9 @@ public interface FrameworkHooks {
     Object wrappedBy(Object view);
 
     boolean keepsAccessOrder(Map<?, ?> linkedHashMap);
+
+    /** Throws {@link UnshareableException} for an entity that Hibernate has not wholly loaded. */
+    void requireLoaded(Object instance);
   }
 
   /**
@@ -47,6 +51,9 @@ public interface FrameworkHooks {
 
   /** Returns a test, for any thread, of whether the calling thread has writes that are unsaved. */
   BooleanSupplier unsavedWrites();
+
+  /** Returns the number of the stripe that has a shared lock. */
+  int stripeOf(Lock lock);
 
   Classes classes();
 }

@@ -91,7 +91,7 @@ class CopyPages {
                 trip.seats.append("9Z");
                 if (by.equals("session")) {
                   session.setAttribute("trip", trip);
-                } else {
+                } else if (!by.equals("nothing")) {
                   found.setAttribute("trip", trip);
                 }
                 note("saved " + gate);
@@ -141,10 +141,16 @@ class CopyPages {
   }
 
   @GetMapping("/accept")
-  void accept(HttpSession session, String gate) {
+  void accept(HttpSession session, String gate, boolean monitor) {
     Trip trip = Trip.of(session);
     Train train = Trip.train(session);
-    heap.atomically(List.of(train), () -> trip.take(train, "1A"));
+    if (monitor) {
+      synchronized (train) {
+        trip.take(train, "1A");
+      }
+    } else {
+      heap.atomically(List.of(train), () -> trip.take(train, "1A"));
+    }
     pause(gate);
   }
 

@@ -11,6 +11,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A copied attribute follows the heap's rules, whichever thread has it. */
 class CopiesIT extends OnTripSite {
@@ -81,9 +82,30 @@ class CopiesIT extends OnTripSite {
 
   @Test
   void aBodyOfAtomicallySavesACopyInItsBatch() {
-    var request = paused("/accept");
-    assertThat(a.get("/saved?id=" + id)).isEqualTo("9 1A");
+    assertThat(savedDuring("/accept?monitor=false")).isEqualTo("9 1A");
+  }
+
+  @Test
+  @ExpectedToFail("A release does not write the request's copies")
+  void aSynchronizedBlockSavesACopyInItsBatch() {
+    assertThat(savedDuring("/accept?monitor=true")).isIn("9 1A", "10 ");
+  }
+
+  private String savedDuring(String path) {
+    var request = paused(path);
+    String saved = a.get("/saved?id=" + id);
     resume(request);
+    return saved;
+  }
+
+  @Test
+  @ExpectedToFail("Nothing sees a write to an unshared object")
+  void aChangeInPlaceAfterTheResponseIsSavedOrRefused() {
+    var request = paused("/addAfterwards?by=nothing");
+    request.join();
+    resume(request);
+    await(() -> a.events("saved " + gate) + a.events("refused " + gate) == 1);
+    assertEverywhere(a.events("saved " + gate) == 1 ? "10 9Z" : "10 ");
   }
 
   @Test

@@ -84,6 +84,11 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
   }
 
   @Override
+  public int stripeOf(Lock lock) {
+    return LockOperations.stripeOf(lock);
+  }
+
+  @Override
   public Classes classes() {
     return new KnownClasses();
   }

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.boot;
 
 import io.oneheap.FrameworkHooks;
+import io.oneheap.runtime.fields.LazyEntities;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.jvm.Renames;
@@ -45,5 +46,10 @@ final class KnownClasses implements FrameworkHooks.Classes {
   @Override
   public boolean keepsAccessOrder(Map<?, ?> linkedHashMap) {
     return (boolean) ACCESS_ORDER.get(linkedHashMap);
+  }
+
+  @Override
+  public void requireLoaded(Object instance) {
+    LazyEntities.requireLoaded(instance);
   }
 }

@@ -71,6 +71,10 @@ public final class LockOperations {
     return node.fencingToken(node.strand(), lock.handle());
   }
 
+  public static int stripeOf(Lock shared) {
+    return Shared.node().stripeOf(requireNonNull(sharedLockOf(shared)).handle().id());
+  }
+
   private static @Nullable HeapLock sharedLockOf(Object object) {
     LockCore core = coreOf(requireNonNull(object));
     if (core != null) {

@@ -9,7 +9,7 @@ import java.util.Optional;
  * An entity that Hibernate has enhanced is its own proxy. Only a transient interceptor knows which
  * of its fields are yet to be loaded, and with none Hibernate takes their nulls for the truth.
  */
-final class LazyEntities {
+public final class LazyEntities {
   private static final ClassValue<Optional<Method>> INTERCEPTOR_GETTERS =
       new ClassValue<>() {
         @Override
@@ -23,7 +23,7 @@ final class LazyEntities {
   private LazyEntities() {}
 
   /** Throws if an object is such an entity, and some of its fields are only in the database. */
-  static void requireLoaded(Object instance) {
+  public static void requireLoaded(Object instance) {
     Object interceptor =
         INTERCEPTOR_GETTERS.get(instance.getClass()).map(each -> call(each, instance)).orElse(null);
     // A reference's interceptor answers the second question only until it is initialised.

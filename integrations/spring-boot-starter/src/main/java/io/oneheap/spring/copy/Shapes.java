@@ -60,6 +60,7 @@ final class Shapes {
   }
 
   Shape of(Object object) {
+    classes.requireLoaded(object);
     if (object instanceof LinkedHashMap<?, ?> map && classes.keepsAccessOrder(map)) {
       return of(object.getClass(), ACCESS_ORDER);
     }

@@ -2,6 +2,7 @@ package io.oneheap.spring.session;
 
 import io.oneheap.spring.stored.StoredClock;
 import java.time.Duration;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
@@ -29,6 +30,10 @@ final class SessionClock {
   private volatile boolean keeping;
   private long lastSeen;
 
+  private final String node = UUID.randomUUID().toString();
+  private long notedLead;
+  private long nextNote = Long.MIN_VALUE;
+
   SessionClock(StoredClock published, Lock office) {
     this.published = published;
     this.office = office;
@@ -40,6 +45,7 @@ final class SessionClock {
   void start(Chores chores) {
     chores.repeat("Reading the clock of web sessions", POLL, this::follow);
     chores.repeat("Keeping the clock of web sessions", TICK, () -> keep(chores));
+    chores.repeat("Noting this node's wall clock", POLL, this::noteWallClock);
   }
 
   long millis() {
@@ -58,6 +64,19 @@ final class SessionClock {
     if (reading != lastSeen) {
       lastSeen = reading;
       adjust(reading, keeping ? 0 : 1);
+    }
+  }
+
+  /** The first node to start after none ran compares its wall clock with these notes. */
+  private void noteWallClock() {
+    if (set.isDone()) {
+      long now = millis();
+      long lead = System.currentTimeMillis() - now;
+      if (now >= nextNote || Math.abs(lead - notedLead) > TICK.toMillis()) {
+        published.noteWallClock(node, lead);
+        notedLead = lead;
+        nextNote = now + StoredClock.NOTE_MILLIS;
+      }
     }
   }
 

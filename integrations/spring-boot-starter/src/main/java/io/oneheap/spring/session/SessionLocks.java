@@ -1,12 +1,15 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import io.oneheap.spring.stored.StoredSession;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.Map;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -33,11 +36,12 @@ final class SessionLocks {
           + " a session outside those locks, or take them inside OneHeapSessionRepository.withLock.";
 
   private final Heap heap;
+  private final FrameworkHooks hooks;
   private final Duration limit;
   private final WeakIdentityMap<Local> locals = new WeakIdentityMap<>();
 
-  /** Locks that only this node knows, and that one thread at a time uses. */
-  private final Deque<Lock> spares = new ConcurrentLinkedDeque<>();
+  /** Locks that only this node knows, and that one thread at a time uses, by stripe. */
+  private final Map<Integer, Deque<Lock>> spares = new ConcurrentHashMap<>();
 
   /** What this node's threads do with one session. */
   static final class Local {
@@ -51,7 +55,8 @@ final class SessionLocks {
     final Object mutex = new Object();
   }
 
-  SessionLocks(Heap heap, Duration limit) {
+  SessionLocks(Heap heap, FrameworkHooks hooks, Duration limit) {
+    this.hooks = hooks;
     this.heap = heap;
     this.limit = limit;
   }
@@ -163,13 +168,15 @@ final class SessionLocks {
 
   /**
    * Takes a shared lock that nobody else wants, which costs no message. Leaving it saves what the
-   * thread has written since, while the thread keeps its other locks.
+   * thread has written since, while the thread keeps its other locks. A batch spans the stripes of
+   * all those locks, so it is on the given one.
    */
   @SuppressWarnings("LockNotBeforeTry") // The caller leaves it.
-  Lock takeSpare() {
-    Lock spare = spares.poll();
-    if (spare == null) {
-      spare = heap.lock("saving " + UUID.randomUUID());
+  Lock takeSpare(int stripe) {
+    Lock spare = sparesOn(stripe).poll();
+    while (spare == null) {
+      Lock named = heap.lock("saving " + UUID.randomUUID());
+      spare = hooks.stripeOf(named) == stripe ? named : null;
     }
     spare.lock();
     return spare;
@@ -177,6 +184,10 @@ final class SessionLocks {
 
   void leaveSpare(Lock spare) {
     spare.unlock();
-    spares.push(spare);
+    sparesOn(hooks.stripeOf(spare)).push(spare);
+  }
+
+  private Deque<Lock> sparesOn(int stripe) {
+    return spares.computeIfAbsent(stripe, any -> new ConcurrentLinkedDeque<>());
   }
 }

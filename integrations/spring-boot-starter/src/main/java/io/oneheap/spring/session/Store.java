@@ -57,11 +57,11 @@ record Store(
             .joinAtomically(
                 () -> {
                   Visit visit = visits.current();
-                  return visit == null ? null : visit.participant();
+                  return visit == null ? null : new AtomicCopies(visit);
                 }));
     return new Store(
         table,
-        new SessionLocks(heap, lockTimeout),
+        new SessionLocks(heap, nodesHooks(), lockTimeout),
         copier,
         ids,
         events,

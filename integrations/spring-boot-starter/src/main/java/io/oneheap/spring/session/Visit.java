@@ -1,7 +1,5 @@
 package io.oneheap.spring.session;
 
-import io.oneheap.FrameworkHooks.Participant;
-import io.oneheap.UnshareableException;
 import io.oneheap.spring.copy.UnknownFields;
 import io.oneheap.spring.stored.StoredSession;
 import java.util.ArrayList;
@@ -10,7 +8,6 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.locks.Lock;
 import java.util.function.BooleanSupplier;
-import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +42,7 @@ final class Visit {
   /** Taken with the first session's lock. Leaving it saves what has been written since. */
   private @Nullable Lock spare;
 
+  private int stripe;
   private @Nullable SessionBusyException busy;
   private @Nullable Visit interrupted;
 
@@ -159,7 +157,8 @@ final class Visit {
       }
       if (spare == null) {
         unsaved = store.hooks().unsavedWrites();
-        spare = store.locks().takeSpare();
+        stripe = store.hooks().stripeOf(session.lock());
+        spare = store.locks().takeSpare(stripe);
       }
     }
     return true;
@@ -183,7 +182,7 @@ final class Visit {
             try {
               releasing(this::leaveSpare);
             } finally {
-              spare = store.locks().takeSpare();
+              spare = store.locks().takeSpare(stripe);
             }
           }
         });
@@ -238,60 +237,8 @@ final class Visit {
     failure = null;
   }
 
-  /** Has this request's copies take part in a call of {@code heap.atomically}. */
-  Participant participant() {
-    eachSession(OneHeapSession::writeCopies);
-    List<Copies> marked = new ArrayList<>();
-    List<BooleanSupplier> marks = new ArrayList<>();
-    eachSession(
-        session -> {
-          marked.add(session.copies());
-          marks.add(session.copies().mark());
-        });
-    return new Participant() {
-      @Override
-      public void write() {
-        // Without the session's lock, taking it now would reverse the order of a request's locks.
-        eachSession(
-            session -> {
-              if (store.locks().isHeld(session.stored())) {
-                session.writeCopies();
-              }
-            });
-      }
-
-      @Override
-      public void undo() {
-        eachSession(
-            session -> {
-              int index = marked.indexOf(session.copies());
-              restore(index < 0 ? session.copies()::restoreAsUnpacked : marks.get(index));
-            });
-      }
-    };
-  }
-
-  private void restore(BooleanSupplier mark) {
-    RuntimeException cause =
-        new UnshareableException(
-            "A body of heap.atomically threw, and its change to a copied session attribute cannot"
-                + " be undone. Change the attribute after that call.");
-    try {
-      if (mark.getAsBoolean()) {
-        return;
-      }
-    } catch (RuntimeException e) {
-      cause.initCause(e);
-    }
-    eachSession(session -> session.copies().dropAll());
-    fail(cause);
-  }
-
-  private void eachSession(Consumer<OneHeapSession> action) {
-    allSessions().forEach(action);
-  }
-
-  private Stream<OneHeapSession> allSessions() {
+  /** Returns the sessions of this request, and of those that it was called in. */
+  Stream<OneHeapSession> allSessions() {
     return Stream.iterate(this, Objects::nonNull, visit -> visit.caller)
         .flatMap(visit -> visit.sessions.stream());
   }

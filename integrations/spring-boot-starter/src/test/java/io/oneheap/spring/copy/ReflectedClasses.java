@@ -36,4 +36,7 @@ record ReflectedClasses(Map<String, String> renames) implements FrameworkHooks.C
   public boolean keepsAccessOrder(Map<?, ?> linkedHashMap) {
     return (boolean) new DirectFieldAccessor(linkedHashMap).getPropertyValue("accessOrder");
   }
+
+  @Override
+  public void requireLoaded(Object instance) {} // These tests have no entities.
 }

@@ -18,6 +18,8 @@ import java.util.function.BiFunction;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.springframework.beans.DirectFieldAccessor;
 
 /** The clock and the sweeper, on a heap that is only pretended. */
@@ -48,6 +50,23 @@ class ExpiryTest {
     SessionClock clock = new SessionClock(stored, inAnOutage);
     clock.start(chores);
     assertThat(clock.millis() - last).isBetween(HOUR, 2 * HOUR);
+  }
+
+  /** The first of the clocks is the keeper's. All are in minutes ahead of the truth. */
+  @ParameterizedTest
+  @CsvSource({"-60 0, 5", "60 0, 5", "60 0 0, 300", "-60 0 0, 300", "0 60 0 0, 300"})
+  void oneWrongWallClockDoesNotChangeTheTimeWithNoNode(String clocks, long minutesDown) {
+    StoredClock stored = new StoredClock();
+    long last = stored.millis();
+    long minute = HOUR / 60;
+    String[] errors = clocks.split(" ", -1);
+    for (int node = 0; node < errors.length; node++) {
+      stored.noteWallClock("node " + node, (Long.parseLong(errors[node]) - minutesDown) * minute);
+    }
+    new DirectFieldAccessor(stored)
+        .setPropertyValue("wallMillis", last + (Long.parseLong(errors[0]) - minutesDown) * minute);
+    stored.addDowntime();
+    assertThat((stored.millis() - last) / minute).isEqualTo(minutesDown);
   }
 
   @Test
@@ -90,7 +109,7 @@ class ExpiryTest {
     clock.start(chores);
     return new Store(
         new SessionTable(heap, "", clock::millis),
-        new SessionLocks(heap, Duration.ofSeconds(30)),
+        new SessionLocks(heap, null, Duration.ofSeconds(30)),
         null,
         null,
         new SessionEvents(null, () -> null, List::of),
