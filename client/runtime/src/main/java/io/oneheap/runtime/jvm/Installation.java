@@ -115,12 +115,15 @@ public final class Installation {
   public Class<?> load(String heapName) {
     Class<?> found = findSole(heapName, renames().typesCalled(heapName));
     if (found == null) {
-      throw new UnshareableException(
-          "The heap holds a "
-              + heapName
-              + ", but this node has no such class. Add it to the class path or, if it has been renamed, to "
-              + Renames.FILE
-              + ".");
+      UnshareableException missing =
+          new UnshareableException(
+              "The heap holds a "
+                  + heapName
+                  + ", but this node has no such class. Add it to the class path or, if it has been renamed, to "
+                  + Renames.FILE
+                  + ".");
+      missing.initCause(new ClassNotFoundException(heapName)); // Web sessions look for it.
+      throw missing;
     }
     return found;
   }

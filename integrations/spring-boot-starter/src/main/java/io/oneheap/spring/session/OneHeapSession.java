@@ -10,7 +10,6 @@ import io.oneheap.spring.stored.StoredCopy;
 import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Arrays;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
@@ -157,10 +156,7 @@ public final class OneHeapSession implements Session {
 
   private static boolean isForMissingClass(@Nullable Throwable failure) {
     return failure instanceof ClassNotFoundException
-        || (failure != null
-            && (isForMissingClass(failure.getCause())
-                || Arrays.stream(failure.getSuppressed())
-                    .anyMatch(OneHeapSession::isForMissingClass)));
+        || (failure != null && isForMissingClass(failure.getCause()));
   }
 
   /** Returns null for an attribute that this node cannot read, which can still be replaced. */
