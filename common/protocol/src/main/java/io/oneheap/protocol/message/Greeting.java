@@ -14,7 +14,7 @@ public enum Greeting {
   /** The active of another stripe. */
   STRIPE;
 
-  public static final int WIRE_VERSION = 3;
+  public static final int WIRE_VERSION = 4;
   private static final long MAGIC = 0x0A70_6165_4865_6E4FL; // "OneHeap\n"
 
   public byte[] frame() {
