@@ -24,7 +24,9 @@ public record Premises(
   public static final long OUTDATED = -1;
 
   /** Stands for all of an object's slots. It is above the number of any one. */
-  public static final int ALL_SLOTS = (1 << 28) - 1;
+  public static final int ALL_SLOTS = (1 << 27) - 1;
+
+  private static final int MAX_SLOT_CODE = 2 * ALL_SLOTS + 1;
 
   public Premises(List<Long> dependencies, List<Base> bases) {
     this(dependencies, bases, List.of(), List.of());
@@ -72,8 +74,11 @@ public record Premises(
   /**
    * Changes to a slot, or to {@link #ALL_SLOTS}, after a stamp. The one that the batch overwrites
    * must have been made under such a lock.
+   *
+   * @param isSuspect whether only inner locks could excuse it, so that no lock may have spanned the
+   *     read and the write. Then it needs proof, and otherwise only that it cannot be ruled out.
    */
-  public record Unseen(long id, int slot, long afterStamp, List<Long> locks) {}
+  public record Unseen(long id, int slot, boolean isSuspect, long afterStamp, List<Long> locks) {}
 
   /** Returns whether a batch with the first locks was made under one of the second. */
   public static boolean shareALock(List<Long> ofBatch, List<Long> held) {
@@ -114,7 +119,9 @@ public record Premises(
       out.writeVar(unseen.size());
     }
     for (Unseen change : unseen) {
-      out.writeVar(change.id).writeVar(change.slot).writeVar(change.afterStamp);
+      out.writeVar(change.id)
+          .writeVar(2L * change.slot + (change.isSuspect ? 1 : 0))
+          .writeVar(change.afterStamp);
       writeAll(out, change.locks);
     }
     return out;
@@ -150,7 +157,7 @@ public record Premises(
       long stamp = in.readVar() + OUTDATED;
       Scope scope = in.readChoice(Scope.ALL);
       if (scope != Scope.WHOLE) {
-        in.readInt(ALL_SLOTS);
+        in.readInt(MAX_SLOT_CODE);
       }
       int digest = 0;
       for (int i = 0; scope != Scope.WHOLE && i < Integer.BYTES; i++) {
@@ -165,7 +172,9 @@ public record Premises(
     }
     List<Unseen> unseen = new ArrayList<>(0);
     for (int left = locksAndFlag % 2 == 0 ? 0 : in.readCount(Integer.MAX_VALUE); left > 0; left--) {
-      unseen.add(new Unseen(Ids.read(in), in.readInt(ALL_SLOTS), in.readVar(), readAll(in)));
+      long id = Ids.read(in);
+      int code = in.readInt(MAX_SLOT_CODE);
+      unseen.add(new Unseen(id, code / 2, code % 2 == 1, in.readVar(), readAll(in)));
     }
     return new Premises(dependencies, bases, locks, unseen);
   }

@@ -87,7 +87,7 @@ class UncutSafeguardScenariosTest extends StripesStory {
   @Test
   void theCallersFloorIsMissedWhenItIsCut() throws ClassNotFoundException {
     isMissed(
-        new Cut("node.delegation.Run", "begin", "raiseFloor", Sabotage.NOTHING),
+        new Cut("node.delegation.Run", "begin", "serve", Sabotage.NOTHING),
         "aBodySeesWhatItsCallerSavedOnAnotherStripe");
   }
 

@@ -11,6 +11,7 @@ import io.oneheap.node.state.HeldLock;
 import io.oneheap.node.state.Horizon;
 import io.oneheap.node.state.KeptVersion;
 import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.ReadList;
 import io.oneheap.node.strand.ReadList.Read;
 import io.oneheap.node.strand.Reads;
@@ -206,7 +207,9 @@ final class ObjectCheck implements Edit.Finder {
 
   private void askStripe(int slot, long afterStamp, List<Long> locks) {
     int named = slot == Edit.ANY_SLOT ? Premises.ALL_SLOTS : slot;
-    unseen.add(new Unseen(handle.id(), named, afterStamp, locks));
+    List<Hold> holds = strand.holds.all();
+    boolean isSuspect = !holds.isEmpty() && !locks.contains(holds.get(0).lock.handle.id());
+    unseen.add(new Unseen(handle.id(), named, isSuspect, afterStamp, locks));
   }
 
   /** Returns whether two versions agree in all that a write to the slot relies on. */

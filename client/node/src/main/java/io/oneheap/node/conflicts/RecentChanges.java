@@ -43,6 +43,7 @@ public final class RecentChanges {
   /** The kept versions may take this share of the cache's size, on top of it. */
   private static final int KEPT_SHARE = 4;
 
+  private static final long MIN_KEPT_BYTES = 1 << 20;
   private static final int MAX_GAPS = 8;
 
   /** One object's recent changes. */
@@ -88,7 +89,7 @@ public final class RecentChanges {
       ChangeClock time,
       Memberships memberships,
       List<Strand> strands) {
-    maxKeptBytes = cacheBytes / KEPT_SHARE;
+    maxKeptBytes = Math.max(MIN_KEPT_BYTES, cacheBytes / KEPT_SHARE);
     this.memberships = memberships;
     this.time = time;
     this.cache = cache;

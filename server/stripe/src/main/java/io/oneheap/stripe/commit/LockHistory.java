@@ -33,7 +33,10 @@ final class LockHistory {
   /** How much of {@link #older} is in there too. That is done bit by bit, so nothing pauses. */
   private int summarised;
 
-  /** Batches up to this stamp came before the history began, or may have left it. */
+  /** Batches up to this stamp came before the history began. */
+  private long unknownThrough;
+
+  /** Those up to this one may have left it. */
   private long forgottenThrough;
 
   private long highest;
@@ -44,6 +47,7 @@ final class LockHistory {
     older.clear();
     oldest = null;
     summarised = 0;
+    unknownThrough = stamp;
     forgottenThrough = stamp;
     highest = stamp;
   }
@@ -118,6 +122,8 @@ final class LockHistory {
       return !inquiry.isGuilty;
     } else if (change.afterStamp() >= forgottenThrough) {
       return inquiry.hasChanged; // Then only other slots have.
+    } else if (change.afterStamp() < unknownThrough && !change.isSuspect()) {
+      return true; // A restart must not fail a section that had one lock throughout.
     }
     // A change that has left the history passes if it may have had the lock.
     OldLocks old = oldest;

@@ -49,7 +49,7 @@ class LockHistoryTest {
 
   @Test
   void aResizeAnswersForTheLastChangeToEachSlot_andAWriteForTheLastResize() {
-    Unseen resize = new Unseen(SHOW, Premises.ALL_SLOTS, 0, List.of(LOCK));
+    Unseen resize = new Unseen(SHOW, Premises.ALL_SLOTS, true, 0, List.of(LOCK));
     add(1, SHOW, 40, LOCK + 1);
     add(2, SHOW, 0, LOCK);
     assertThat(judge(resize)).containsExactly(resize);
@@ -108,10 +108,11 @@ class LockHistoryTest {
   }
 
   @Test
-  void aChangeFromBeforeTheHistoryBeganIsNotExcused() {
+  void aChangeFromBeforeTheHistoryBeganIsExcusedOnlyByTheOutermostLock() {
     history.startAfter(5);
     addOthers(6);
 
+    assertThat(judge(new Unseen(SHOW, 0, false, 4, List.of(LOCK)))).isEmpty();
     assertThat(isExcusedAfter(4)).isFalse();
     assertThat(isExcusedAfter(5)).isFalse();
   }
@@ -136,7 +137,7 @@ class LockHistoryTest {
   }
 
   private boolean isExcusedAfter(long stamp) {
-    Unseen change = new Unseen(SHOW, 0, stamp, List.of(LOCK));
+    Unseen change = new Unseen(SHOW, 0, true, stamp, List.of(LOCK));
     return judge(change).isEmpty();
   }
 
