@@ -24,9 +24,7 @@ public class Evicted {
   static int meet(Map<String, User> users) {
     User user = new User();
     users.put("ann", user);
-    synchronized (user) {
-      user.failedLogins = 3;
-    }
+    user.failedLogins = 3; // Under a shared lock this would be refused, and end the case.
     NOTES.put(user, "locked out");
     Cleaner.create().register(user, () -> CLEANED.set(true));
     return user.hashCode();

@@ -17,6 +17,7 @@ import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.fields.FieldAccess;
+import io.oneheap.runtime.fields.TransientFields;
 import io.oneheap.runtime.sharing.Maker;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.Woven;
@@ -82,6 +83,7 @@ final class Accessors {
     outline.fields().stream()
         .filter(field -> !outline.exceptions().getOrDefault(field.name, true))
         .forEach(field -> local.visit(null, field.name));
+    addWatches(node, woven);
     AnnotationVisitor names = woven.visitArray("fields");
     for (FieldNode field : outline.sharedFields()) {
       names.visit(null, field.name);
@@ -89,6 +91,46 @@ final class Accessors {
       addSetter(node, field, number);
       number++;
     }
+  }
+
+  private void addWatches(ClassNode node, AnnotationVisitor woven) {
+    List<FieldNode> watched =
+        outline.fields().stream()
+            .filter(field -> outline.watched().containsKey(field.name))
+            .toList();
+    AnnotationVisitor lazy = woven.visitArray("lazyFields");
+    watched.stream()
+        .filter(field -> outline.watched().getOrDefault(field.name, false))
+        .forEach(field -> lazy.visit(null, field.name));
+    AnnotationVisitor names = woven.visitArray("watchedFields");
+    for (FieldNode field : watched) {
+      names.visit(null, field.name);
+      if (outline.hasCheckedWrites(field)) {
+        addCheckingSetter(node, field, watched.indexOf(field));
+      }
+    }
+  }
+
+  /** The field stays a real one. {@link TransientFields} may refuse a shared object's write. */
+  private void addCheckingSetter(ClassNode node, FieldNode field, int place) {
+    Type type = Type.getType(field.desc);
+    GeneratorAdapter code = addAccessor(node, field, setter(node.name, field.name, field.desc));
+    Label write = code.newLabel();
+    loadState(code);
+    code.instanceOf(HANDLE);
+    code.ifZCmp(GeneratorAdapter.EQ, write);
+    code.loadArgs();
+    code.valueOf(type);
+    code.push(self);
+    code.push(place);
+    code.invokeStatic(
+        Type.getType(TransientFields.class),
+        Method.getMethod("void writing(Object, Object, Class, int)"));
+    code.mark(write);
+    code.visitFrame(F_NEW, 2, new Object[] {node.name, Code.inFrame(type)}, 0, null);
+    code.loadArgs();
+    code.putField(self, field.name, type);
+    code.returnValue();
   }
 
   private void addHandle(ClassNode node) {

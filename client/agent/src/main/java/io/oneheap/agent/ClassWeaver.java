@@ -143,6 +143,9 @@ final class ClassWeaver {
     CollectionWeaver.weave(method);
     ComparisonWeaver.weave(method);
     IdentityHashWeaver.weave(method, hierarchy);
+    if (outline.reach() == Reach.INSTANCES && method.name.equals("<clinit>")) {
+      ConstantWeaver.weave(outline, method);
+    }
   }
 
   /** Replaces a method's body with a throw, and so leaves the rest of its class usable. */

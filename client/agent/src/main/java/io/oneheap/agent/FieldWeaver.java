@@ -53,7 +53,8 @@ final class FieldWeaver {
   }
 
   private void weaveAccess(FieldInsnNode access) {
-    SharedField field = resolve(access.owner, access.name, access.desc);
+    SharedField field =
+        resolve(access.owner, access.name, access.desc, access.getOpcode() == PUTFIELD);
     if (field == null) {
       return;
     }
@@ -83,7 +84,7 @@ final class FieldWeaver {
   private void weaveGetterHandles(InvokeDynamicInsnNode call) {
     for (int i = 0; i < call.bsmArgs.length; i++) {
       if (call.bsmArgs[i] instanceof Handle handle && handle.getTag() == H_GETFIELD) {
-        SharedField field = resolve(handle.getOwner(), handle.getName(), handle.getDesc());
+        SharedField field = resolve(handle.getOwner(), handle.getName(), handle.getDesc(), false);
         if (field != null) {
           Method getter = Accessors.getter(field.declarer(), handle.getName(), handle.getDesc());
           call.bsmArgs[i] =
@@ -113,7 +114,8 @@ final class FieldWeaver {
     }
   }
 
-  private @Nullable SharedField resolve(String owner, String name, String descriptor) {
+  private @Nullable SharedField resolve(
+      String owner, String name, String descriptor, boolean isWrite) {
     if (Packages.isReserved(owner)) {
       return null;
     }
@@ -122,7 +124,9 @@ final class FieldWeaver {
       FieldNode field = outline.field(name, descriptor);
       if (field != null) {
         boolean isFinal = (field.access & ACC_FINAL) != 0;
-        return outline.isShared(field) ? new SharedField(outline.name(), isFinal) : null;
+        boolean hasAccessor =
+            outline.isShared(field) || (isWrite && outline.hasCheckedWrites(field));
+        return hasAccessor ? new SharedField(outline.name(), isFinal) : null;
       }
     }
     // A class that is yet to be generated. If this guess is wrong, the call fails to link.

@@ -236,11 +236,14 @@ public final class Hierarchy {
     parsing.put(name, outline);
     try {
       Map<String, Boolean> shared = new HashMap<>();
-      Transients.sharedIn(outline, classFile, this).forEach(field -> shared.put(field, true));
+      Transients.Verdict transients = Transients.in(outline, classFile, this);
+      transients.shared().forEach(field -> shared.put(field, true));
       if (outline.shareable()) {
         shared.putAll(ListedFields.in(outline, loader));
       }
-      return outline.sharing(Map.copyOf(shared));
+      Map<String, Boolean> watched = new HashMap<>(transients.watched());
+      watched.keySet().removeAll(shared.keySet());
+      return outline.sharing(Map.copyOf(shared), Map.copyOf(watched));
     } finally {
       parsing.remove(name);
     }

@@ -1,6 +1,7 @@
 package io.oneheap.agent.classfile;
 
 import static org.objectweb.asm.Opcodes.ACC_ENUM;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
 import static org.objectweb.asm.Opcodes.ACC_NATIVE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
@@ -19,6 +20,7 @@ import org.objectweb.asm.tree.FieldNode;
  *
  * @param methods access flags, by name and descriptor
  * @param exceptions whether a field is shared, where {@link Transients} or {@link ListedFields} say
+ * @param watched the transient fields of which neither says anything, and whether each is lazy
  */
 public record Outline(
     String name,
@@ -29,7 +31,8 @@ public record Outline(
     List<FieldNode> fields,
     Map<String, Integer> methods,
     long checksum,
-    Map<String, Boolean> exceptions) {
+    Map<String, Boolean> exceptions,
+    Map<String, Boolean> watched) {
 
   public static Outline of(byte[] classFile, Reach reach) {
     ClassNode node = new ClassNode();
@@ -44,12 +47,13 @@ public record Outline(
         node.methods.stream()
             .collect(Collectors.toMap(each -> each.name + each.desc, each -> each.access)),
         Checksum.of(classFile),
+        Map.of(),
         Map.of());
   }
 
-  Outline sharing(Map<String, Boolean> decided) {
+  Outline sharing(Map<String, Boolean> decided, Map<String, Boolean> undecided) {
     return new Outline(
-        name, superName, interfaces, reach, access, fields, methods, checksum, decided);
+        name, superName, interfaces, reach, access, fields, methods, checksum, decided, undecided);
   }
 
   /** Tells whether this is an interface such as Collection, Map or a library's Multimap. */
@@ -86,6 +90,11 @@ public record Outline(
     return shareable()
         && (field.access & ACC_STATIC) == 0
         && exceptions.getOrDefault(field.name, (field.access & ACC_TRANSIENT) == 0);
+  }
+
+  /** Tells whether writes to a field that stays on its node go through a setter. */
+  public boolean hasCheckedWrites(FieldNode field) {
+    return watched.containsKey(field.name) && (field.access & (ACC_STATIC | ACC_FINAL)) == 0;
   }
 
   public @Nullable FieldNode field(String fieldName, String descriptor) {

@@ -1,13 +1,25 @@
 package io.oneheap.agent.classfile;
 
+import static org.objectweb.asm.Opcodes.ICONST_0;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.IFNE;
+import static org.objectweb.asm.Opcodes.IFNONNULL;
+import static org.objectweb.asm.Opcodes.IFNULL;
+import static org.objectweb.asm.Opcodes.LCMP;
+import static org.objectweb.asm.Opcodes.LCONST_0;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import io.oneheap.runtime.jvm.OwnCode;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -17,6 +29,7 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Finds the transient fields that are part of an object's state, and so are shared. Such a field is
@@ -28,6 +41,13 @@ final class Transients {
           "writeObject(Ljava/io/ObjectOutputStream;)V",
           "writeExternal(Ljava/io/ObjectOutput;)V",
           "writeReplace()Ljava/lang/Object;");
+
+  private static final Set<Integer> TESTS = Set.of(IFNULL, IFNONNULL, IFEQ, IFNE);
+
+  private static final Set<Integer> DEFAULTS = Set.of(ACONST_NULL, ICONST_0, LCONST_0);
+
+  /** What may stand between the read of a field and its test. */
+  private static final Set<Integer> PASSED = Set.of(DUP, LCONST_0, LCMP);
 
   private final ClassNode node;
   private final OwnCode code;
@@ -41,17 +61,24 @@ final class Transients {
     this.hierarchy = hierarchy;
   }
 
-  static Set<String> sharedIn(Outline outline, byte[] classFile, Hierarchy hierarchy) {
+  /**
+   * A class's transient fields, apart from those that are known to be caches.
+   *
+   * @param watched those that may or may not be state, and whether each is lazy
+   */
+  record Verdict(Set<String> shared, Map<String, Boolean> watched) {}
+
+  static Verdict in(Outline outline, byte[] classFile, Hierarchy hierarchy) {
     return outline.shareable() && outline.fields().stream().anyMatch(Transients::isTransient)
         ? new Transients(outline, classFile, hierarchy).find()
-        : Set.of();
+        : new Verdict(Set.of(), Map.of());
   }
 
   private static boolean isTransient(FieldNode field) {
     return (field.access & (ACC_STATIC | ACC_TRANSIENT)) == ACC_TRANSIENT;
   }
 
-  private Set<String> find() {
+  private Verdict find() {
     boolean isContainer = hierarchy.isContainer(outline);
     List<AbstractInsnNode> writing =
         code.stepsFrom(method -> WRITERS.contains(method.name + method.desc)).toList();
@@ -60,6 +87,7 @@ final class Transients {
     Set<String> hashed = code.fieldsIn(code.stepsFrom(OwnCode::isHashCode), GETFIELD);
     Set<String> cached = code.fieldsIn(code.stepsFrom(OwnCode::isHashCode), PUTFIELD);
     Set<String> shared = new HashSet<>();
+    Map<String, Boolean> watched = new HashMap<>();
     for (FieldNode field : node.fields) {
       boolean isInt = field.desc.equals("I");
       boolean isState =
@@ -70,9 +98,36 @@ final class Transients {
               || (isContainer && holdsView(field));
       if (isTransient(field) && isState && !isCache) {
         shared.add(field.name);
+      } else if (isTransient(field) && !isCache && !isGenerated(field)) {
+        watched.put(field.name, code.methods().anyMatch(method -> fillsLazily(method, field)));
       }
     }
-    return shared;
+    return new Verdict(shared, watched);
+  }
+
+  /** A tool such as Hibernate's enhancer keeps its own books in these. */
+  private static boolean isGenerated(FieldNode field) {
+    return (field.access & ACC_SYNTHETIC) != 0
+        || field.name.startsWith("$")
+        || field.name.startsWith("_persistence_");
+  }
+
+  /** Tells whether a method tests a transient field for null or zero, and gives this one a value. */
+  private boolean fillsLazily(MethodNode method, FieldNode field) {
+    Stream<AbstractInsnNode> fills =
+        OwnCode.stepsOf(method)
+            .filter(step -> step.getPrevious() != null && !DEFAULTS.contains(step.getPrevious().getOpcode()));
+    Set<String> tested = code.fieldsIn(OwnCode.stepsOf(method).filter(Transients::isTested), GETFIELD);
+    return code.fieldsIn(fills, PUTFIELD).contains(field.name)
+        && node.fields.stream().anyMatch(each -> isTransient(each) && tested.contains(each.name));
+  }
+
+  private static boolean isTested(AbstractInsnNode read) {
+    AbstractInsnNode use = Code.firstReal(read.getNext());
+    while (use != null && (use instanceof VarInsnNode || PASSED.contains(use.getOpcode()))) {
+      use = Code.firstReal(use.getNext());
+    }
+    return use != null && TESTS.contains(use.getOpcode());
   }
 
   /** A serialization proxy is given the whole object, and may read any of it. */

@@ -17,6 +17,8 @@ import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.sharing.Constants;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.sharing.StaticConstants;
+import io.oneheap.runtime.sharing.ValueInstances;
 import io.oneheap.runtime.shipping.CodeDigest;
 import io.oneheap.runtime.shipping.Offers;
 import io.oneheap.runtime.shipping.Serving;
@@ -55,6 +57,8 @@ public final class Boot {
         new LayoutCatalog(),
         new JdkValues(),
         Constants.KIND,
+        StaticConstants.KIND,
+        ValueInstances.KIND,
         new KotlinValues(),
         new Loggers(),
         new CoordinationCatalog(),

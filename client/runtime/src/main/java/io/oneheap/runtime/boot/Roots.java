@@ -13,6 +13,7 @@ import io.oneheap.runtime.fields.FieldAccess;
 import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.spi.Woven;
 import java.util.Arrays;
 import java.util.Map;
@@ -153,6 +154,7 @@ final class Roots {
   }
 
   private Object store(Strand strand, String name, Object made) {
+    StaticConstants.forget(made);
     return table.computeIfAbsent(
         strand, name, partition -> requireNonNull(Shared.encode(made, partition, describe(name))));
   }

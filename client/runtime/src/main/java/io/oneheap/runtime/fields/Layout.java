@@ -220,6 +220,9 @@ public final class Layout implements KindWithFields {
   public @Nullable Object[] contents(Object instance) {
     jdkState.requireShareable(instance);
     LazyEntities.requireLoaded(instance);
+    if (Shared.handleOf(instance) == null) {
+      TransientFields.requireNoData(instance);
+    }
     startUsing();
     if (!writersWarned) {
       warnWriters();
@@ -252,6 +255,25 @@ public final class Layout implements KindWithFields {
     @Nullable Object[] values = new Object[fields.length];
     Arrays.setAll(values, number -> realValue(instance, number));
     return values;
+  }
+
+  @Override
+  public @Nullable Object @Nullable [] finalContents(Object instance) {
+    if (jdkState != JdkState.NONE
+        || !Arrays.stream(fields).allMatch(field -> Modifier.isFinal(field.getModifiers()))) {
+      return null;
+    }
+    Handle handle = Shared.handleOf(instance);
+    return handle == null
+        ? realValues(instance)
+        : IntStream.range(0, fields.length).mapToObj(n -> value(Shared.read(handle), n)).toArray();
+  }
+
+  @Override
+  public Object copyOfUnshared(Object instance) {
+    Object copy = newInstance();
+    Arrays.stream(fields).forEach(field -> JdkInternals.set(copy, field, get(field, instance)));
+    return copy;
   }
 
   /** Sets a field of a new instance, unless this version of the class has none for the slot. */
@@ -364,7 +386,7 @@ public final class Layout implements KindWithFields {
     return get(fields[number], instance);
   }
 
-  private static @Nullable Object get(Field field, Object instance) {
+  static @Nullable Object get(Field field, Object instance) {
     try {
       return field.get(instance);
     } catch (IllegalAccessException e) {

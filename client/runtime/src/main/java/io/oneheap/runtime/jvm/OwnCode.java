@@ -31,6 +31,18 @@ import org.objectweb.asm.tree.MethodNode;
  * answer. Not for programs.
  */
 public record OwnCode(List<ClassNode> classes) {
+  private static final ClassValue<Boolean> INHERITS_EQUALS =
+      new ClassValue<>() {
+        @Override
+        protected Boolean computeValue(Class<?> type) {
+          try {
+            return type.getMethod("equals", Object.class).getDeclaringClass() == Object.class;
+          } catch (NoSuchMethodException e) {
+            throw new LinkageError(type + " has no equals method", e);
+          }
+        }
+      };
+
   /** Reads a class and its superclasses, but for the JDK's and any that has no class file. */
   public static OwnCode of(Class<?> type) {
     List<ClassNode> classes = new ArrayList<>();
@@ -70,6 +82,11 @@ public record OwnCode(List<ClassNode> classes) {
     } catch (NoSuchMethodException e) {
       throw new LinkageError(type + " has no hashCode method", e);
     }
+  }
+
+  /** Tells whether a class has {@link Object}'s {@code equals}. */
+  public static boolean comparesByIdentity(Class<?> type) {
+    return INHERITS_EQUALS.get(type);
   }
 
   public static boolean isHashCode(MethodNode method) {

@@ -59,7 +59,7 @@ public final class Constants implements ValueKind, Catalog {
 
   /** Returns a constant's name, which is the same on every node, or null for any other object. */
   public static @Nullable String nameOf(Object value) {
-    return contain(value) ? Arrays.toString(KIND.parts(value)) : null;
+    return contain(value) ? Arrays.toString(KIND.parts(value)) : StaticConstants.nameOf(value);
   }
 
   public static boolean contain(Object value) {
@@ -104,7 +104,7 @@ public final class Constants implements ValueKind, Catalog {
             && hasOnlyFinalFields(type.getSuperclass()));
   }
 
-  private static @Nullable Object valueOf(Field field) {
+  static @Nullable Object valueOf(Field field) {
     ExecutorThread.using(field.getDeclaringClass());
     try {
       field.setAccessible(true);

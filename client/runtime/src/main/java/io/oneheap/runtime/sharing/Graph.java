@@ -145,13 +145,13 @@ final class Graph {
   private @Nullable Object[] planAll(@Nullable Object[] values, @Nullable Member referrer) {
     @Nullable Object[] plans = new Object[values.length];
     for (int i = 0; i < values.length; i++) {
-      plans[i] = plan(values[i], referrer, i, 0);
+      plans[i] = plan(values[i], referrer, i, 0, false);
     }
     return plans;
   }
 
   private @Nullable Object plan(
-      @Nullable Object value, @Nullable Member referrer, int index, int depth) {
+      @Nullable Object value, @Nullable Member referrer, int index, int depth, boolean inNumbered) {
     if (value == null || Shared.isSlotValue(value)) {
       return value;
     }
@@ -159,7 +159,7 @@ final class Graph {
     if (handle != null) {
       return Shared.referenceTo(value, handle);
     }
-    Object verdict = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
+    Object verdict = kindOf(value);
     if (verdict instanceof Kind kind) {
       return byInstance.computeIfAbsent(
           value,
@@ -182,11 +182,28 @@ final class Graph {
     } catch (UnshareableException e) {
       throw refusal(value, referrer, index, e.getMessage());
     }
+    // What a numbered value holds is made with it, so one number on each path is enough.
+    boolean numbered =
+        !inNumbered
+            && depth + 1 < Limits.VALUE_DEPTH
+            && ValueInstances.cover(value, kind, parts.length);
     @Nullable Object[] plans = new Object[parts.length];
     for (int i = 0; i < parts.length; i++) {
-      plans[i] = plan(parts[i], referrer, index, depth + 1);
+      plans[i] =
+          plan(parts[i], referrer, index, depth + (numbered ? 2 : 1), inNumbered || numbered);
     }
-    return new PendingValue(value, kind, plans);
+    PendingValue pending = new PendingValue(value, kind, plans);
+    return numbered
+        ? new PendingValue(
+            value, ValueInstances.KIND, new Object[] {ValueInstances.numberOf(value), pending})
+        : pending;
+  }
+
+  private static Object kindOf(Object value) {
+    if (Constants.contain(value)) {
+      return Constants.KIND;
+    }
+    return StaticConstants.contain(value) ? StaticConstants.KIND : Kinds.of(value.getClass());
   }
 
   private UnshareableException refusal(

@@ -181,6 +181,14 @@ public final class Shared {
     return value == null || value instanceof String || isBox(value);
   }
 
+  /** Tells whether a field with this value could be one that was never set. */
+  public static boolean isDefault(@Nullable Object value) {
+    return value == null
+        || Boolean.FALSE.equals(value)
+        || (value instanceof Character character && character == 0)
+        || (isBox(value) && value instanceof Number number && number.doubleValue() == 0);
+  }
+
   /** Tells whether two reads of one field or element gave the same. */
   public static boolean isSame(@Nullable Object a, @Nullable Object b) {
     return a == b || (a != null && isBox(a) && a.equals(b));

@@ -12,6 +12,7 @@ import io.oneheap.runtime.fields.Layout;
 import io.oneheap.runtime.sharing.Constants;
 import io.oneheap.runtime.sharing.PendingMapEntries;
 import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.spi.Kind;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.ValueKind;
@@ -163,6 +164,9 @@ final class Parcel {
       return value;
     }
     Object kind = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
+    if (kind != Constants.KIND && StaticConstants.travelsByName(value)) {
+      kind = StaticConstants.KIND;
+    }
     if (!onlyRecords && Identity.hasOrderOfItsJvm(value)) {
       throw new CannotSend("a Set.of or Map.of, whose order differs between nodes");
     } else if (kind instanceof ValueKind valueKind) {

@@ -2,6 +2,7 @@ package io.oneheap.runtime.spi;
 
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
+import org.jspecify.annotations.Nullable;
 
 /** The kind of a woven class, whose entry in the type table lists its fields too. */
 public interface KindWithFields extends Kind {
@@ -16,4 +17,10 @@ public interface KindWithFields extends Kind {
 
   /** Returns the identity hash that all instances of a shared object have. */
   int identityHashIn(Handle handle, Slots version);
+
+  /** Returns what an instance's shared fields hold, or null unless they are all final. */
+  @Nullable Object @Nullable [] finalContents(Object instance);
+
+  /** Returns a new instance with the same values in its shared fields. No constructor runs. */
+  Object copyOfUnshared(Object instance);
 }

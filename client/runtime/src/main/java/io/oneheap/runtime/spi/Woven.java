@@ -29,4 +29,10 @@ public @interface Woven {
 
   /** Returns the fields that stay on their node although they are not transient. */
   String[] localFields() default {};
+
+  /** Returns the transient fields that stay on their node, though nobody has said that they may. */
+  String[] watchedFields() default {};
+
+  /** Returns those of the {@link #watchedFields} that a method sets if it finds them unset. */
+  String[] lazyFields() default {};
 }

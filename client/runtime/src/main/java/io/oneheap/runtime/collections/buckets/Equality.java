@@ -27,7 +27,7 @@ record Equality(boolean isIdentity, @Nullable List<Method> accessors) {
             Method.setAccessible(accessors, true);
             return new Equality(false, List.of(accessors));
           }
-          return new Equality(inheritsEquals(type), null);
+          return new Equality(OwnCode.comparesByIdentity(type), null);
         }
       };
 
@@ -45,14 +45,6 @@ record Equality(boolean isIdentity, @Nullable List<Method> accessors) {
       components[i] = ReflectiveCalls.invoke(record, accessors.get(i));
     }
     return components;
-  }
-
-  private static boolean inheritsEquals(Class<?> type) {
-    try {
-      return type.getMethod("equals", Object.class).getDeclaringClass() == Object.class;
-    } catch (NoSuchMethodException e) {
-      throw new LinkageError(type + " has no equals method", e);
-    }
   }
 
   /** Reflection cannot tell, but only the compiler's method calls {@code ObjectMethods}. */

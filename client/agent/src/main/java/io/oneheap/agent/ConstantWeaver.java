@@ -1,0 +1,57 @@
+package io.oneheap.agent;
+
+import static io.oneheap.agent.classfile.Code.OBJECT;
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.PUTSTATIC;
+
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Outline;
+import io.oneheap.runtime.sharing.StaticConstants;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+
+/** Shows {@link StaticConstants} each object that an initializer puts in a static final field. */
+final class ConstantWeaver {
+  private static final Type STRING = Type.getType(String.class);
+
+  private ConstantWeaver() {}
+
+  static void weave(Outline outline, MethodNode initializer) {
+    Type declarer = Type.getObjectType(outline.name());
+    for (AbstractInsnNode step : initializer.instructions.toArray()) {
+      if (step instanceof FieldInsnNode put
+          && put.getOpcode() == PUTSTATIC
+          && isConstant(put, outline)) {
+        initializer.instructions.insertBefore(
+            put,
+            Code.listOf(
+                new InsnNode(DUP),
+                new LdcInsnNode(declarer),
+                new LdcInsnNode(put.name),
+                Code.hook(
+                    StaticConstants.class,
+                    "note",
+                    Type.VOID_TYPE,
+                    OBJECT,
+                    Type.getType(Class.class),
+                    STRING)));
+      }
+    }
+  }
+
+  private static boolean isConstant(FieldInsnNode put, Outline outline) {
+    Type type = Type.getType(put.desc);
+    FieldNode field = put.owner.equals(outline.name()) ? outline.field(put.name, put.desc) : null;
+    return field != null
+        && (field.access & ACC_FINAL) != 0
+        && type.getSort() == Type.OBJECT
+        && !type.equals(STRING)
+        && !(outline.isEnum() && type.getInternalName().equals(outline.name()));
+  }
+}
