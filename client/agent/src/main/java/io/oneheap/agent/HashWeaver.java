@@ -1,6 +1,7 @@
 package io.oneheap.agent;
 
 import static io.oneheap.agent.classfile.Code.OBJECT;
+import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ALOAD;
@@ -13,11 +14,13 @@ import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.fields.KeptHashes;
+import io.oneheap.runtime.fields.TableKeys;
 import io.oneheap.runtime.jvm.OwnCode;
 import java.util.Collections;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -29,12 +32,23 @@ import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
-/** Shows {@link KeptHashes} what a container, or a key that keeps its hash, is about to hash. */
+/**
+ * Shows {@link KeptHashes} what a container, or a key that keeps its hash, is about to hash, and
+ * {@link TableKeys} each look-up.
+ */
 final class HashWeaver {
+  private static final Pattern LOOK_UPS =
+      Pattern.compile("contains(Key)?|(get|put|add|remove|replace|compute|merge).*");
+
   private HashWeaver() {}
 
   static void weave(ClassNode node, Outline outline, Hierarchy hierarchy) {
     OwnCode code = new OwnCode(List.of(node));
+    if (outline.shareable()
+        && code.methods().anyMatch(HashWeaver::looksUp)
+        && hierarchy.isContainer(outline)) {
+      code.methods().filter(HashWeaver::looksUp).forEach(HashWeaver::weaveLookUp);
+    }
     if (code.methods().flatMap(OwnCode::stepsOf).noneMatch(OwnCode::isHashCall)) {
       return;
     }
@@ -47,6 +61,21 @@ final class HashWeaver {
             .forEach(method -> weaveKey(node, method));
       }
     }
+  }
+
+  private static boolean looksUp(MethodNode method) {
+    return (method.access & (ACC_PUBLIC | ACC_STATIC)) == ACC_PUBLIC
+        && method.instructions.size() > 0
+        && method.desc.startsWith("(Ljava/lang/Object;")
+        && LOOK_UPS.matcher(method.name).matches();
+  }
+
+  private static void weaveLookUp(MethodNode method) {
+    method.instructions.insert(
+        Code.listOf(
+            new VarInsnNode(ALOAD, 0),
+            new VarInsnNode(ALOAD, 1),
+            Code.hook(TableKeys.class, "lookingUp", VOID_TYPE, OBJECT, OBJECT)));
   }
 
   private static Set<String> keptHashesOf(OwnCode code, Outline outline) {

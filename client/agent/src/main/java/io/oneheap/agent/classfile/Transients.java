@@ -1,12 +1,12 @@
 package io.oneheap.agent.classfile;
 
-import static org.objectweb.asm.Opcodes.ICONST_0;
-import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFNE;
 import static org.objectweb.asm.Opcodes.IFNONNULL;
@@ -112,12 +112,18 @@ final class Transients {
         || field.name.startsWith("_persistence_");
   }
 
-  /** Tells whether a method tests a transient field for null or zero, and gives this one a value. */
+  /**
+   * Tells whether a method tests a transient field for null or zero, and gives this one a value.
+   */
   private boolean fillsLazily(MethodNode method, FieldNode field) {
     Stream<AbstractInsnNode> fills =
         OwnCode.stepsOf(method)
-            .filter(step -> step.getPrevious() != null && !DEFAULTS.contains(step.getPrevious().getOpcode()));
-    Set<String> tested = code.fieldsIn(OwnCode.stepsOf(method).filter(Transients::isTested), GETFIELD);
+            .filter(
+                step ->
+                    step.getPrevious() != null
+                        && !DEFAULTS.contains(step.getPrevious().getOpcode()));
+    Set<String> tested =
+        code.fieldsIn(OwnCode.stepsOf(method).filter(Transients::isTested), GETFIELD);
     return code.fieldsIn(fills, PUTFIELD).contains(field.name)
         && node.fields.stream().anyMatch(each -> isTransient(each) && tested.contains(each.name));
   }

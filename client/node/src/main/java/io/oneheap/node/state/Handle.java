@@ -16,6 +16,9 @@ public final class Handle extends LockFields {
   /** The identity hash that a new instance must give, or 0 if the first one is still here. */
   public int identityHash;
 
+  /** Whether this node has seen a woven hash table find the keys that it holds. */
+  public boolean findsItsKeys;
+
   public Handle(long id, Creation creation) {
     super(id, creation);
   }

@@ -7,6 +7,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -165,6 +166,43 @@ class EditedKeysIT extends TwoVersions {
           assertRefused(() -> map.put(new Blob(new byte[1]), 1), "a new object on each call");
           assertRefused(() -> map.put(new Header("Host", "a"), 1), "ConcurrentHashMap's key");
           assertThat(map).isEmpty();
+        });
+  }
+
+  /** An open-addressed set that leaves the hashing to another class, as some libraries' do. */
+  private static final String TABLE =
+      """
+      extends java.util.AbstractSet<Object> {
+        static class Cells {
+          static int first(Object key, int length) { return key.hashCode() %% length; }
+        }
+        %s
+        Object[] cells = new Object[64];
+        public static Object key(int id) { return new Key(id); }
+        public boolean add(Object key) { cells[Cells.first(key, 64)] = key; return true; }
+        public boolean contains(Object key) { return key.equals(cells[Cells.first(key, 64)]); }
+        java.util.List<Object> all() {
+          return java.util.Arrays.stream(cells).filter(each -> each != null).toList();
+        }
+        public int size() { return all().size(); }
+        public java.util.Iterator<Object> iterator() { return all().iterator(); }
+      }
+      """;
+
+  @Test
+  void aWovenTableThrowsRatherThanMissItsKeys() throws Exception {
+    deploy(alice, "Table", TABLE.formatted(hashing("id")));
+    deploy(bob, "Table", TABLE.formatted(hashing("id + 1")));
+    Root<Box> root = share(Box::new);
+    root.locked(alice, box -> box.value = deployed.getConstructor().newInstance());
+    root.locked(alice, box -> box.<Set<Object>>get().addAll(List.of(key(1), key(2))));
+    root.locked(
+        bob,
+        box -> {
+          Set<Object> table = box.get();
+          assertRefused(() -> table.contains(key(1)), "cannot find on this node");
+          assertRefused(() -> table.add(key(1)), "cannot find on this node");
+          assertThat(List.copyOf(table)).containsExactly(key(1), key(2));
         });
   }
 }
