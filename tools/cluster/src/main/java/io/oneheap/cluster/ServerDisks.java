@@ -1,6 +1,7 @@
 package io.oneheap.cluster;
 
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.backup.BackupFile;
 import io.oneheap.replication.backup.RestoredDirectory;
@@ -9,15 +10,19 @@ import io.oneheap.replication.storage.DataDirectory;
 import io.oneheap.replication.storage.StripeDirectories;
 import io.oneheap.replication.storage.Survivor;
 import io.oneheap.stripe.backup.Restriping;
+import io.oneheap.stripe.locks.Tokens;
+import io.oneheap.stripe.log.Records;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.SecureRandom;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 
 /** The ways in which a heap begins. All work on the directories of stopped servers. */
@@ -48,7 +53,9 @@ public final class ServerDisks {
           DataDirectory.createHeap(directory, newHeapId());
         }
       }
-      return restartFrom(directories(data, stripes)).get(0).newHeap();
+      return restartFrom(directories(data, stripes), newHeapId(), id -> new Input[0])
+          .get(0)
+          .newHeap();
     } catch (IOException e) {
       throw new ClusterException("Could not create a heap in " + data, e);
     }
@@ -68,7 +75,8 @@ public final class ServerDisks {
 
   /**
    * Makes a data directory the only source of a heap with a new id. What it lacks is lost. It must
-   * hold a server's files for every stripe, since they all take the new id.
+   * hold a server's files for every stripe, since they all take the new id. If it is cut short, it
+   * can be repeated.
    */
   public static List<Survivor> restartFrom(Path data) {
     Path found = StripeDirectories.find(data, 0, 1);
@@ -78,10 +86,13 @@ public final class ServerDisks {
     try {
       int stripes = StripeId.count(idIn(found));
       List<Path> paths = directories(data, stripes);
+      RecoveryNote note = new RecoveryNote(data);
+      long first = idIn(found);
       for (int stripe = 0; stripes > 1 && stripe < stripes; stripe++) {
         Path path = paths.get(stripe);
         long id = Files.isDirectory(path) ? idIn(path) : 0;
-        if (id != StripeId.sibling(idIn(found), stripe)) {
+        if (id != StripeId.sibling(id, stripe)
+            || !note.areOneHeap(StripeId.heap(first), StripeId.heap(id))) {
           throw new ClusterException(
               ("Nothing was changed: %s does not hold stripe %d of this heap. Gather one server's"
                       + " stripe-N directory of each of the %d stripes in one data directory.")
@@ -91,19 +102,31 @@ public final class ServerDisks {
           DataDirectory.requireFitToSurvive(directory);
         }
       }
-      return restartFrom(paths);
+      long random = newHeapId();
+      if (stripes > 1) {
+        note.add(StripeId.heap(first), StripeId.of(random, 0, stripes));
+      }
+      List<Survivor> survivors = restartFrom(paths, random, ServerDisks::markOfRecovery);
+      note.delete();
+      return survivors;
     } catch (IOException e) {
       throw new ClusterException("Could not restart from " + data, e);
     }
   }
 
-  private static List<Survivor> restartFrom(List<Path> stripes) throws IOException {
-    long random = newHeapId();
+  private static Input[] markOfRecovery(long stripeId) {
+    Output record = new Output();
+    Records.recovered(record, stripeId, Tokens.eraAt(Instant.now()));
+    return new Input[] {record.toInput()};
+  }
+
+  private static List<Survivor> restartFrom(
+      List<Path> stripes, long random, LongFunction<Input[]> records) throws IOException {
     List<Survivor> survivors = new ArrayList<>();
     for (Path path : stripes) {
       try (FileDirectory directory = FileDirectory.open(path)) {
         long id = StripeId.of(random, survivors.size(), stripes.size());
-        survivors.add(DataDirectory.restartFromSurvivor(directory, id));
+        survivors.add(DataDirectory.restartFromSurvivor(directory, id, records.apply(id)));
       }
     }
     return survivors;
@@ -146,7 +169,8 @@ public final class ServerDisks {
       }
       return;
     }
-    Restriping.restore(backup, gauge, open.stream().<Consumer<Input>>map(one -> one::add).toList());
+    Restriping.restore(
+        backup, gauge, Instant.now(), open.stream().<Consumer<Input>>map(one -> one::add).toList());
     for (RestoredDirectory directory : open) {
       directory.complete();
     }

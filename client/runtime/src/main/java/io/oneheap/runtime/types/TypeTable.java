@@ -14,6 +14,7 @@ import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.TypeTableFormat;
 import io.oneheap.protocol.TypeTableFormat.Field;
+import io.oneheap.protocol.TypeTableGaps;
 import java.util.List;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +80,10 @@ public final class TypeTable {
             ? null
             : locked(Mode.READ, strand -> node.read(strand, bucket).get(nameSlot(type)));
     if (name == null) {
-      throw new IllegalStateException("The heap has an object of the unknown type " + type);
+      throw new IllegalStateException(
+          "The heap has an object of the unknown type "
+              + type
+              + ". If the heap was recovered from survivors, its class was among what was lost: replace the object, or restore a backup.");
     }
     return (String) name;
   }
@@ -94,9 +98,14 @@ public final class TypeTable {
   }
 
   private @Nullable Registration add(Strand strand, String name, List<Field> fields) {
+    Registration meanwhile = find(strand, name, fields);
+    if (meanwhile != null) {
+      return meanwhile;
+    }
     Slots table = node.read(strand, bucket);
     int type = typeOf(table, name);
     List<Field> all = fieldsOf(table, type);
+    all.addAll(TypeTableGaps.fillers(table.get(fieldsSlot(type))));
     all.addAll(missing(name, all, fields));
     node.set(strand, bucket, fieldsSlot(type), TypeTableFormat.encode(all));
     node.set(strand, bucket, nameSlot(type), name);

@@ -1,11 +1,18 @@
 package io.oneheap.replication.storage;
 
+import io.oneheap.protocol.Input;
+import io.oneheap.replication.base.ReplicaSettings;
 import io.oneheap.replication.block.Block;
+import io.oneheap.replication.block.BlockBuilder;
 import io.oneheap.replication.block.Point;
 import io.oneheap.replication.disk.Directory;
+import io.oneheap.replication.log.SegmentMap;
+import io.oneheap.replication.log.SegmentMap.Segment;
 import io.oneheap.replication.snapshot.SnapshotFile;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /** The explicit commands on a stopped server's directory. Their exceptions are fit to show. */
 public final class DataDirectory {
@@ -32,18 +39,52 @@ public final class DataDirectory {
   /**
    * Makes this directory the only source of a heap with a new id, so that the old heap's servers
    * and nodes are refused. It may then run alone, or with two servers whose directories are empty.
+   * If this is cut short, no server uses the directory until it is repeated.
+   *
+   * @param records what to add to the log, for the state machine to know of the loss
    */
-  public static Survivor restartFromSurvivor(Directory directory, long newHeap) throws IOException {
+  public static Survivor restartFromSurvivor(Directory directory, long newHeap, Input... records)
+      throws IOException {
     DirectoryContents contents = requireFitToSurvive(directory);
     Identity old = contents.identity();
     if (newHeap == 0 || newHeap == old.heap()) {
       throw new IllegalArgumentException("The new id must differ from the old one, and from 0.");
     }
-    contents.eraseBeyondEnd(directory);
     Point end = contents.history().end();
-    Identity.first(newHeap, Math.max(old.view(), end.view()), DiskTrust.SOLE, end.position())
-        .create(directory);
+    long view = Math.max(old.view(), end.view());
+    // The old heap must never see the records, and the new one must not start without them.
+    Identity.first(newHeap, view, DiskTrust.PARTIAL, Long.MAX_VALUE).create(directory);
+    contents.eraseBeyondEnd(directory);
+    long newEnd = end.position();
+    if (records.length > 0) {
+      newEnd = append(directory, contents, ++view, records);
+    }
+    Identity.first(newHeap, view, DiskTrust.SOLE, newEnd).create(directory);
     return new Survivor(old.heap(), newHeap, end.view(), contents.saved(), end.position());
+  }
+
+  /** Adds a view that has only these records, and returns where the log then ends. */
+  private static long append(
+      Directory directory, DirectoryContents contents, long view, Input[] records)
+      throws IOException {
+    Point start = contents.history().end();
+    List<Block> blocks = new ArrayList<>();
+    BlockBuilder builder =
+        new BlockBuilder(
+            start, view, ReplicaSettings.DEFAULTS.blockBytes(), contents::saved, blocks::add);
+    builder.addMarker();
+    Stream.of(records).forEach(builder::add);
+    builder.flush();
+    List<Segment> files = new ArrayList<>(contents.segments().list());
+    long filesEnd = contents.segments().end(start.position());
+    if (filesEnd < builder.end()) {
+      Segment more = new Segment(filesEnd, builder.end());
+      directory.create(more.file());
+      directory.forceNames();
+      files.add(more);
+    }
+    new SegmentMap(files).writeAndForce(directory, start.position(), Block.join(blocks));
+    return builder.end();
   }
 
   /** Returns what the directory holds, or says why a heap cannot restart from it. */

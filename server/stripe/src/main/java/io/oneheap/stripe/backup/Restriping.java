@@ -6,20 +6,24 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.net.Topology;
+import io.oneheap.replication.backup.Backup;
 import io.oneheap.replication.backup.BackupFile;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.store.snapshot.Fate;
 import io.oneheap.store.snapshot.ObjectSnapshot;
+import io.oneheap.stripe.commit.LostNumbers;
 import io.oneheap.stripe.commit.PreparedPart;
 import io.oneheap.stripe.commit.SavedParts;
 import io.oneheap.stripe.commit.SavedState;
 import io.oneheap.stripe.commit.SnapshotChunks;
+import io.oneheap.stripe.locks.Tokens;
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.metrics.Counters;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -49,19 +53,21 @@ public final class Restriping {
    *
    * @throws IOException if the file is not a sound backup; the message is fit to show
    */
-  public static void restore(Path file, BackupFile.Gauge gauge, List<Consumer<Input>> stripes)
+  public static void restore(
+      Path file, BackupFile.Gauge gauge, Instant now, List<Consumer<Input>> stripes)
       throws IOException {
     try {
-      new Restriping(stripes).read(file, gauge);
+      new Restriping(stripes).read(file, gauge, now);
     } catch (MalformedException | IllegalStateException e) {
       throw new IOException(file + " cannot be read: " + e.getMessage(), e);
     }
   }
 
-  private void read(Path file, BackupFile.Gauge gauge) throws IOException {
-    BackupFile.read(file, (done, total) -> {}, this::readAllButObjects);
+  private void read(Path file, BackupFile.Gauge gauge, Instant now) throws IOException {
+    Backup head = BackupFile.read(file, (done, total) -> {}, this::readAllButObjects);
     long lastStamp = sources.stream().mapToLong(SavedState::stampBound).max().orElse(0);
-    long tokenEra = sources.stream().mapToLong(SavedState::tokenEra).max().orElse(0);
+    long savedEra = sources.stream().mapToLong(SavedState::tokenEra).max().orElse(0);
+    long tokenEra = LostNumbers.eraAfter(savedEra, Tokens.eraAt(head.begun()), Tokens.eraAt(now));
     targets.forEach(
         target -> target.chunks.accept(SnapshotChunks.clocksChunk(lastStamp, tokenEra)));
     BackupFile.read(file, gauge, this::readObjects);

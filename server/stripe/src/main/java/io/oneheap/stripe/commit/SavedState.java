@@ -8,6 +8,7 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.message.CheckIn;
+import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.PartId;
@@ -345,6 +346,15 @@ public final class SavedState implements Records.Visitor {
     tokenEra = era;
     if (observer != null) {
       observer.tokenEra(era);
+    }
+  }
+
+  @Override
+  public void recovered(long stripeId, long clockEra) {
+    tokenEra(LostNumbers.eraAfter(tokenEra, clockEra, clockEra));
+    if (StripeId.count(stripeId) > 1) {
+      lastStamp = stampBound() + 1;
+      LostNumbers.skip(store, stripeId, lastStamp);
     }
   }
 

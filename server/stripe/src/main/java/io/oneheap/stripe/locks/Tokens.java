@@ -9,7 +9,7 @@ import java.util.function.LongConsumer;
  * view opens an era above all saved ones, so tokens rise for as long as the heap lives.
  *
  * <p>A restored heap has forgotten its latest eras. So a view's era is also at least the time in
- * seconds since 1970, which is ahead of them all.
+ * seconds since 1970, and a restore moves on by a margin over that, for clocks that were ahead.
  */
 public final class Tokens {
   static final int COUNT_BITS = 26;
@@ -26,8 +26,12 @@ public final class Tokens {
   /** The era is the view's first record, so it is saved before any node is welcomed. */
   public Tokens(LongConsumer logEra, Instant now, long savedEra) {
     this.logEra = logEra;
-    long byClock = Math.max(EARLIEST_ERA, Math.min(now.getEpochSecond(), LATEST_ERA));
-    open(Math.max(byClock, savedEra + 1));
+    open(Math.max(eraAt(now), savedEra + 1));
+  }
+
+  /** Returns the era that the calendar gives. */
+  public static long eraAt(Instant time) {
+    return Math.max(EARLIEST_ERA, Math.min(time.getEpochSecond(), LATEST_ERA));
   }
 
   public void eraSaved(long saved) {

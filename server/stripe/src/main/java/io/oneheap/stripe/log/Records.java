@@ -12,11 +12,12 @@ public final class Records {
   /**
    * The data format. Raise it in any release that adds a kind or a field, here or in a snapshot.
    */
-  private static final int VERSION = 3;
+  private static final int VERSION = 4;
 
   /**
    * Later formats only added to it. Format 2 added the grace and the answers to delegated calls,
-   * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches.
+   * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches. Format
+   * 4 added past eras, the stripes in use and the mark of a recovery.
    */
   private static final int OLDEST_VERSION = 1;
 
@@ -33,6 +34,7 @@ public final class Records {
   private static final int CEILING = 10;
   private static final int PROMISE = 11;
   private static final int IN_USE = 12;
+  private static final int RECOVERED = 13;
   private static final int CALLS = 20;
   private static final int BATCH = 21;
   private static final int PART = 22;
@@ -131,6 +133,9 @@ public final class Records {
     /** Has a bit for each other stripe that is known to have had a node. */
     void inUse(long stripes);
 
+    /** See {@link Records#recovered}. */
+    void recovered(long stripeId, long clockEra);
+
     void calls(Input record);
   }
 
@@ -212,6 +217,15 @@ public final class Records {
     begin(out, IN_USE).writeFixed(stripes);
   }
 
+  /**
+   * Marks where the log of a survivor ends, after which records may have been lost.
+   *
+   * @param clockEra the era that the calendar gave at the time
+   */
+  public static void recovered(Output out, long stripeId, long clockEra) {
+    begin(out, RECOVERED).writeFixed(stripeId).writeVar(clockEra);
+  }
+
   /** Starts a record that {@code SavedAnswers} writes and reads. */
   public static Output calls(Output out) {
     return begin(out, CALLS);
@@ -240,6 +254,7 @@ public final class Records {
       case LEASE -> to.lease(in.readVar());
       case CEILING -> to.ceiling(in.readVar());
       case IN_USE -> to.inUse(in.readFixed());
+      case RECOVERED -> to.recovered(in.readFixed(), in.readVar());
       case CALLS -> to.calls(in);
       default -> throw new IllegalStateException("The log has a record of unknown kind " + kind);
     }

@@ -137,17 +137,17 @@ class SavedStateTest {
 
   @Test
   void aRecordOfAnotherVersionStopsTheServer() {
-    assertThatThrownBy(() -> state.apply(new Input(new byte[] {4, 0}), null))
-        .hasMessageContaining("format version 4");
+    assertThatThrownBy(() -> state.apply(new Input(new byte[] {5, 0}), null))
+        .hasMessageContaining("format version 5");
   }
 
   @Test
-  void everyChunkOfASnapshotNamesFormat3SoThatAnOlderServerRefusesIt() {
+  void everyChunkOfASnapshotNamesFormat4SoThatAnOlderServerRefusesIt() {
     var snapshot = state.snapshot();
     List<Byte> formats = new ArrayList<>();
     for (byte[] chunk; (chunk = snapshot.nextChunk()) != null; ) {
       formats.add(chunk[0]);
     }
-    assertThat(formats).containsOnly((byte) 3);
+    assertThat(formats).containsOnly((byte) 4);
   }
 }

@@ -107,6 +107,7 @@ class RestripingTest {
     Restriping.restore(
         file,
         (done, total) -> {},
+        Instant.EPOCH,
         restored.stream().<Consumer<Input>>map(state -> state::restore).toList());
   }
 

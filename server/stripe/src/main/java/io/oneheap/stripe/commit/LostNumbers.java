@@ -1,0 +1,103 @@
+package io.oneheap.stripe.commit;
+
+import io.oneheap.protocol.Body;
+import io.oneheap.protocol.BucketLayout;
+import io.oneheap.protocol.Changes;
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Invariants;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Ref;
+import io.oneheap.protocol.TypeTableFormat;
+import io.oneheap.protocol.TypeTableGaps;
+import io.oneheap.protocol.Values;
+import io.oneheap.protocol.net.StripeId;
+import io.oneheap.protocol.net.Topology;
+import io.oneheap.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Skips the numbers that a lost part of the log may have given out, and that others still hold:
+ * users their tokens, and other stripes ids, types and slots. Logs are replayed by these sizes, so
+ * they must not change.
+ */
+public final class LostNumbers {
+  /** Three days: more than a clock is ahead in the wrong time zone, or on the wrong day. */
+  private static final long ERAS = 1 << 18;
+
+  /** A counter skips this part of what is left of its range, so it never leaves the range. */
+  private static final int SERIALS_DIVISOR = 16;
+
+  private LostNumbers() {}
+
+  /**
+   * Returns an era above all that followed a saved one.
+   *
+   * @param then the calendar's era when that state was saved
+   * @param now the calendar's era
+   */
+  public static long eraAfter(long saved, long then, long now) {
+    // Adding to an era that an earlier margin explains would outrun a later, older restore.
+    long lead = saved < then + ERAS ? 0 : saved - then;
+    return Math.max(then, now) + lead + ERAS;
+  }
+
+  /** Moves a stripe's counter for ids, and the type table if it has that, past what is lost. */
+  static void skip(ObjectStore store, long stripeId, long stamp) {
+    int stripe = StripeId.stripe(stripeId);
+    Output changes = new Output();
+    skipSerials(store, stripe, changes);
+    if (Topology.stripeOf(Ids.TYPE_TABLE, StripeId.count(stripeId)) == stripe) {
+      skipTypes(slotsOf(store, Ids.TYPE_TABLE), changes);
+    }
+    boolean applied = store.apply(changes.toInput(), stamp, false).refusal() == null;
+    Invariants.check(applied, "the counter and the type table can be moved on");
+  }
+
+  private static void skipSerials(ObjectStore store, int stripe, Output changes) {
+    long bucket = Ids.bucket(Ids.counter(stripe));
+    List<@Nullable Object> slots = slotsOf(store, bucket);
+    long free =
+        slots.size() > BucketLayout.VALUE && slots.get(BucketLayout.VALUE) instanceof Long stored
+            ? stored
+            : Ids.firstSerial(stripe);
+    Changes.begin(changes, bucket);
+    set(changes, BucketLayout.OWNER, new Ref(Ids.counter(stripe)));
+    set(changes, BucketLayout.KEY, "serial");
+    set(changes, BucketLayout.VALUE, free + (Ids.firstSerial(stripe + 1) - free) / SERIALS_DIVISOR);
+    Changes.end(changes);
+  }
+
+  private static void skipTypes(List<@Nullable Object> table, Output changes) {
+    Changes.begin(changes, Ids.TYPE_TABLE);
+    int type = 1;
+    for (; TypeTableFormat.fieldsSlot(type) < table.size(); type++) {
+      int slot = TypeTableFormat.fieldsSlot(type);
+      if (table.get(slot) instanceof Composite fields) {
+        set(changes, slot, TypeTableGaps.withGap(fields));
+      }
+    }
+    int last = type + TypeTableGaps.TYPES;
+    set(changes, TypeTableFormat.ownerSlot(last), new Ref(Ids.TYPES));
+    set(changes, TypeTableFormat.fieldsSlot(last), TypeTableFormat.encode(List.of()));
+    Changes.end(changes);
+  }
+
+  private static List<@Nullable Object> slotsOf(ObjectStore store, long bucket) {
+    Input body = store.read(bucket).body();
+    Body.readWidth(body);
+    List<@Nullable Object> slots = new ArrayList<>();
+    for (int left = Body.readLength(body); left > 0; left--) {
+      slots.add(Values.read(body));
+    }
+    return slots;
+  }
+
+  private static void set(Output changes, int slot, Object value) {
+    Changes.set(changes, slot);
+    Values.write(changes, value);
+  }
+}

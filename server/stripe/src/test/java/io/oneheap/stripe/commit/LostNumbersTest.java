@@ -1,0 +1,38 @@
+package io.oneheap.stripe.commit;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The eras of restored heaps. They count seconds. */
+class LostNumbersTest {
+  private static final long BACKUP = 1_800_000_000;
+  private static final long DAY = 86_400;
+  private static final long LOST_VIEWS = 1000;
+
+  @ParameterizedTest
+  @ValueSource(longs = {-DAY, 0, DAY, 400 * DAY})
+  void eachRestoreRisesWhateverClockTheBackupHadSeen(long lead) {
+    long first = LostNumbers.eraAfter(BACKUP + lead, BACKUP, BACKUP + 10);
+    long second = LostNumbers.eraAfter(BACKUP + lead, BACKUP, BACKUP + 20);
+
+    assertThat(first).isGreaterThan(Math.max(BACKUP + lead, BACKUP + 10) + LOST_VIEWS);
+    assertThat(second).isGreaterThan(first);
+  }
+
+  @Test
+  void aClockThatWasADayAheadAfterTheBackupIsOutrun() {
+    assertThat(LostNumbers.eraAfter(BACKUP, BACKUP, BACKUP + 10)).isGreaterThan(BACKUP + 10 + DAY);
+  }
+
+  @Test
+  void anOlderBackupRisesAboveTheRestoreOfANewerOne() {
+    long first = LostNumbers.eraAfter(BACKUP, BACKUP, BACKUP + 100);
+    long newer = LostNumbers.eraAfter(first + 1, BACKUP + 200, BACKUP + 300);
+
+    assertThat(newer).isGreaterThan(first + 1);
+    assertThat(LostNumbers.eraAfter(BACKUP, BACKUP, BACKUP + 400)).isGreaterThan(newer + 1);
+  }
+}
