@@ -16,8 +16,10 @@ import org.jspecify.annotations.Nullable;
  * so only the active consults it, before it logs a batch.
  */
 final class LockHistory {
-  /** The size of each half. A small batch takes about ten numbers. */
   private static final int MAX_NUMBERS = 1 << 19;
+
+  /** The size of each half, and of the summary. A small batch takes about ten numbers. */
+  private final int numbers;
 
   /**
    * For each batch: its locks, its {@link ChangedSlots}, both counts, its stamp and the highest
@@ -41,6 +43,11 @@ final class LockHistory {
 
   private long highest;
 
+  /** Takes about a quarter of {@code javaBytes} at most. */
+  LockHistory(long javaBytes) {
+    numbers = (int) Math.min(MAX_NUMBERS, Long.highestOneBit(javaBytes / 16 / Long.BYTES));
+  }
+
   /** Forgets everything. No batch so far is above {@code stamp}. */
   void startAfter(long stamp) {
     newer.clear();
@@ -56,7 +63,7 @@ final class LockHistory {
     if (premises.bases().isEmpty()) {
       return;
     }
-    if (newer.size() >= MAX_NUMBERS) {
+    if (newer.size() >= numbers) {
       summarise(older.size());
       LongArrayList spare = older;
       forgottenThrough = spare.isEmpty() ? forgottenThrough : spare.topLong();
@@ -74,10 +81,10 @@ final class LockHistory {
     newer.add(highest);
   }
 
-  private void summarise(int numbers) {
-    while (summarised < numbers) {
+  private void summarise(int count) {
+    while (summarised < count) {
       if (oldest == null) {
-        oldest = new OldLocks();
+        oldest = new OldLocks(numbers);
       }
       int end = older.size() - summarised;
       int locksAt = locksAt(older, end);

@@ -7,14 +7,18 @@ import it.unimi.dsi.fastutil.HashCommon;
  * LockHistory}. Pairs share places, so an answer may be too late, but never too early.
  */
 final class OldLocks {
-  private static final int PLACES = 1 << 19;
 
   /** Beyond this, a batch's objects and locks are noted singly, since they make too many pairs. */
   private static final int FEW_LOCKS = 4;
 
   private static final long ANY = 0;
 
-  private final long[] stamps = new long[PLACES];
+  private final long[] stamps;
+
+  /** The number of places is a power of two. */
+  OldLocks(int places) {
+    stamps = new long[places];
+  }
 
   /** Notes a batch: its locks, and then an id and slots for each of its objects. */
   void add(long[] log, int locksAt, int objectsAt, int end, long stamp) {
@@ -42,7 +46,7 @@ final class OldLocks {
     return Math.max(stamps[placeOf(id, lock)], inWideBatch) > afterStamp;
   }
 
-  private static int placeOf(long id, long lock) {
-    return (int) HashCommon.murmurHash3(HashCommon.mix(id) + lock) & (PLACES - 1);
+  private int placeOf(long id, long lock) {
+    return (int) HashCommon.murmurHash3(HashCommon.mix(id) + lock) & (stamps.length - 1);
   }
 }

@@ -66,7 +66,7 @@ public final class SavedState implements Records.Visitor {
   private final boolean isFirstStripe;
   private final LongList foreseen = new LongArrayList();
   private final Long2ObjectMap<UnconfirmedBatches> trails = new Long2ObjectLinkedOpenHashMap<>();
-  private final LockHistory lockHistory = new LockHistory();
+  private final LockHistory lockHistory;
   private Roster roster = new Roster();
   private SavedAnswers answers = new SavedAnswers(roster);
   private SavedParts parts = new SavedParts(roster);
@@ -85,8 +85,17 @@ public final class SavedState implements Records.Visitor {
   private long leaseNanos = ServerSettings.LEASE_NANOS;
   private @Nullable Observer observer;
 
-  /** {@code owns} tells this stripe's objects from those of the others. */
+  /** With plenty of Java heap. */
   public SavedState(ObjectStore store, LongPredicate owns, Counters counters) {
+    this(store, owns, counters, Long.MAX_VALUE);
+  }
+
+  /**
+   * {@code owns} tells this stripe's objects from those of the others. {@code workingBytes} is the
+   * Java heap for work in progress.
+   */
+  public SavedState(ObjectStore store, LongPredicate owns, Counters counters, long workingBytes) {
+    this.lockHistory = new LockHistory(workingBytes);
     this.store = store;
     this.counters = counters;
     this.isFirstStripe = owns.test(Ids.ROOTS);

@@ -102,7 +102,10 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     this.host = host;
     this.saved =
         new SavedState(
-            new ObjectStore(host.memory(), settings.pastBytes()), settings::owns, counters);
+            new ObjectStore(host.memory(), settings.pastBytes()),
+            settings::owns,
+            counters,
+            Capacity.workingBytes(settings));
     this.meters = new Meters(host.clockNanos());
     this.replica =
         new Replica(

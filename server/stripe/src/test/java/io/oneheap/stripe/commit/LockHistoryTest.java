@@ -17,7 +17,7 @@ class LockHistoryTest {
   private static final long SHOW = 7;
   private static final long LOCK = 100;
 
-  private final LockHistory history = new LockHistory();
+  private LockHistory history = new LockHistory(Long.MAX_VALUE);
 
   @Test
   void aChangeIsExcusedOnlyByALaterBatchOnItsSlotUnderItsLock() {
@@ -115,6 +115,19 @@ class LockHistoryTest {
     assertThat(judge(new Unseen(SHOW, 0, false, 4, List.of(LOCK)))).isEmpty();
     assertThat(isExcusedAfter(4)).isFalse();
     assertThat(isExcusedAfter(5)).isFalse();
+  }
+
+  @Test
+  void aSmallJavaHeapKeepsOnlyASummaryOfWhatALargeOneKeepsWhole() {
+    history = new LockHistory(1 << 20);
+    add(1, SHOW, 0, LOCK);
+    add(2, SHOW, 0, LOCK + 1);
+    for (long stamp = 3; stamp < 10_000; stamp++) {
+      add(stamp, SHOW + 1, 0, LOCK);
+    }
+
+    assertThat(isExcusedAfter(0)).as("the summary has only the lock").isTrue();
+    assertThat(isExcusedAfter(1)).isFalse();
   }
 
   private void addOthers(long firstStamp) {
