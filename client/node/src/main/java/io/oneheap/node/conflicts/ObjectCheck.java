@@ -15,6 +15,7 @@ import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.ReadList;
 import io.oneheap.node.strand.ReadList.Read;
 import io.oneheap.node.strand.Reads;
+import io.oneheap.node.strand.ShippedReads;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Scope;
@@ -23,6 +24,7 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -105,7 +107,7 @@ final class ObjectCheck implements Edit.Finder {
 
   /** Returns false if no slot can have changed since it was read. */
   boolean hasWork() {
-    return !readers.isEmpty();
+    return !readers.isEmpty() || strand.reads.shippedReads.of(handle.id()) != null;
   }
 
   @Override
@@ -126,7 +128,27 @@ final class ObjectCheck implements Edit.Finder {
         return new Conflict(slot, null, presumed);
       }
     }
-    return null;
+    ShippedReads.Read shipped = strand.reads.shippedReads.of(handle.id());
+    return shipped == null ? null : findAfter(shipped, slot, basis);
+  }
+
+  /** The stripe judges the saved changes that a call's read may have missed. */
+  private @Nullable Conflict findAfter(ShippedReads.Read read, int slot, Edit.Basis basis) {
+    List<Long> locks = HeldLock.ids(basis.locks(), lock -> true);
+    long latest = handle.hasGoodCopy() ? handle.stamp : Long.MAX_VALUE;
+    if (latest > read.stamp() && read.answered() > read.stamp()) {
+      askStripe(slot, read.stamp(), Stream.concat(locks.stream(), read.locks().stream()).toList());
+    }
+    if (latest > read.answered()) {
+      askStripe(slot, read.answered(), locks);
+    }
+    Predicate<Change> allowed =
+        change ->
+            change.batch() == null
+                || strand.reads.knows(change.batch())
+                || Premises.shareALock(change.batch().writeLocks, locks);
+    Change unsaved = handle.hasOverlays ? copies.overlays(handle).unseen(slot, allowed) : null;
+    return unsaved == null ? null : new Conflict(slot, unsaved.batch(), false);
   }
 
   private @Nullable Change findDated(int slot, Predicate<Change> allowed) {

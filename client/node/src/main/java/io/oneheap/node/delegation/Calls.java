@@ -184,7 +184,7 @@ public final class Calls {
     return Arrays.copyOfRange(answer, 1, answer.length);
   }
 
-  /** Has the strand count what a call has written as its own. Returns those objects' ids. */
+  /** Has the strand count what a call has read and written as its own. Returns the written ids. */
   LongSet takeIn(Strand strand, Call call, Receipt receipt) {
     Horizon answered = new Horizon(call.answeredAt, Dependencies.NONE, call.fate.stamp);
     LongSet written = new LongLinkedOpenHashSet(2);
@@ -193,6 +193,14 @@ public final class Calls {
           strand.reads.shippedWrites.add(id, slot, answered);
           written.add(id);
         });
+    receipt.forEachRead(
+        (id, stamp) ->
+            strand.reads.shippedReads.add(
+                id,
+                stamp,
+                Math.max(stamp, call.fate.stamp),
+                call.lock.id(),
+                written.contains((long) id)));
     strand.section.hasSaved |= receipt.isSaved() && strand.holds.count() > 0;
     return written;
   }

@@ -13,6 +13,7 @@ import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.SectionChecks;
+import io.oneheap.node.strand.ShippedReads;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Changes;
@@ -117,7 +118,8 @@ public final class Offers {
       }
       checks.throwIfFailed(strand); // It may have lost a lock while it waited.
       List<Unseen> unseen = new ArrayList<>(0);
-      if (conflicts.check(strand, unseen) != null || !unseen.isEmpty()) {
+      if (conflicts.check(strand, unseen) != null
+          || !unseen.stream().allMatch(each -> isOwnCall(strand, each))) {
         return DECLINED; // In place, the release says whether anything is wrong.
       }
       return send(strand, lock, parcel);
@@ -139,6 +141,15 @@ public final class Offers {
       return new Outcome(Arrays.copyOfRange(answer, 1, answer.length), null);
     }
     return new Outcome(null, (String) answer[0]);
+  }
+
+  /**
+   * Returns whether the only doubt is about what came before an earlier call's own write to the
+   * object. That doubt always arises, so it must not keep a section in place.
+   */
+  private static boolean isOwnCall(Strand strand, Unseen doubt) {
+    ShippedReads.Read read = strand.reads.shippedReads.of(doubt.id());
+    return read != null && read.isWritten() && doubt.afterStamp() == read.stamp();
   }
 
   /** Makes the call, or first creates its new objects, and goes on with the offer. */

@@ -1,12 +1,18 @@
 package io.oneheap.node.delegation;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Drafts;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
 import java.util.List;
+import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -15,7 +21,8 @@ import org.jspecify.annotations.Nullable;
  * sent back has its cause there instead.
  *
  * <p>Its parts are the types of the objects that the body had to wait for, each an {@code Integer}.
- * Then comes each object that the call wrote, as a {@code Long} and its slots.
+ * Then comes each object that the call wrote, as a {@code Long} and its slots. The last part, if
+ * the call reports its reads, has the id and the stamp of each.
  */
 final class Receipt {
   /** Hears of one slot that a call wrote, or of {@link Edit#ANY_SLOT}. */
@@ -37,9 +44,10 @@ final class Receipt {
   }
 
   /** {@code written} is null if the caller has no section that could go on to write. */
-  static Composite of(boolean saved, List<Handle> fetched, @Nullable Drafts written) {
+  static Composite of(
+      boolean saved, List<Handle> fetched, @Nullable Drafts written, Long2LongMap reads) {
     int kind = saved ? SAVED : READ_ONLY;
-    if (fetched.isEmpty() && written == null) {
+    if (fetched.isEmpty() && written == null && reads.isEmpty()) {
       return BARE[kind];
     }
     List<Object> parts = new ArrayList<>();
@@ -57,6 +65,11 @@ final class Receipt {
               parts.add(slot);
             }
           });
+    }
+    if (!reads.isEmpty()) {
+      List<Long> pairs = new ArrayList<>(2 * reads.size());
+      reads.forEach((id, stamp) -> Collections.addAll(pairs, id, stamp));
+      parts.add(new Composite(0, pairs.toArray()));
     }
     return new Composite(kind, parts.toArray());
   }
@@ -79,6 +92,17 @@ final class Receipt {
         id = next;
       } else if (part instanceof Integer slot && id != 0) {
         writes.wrote(id, slot);
+      }
+    }
+  }
+
+  void forEachRead(BiConsumer<Long, Long> idAndStamp) {
+    List<@Nullable Object> parts = value.parts();
+    if (!parts.isEmpty() && parts.get(parts.size() - 1) instanceof Composite reads) {
+      for (Iterator<@Nullable Object> each = reads.parts().iterator(); each.hasNext(); ) {
+        long id = (Long) requireNonNull(each.next());
+        long stamp = (Long) requireNonNull(each.next());
+        idAndStamp.accept(id, stamp);
       }
     }
   }

@@ -1,6 +1,7 @@
 package io.oneheap.node.delegation;
 
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Drafts;
 import io.oneheap.node.strand.ShippedBody;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Answers;
@@ -8,6 +9,8 @@ import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Values;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -48,6 +51,10 @@ public final class Run {
   private final LongSupplier clock;
   private final long startNanos;
   private final Output parcel = new Output();
+
+  /** What the present call has read, if its caller could go on to write. */
+  private final Long2LongMap reads = new Long2LongLinkedOpenHashMap(4);
+
   private Executor core = Runnable::run;
   private int position;
   private boolean isInCall;
@@ -128,6 +135,8 @@ public final class Run {
         core.execute(() -> batches.prepare(strand, call));
       }
     }
+    reads.clear();
+    strand.reads.reportTo(call.callersLocks.isEmpty() ? null : reads);
     writesBefore = strand.writes().count();
     return !isStopped();
   }
@@ -149,7 +158,8 @@ public final class Run {
     boolean wrote = strand.writes().count() != writesBefore;
     parcel.clear();
     List<Handle> fetched = body == null ? List.of() : body.fetched;
-    Values.write(parcel, Receipt.of(wrote, fetched, wrote && call.goesOn() ? strand.drafts : null));
+    Drafts written = wrote && call.goesOn() ? strand.drafts : null;
+    Values.write(parcel, Receipt.of(wrote, fetched, written, reads));
     if (!Parcels.write(parcel, values)) {
       sendBack("hands back too much");
       return;
@@ -200,6 +210,7 @@ public final class Run {
 
   private void end() {
     strand.shipped = null;
+    strand.reads.reportTo(null);
     isInCall = false;
     position++;
   }

@@ -2,10 +2,13 @@ package io.oneheap.node.strand;
 
 import io.oneheap.node.link.Stamps;
 import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.KeptVersion;
 import io.oneheap.node.state.Slots;
+import io.oneheap.protocol.Ids;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,6 +27,10 @@ public final class Reads {
   public final ReadList own = new ReadList();
   public final EarlyReads early = new EarlyReads();
   public final ShippedWrites shippedWrites = new ShippedWrites();
+  public final ShippedReads shippedReads = new ShippedReads();
+
+  /** While the strand serves a call that must report its reads: the stamp that each has shown. */
+  private @Nullable Long2LongMap ofCall;
 
   /** The drafts of other threads that a task has read. */
   private final List<Parent.WriteSet> drafts = new ArrayList<>(0);
@@ -58,6 +65,7 @@ public final class Reads {
 
   public void end() {
     shippedWrites.clear();
+    shippedReads.clear();
     noted.forget();
     inSection = false;
     drafts.clear();
@@ -128,8 +136,23 @@ public final class Reads {
     add(handle.id(), handle.hasOverlays ? visible : null);
   }
 
+  /** Has the reads that follow go into a map too, or with null no longer. */
+  public void reportTo(@Nullable Long2LongMap stamps) {
+    ofCall = stamps;
+    if (stamps != null) {
+      noted.forget();
+    }
+  }
+
+  void report(Viewpoint view, Handle handle) {
+    if (ofCall != null && handle.creation == Creation.SAVED && !Ids.isBucket(handle.id())) {
+      ofCall.putIfAbsent(handle.id(), view.limit());
+    }
+  }
+
   /** Keeps the version that was just read, if it is a moment's and may not be the latest. */
   public void noteIfOlder(Viewpoint view, Handle handle, Slots version) {
+    report(view, handle);
     if (!view.isInMoment() || (handle.hasGoodCopy() && handle.since <= view.stamp)) {
       return;
     }

@@ -482,6 +482,7 @@ public final class Viewpoint {
     if (suits) {
       reads.noted.shown |= Timeline.bitOf(handle.id());
       reads.add(handle.id());
+      reads.report(this, handle);
       uses.note(handle);
     }
     return suits;

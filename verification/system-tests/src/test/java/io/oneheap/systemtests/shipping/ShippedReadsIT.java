@@ -1,0 +1,156 @@
+package io.oneheap.systemtests.shipping;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.Delegated;
+import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.time.Duration;
+import java.util.concurrent.Semaphore;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A write that rests on what another node has read for its thread is checked as any other is. */
+class ShippedReadsIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster();
+
+  private static final Semaphore HAS_READ = new Semaphore(0);
+  private static final Semaphore GO_ON = new Semaphore(0);
+
+  private static TestNode holder;
+  private static TestNode caller;
+
+  static final class Cart {
+    int seats;
+  }
+
+  static final class Show {
+    static int localCount;
+
+    final Cart cart = new Cart();
+    int sold;
+    int visits;
+
+    synchronized void sellInPlace(int seats) {
+      sold += seats + 0 * localCount;
+    }
+
+    synchronized void fetchLock() {
+      localCount++;
+    }
+
+    synchronized int sold() {
+      return sold;
+    }
+
+    synchronized int visit() {
+      visits++;
+      return sold;
+    }
+
+    @Delegated
+    synchronized int soldMarked() {
+      return sold;
+    }
+
+    synchronized void reserve() {
+      cart.seats++;
+    }
+  }
+
+  @BeforeAll
+  static void startNodes() {
+    holder = cluster.node();
+    caller = cluster.node();
+  }
+
+  private static Show show(Heap heap, String name) {
+    return heap.root(name, Show::new);
+  }
+
+  private static long served() {
+    return holder.call(heap -> heap.statistics().callsServed());
+  }
+
+  private static void moveLockToHolder(String name) {
+    for (int use = 0; use < 3; use++) {
+      holder.run(heap -> show(heap, name).fetchLock());
+    }
+  }
+
+  private static void addOne(Show show, String getter) throws InterruptedException {
+    synchronized (show.cart) {
+      int sold =
+          switch (getter) {
+            case "plain" -> show.sold();
+            case "writing" -> show.visit();
+            default -> show.soldMarked();
+          };
+      HAS_READ.release();
+      GO_ON.acquire();
+      show.sold = sold + 1;
+    }
+  }
+
+  /** Returns an increment that has had its read served by the holder, and has yet to write. */
+  private static Pending<Void> startOnHolder(String name, String getter) {
+    while (true) {
+      moveLockToHolder(name);
+      long before = served();
+      Pending<Void> increment = caller.start(heap -> addOne(show(heap, name), getter));
+      caller.run(heap -> HAS_READ.acquire());
+      if (served() > before) {
+        return increment;
+      }
+      caller.run(heap -> GO_ON.release());
+      increment.get();
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"plain", "writing", "marked"})
+  void anUpdateIsRefusedOnlyIfItsCallMissedAChange(String getter) {
+    Pending<Void> alone = startOnHolder(getter, getter);
+    caller.run(heap -> GO_ON.release());
+    alone.get();
+
+    Pending<Void> overtaken = startOnHolder(getter, getter);
+    holder.run(heap -> show(heap, getter).sellInPlace(100));
+    // The thread's node knows of that change before the thread first uses the object.
+    caller.run(heap -> assertThat(heap.snapshot(() -> show(heap, getter).sold)).isGreaterThan(100));
+    caller.run(heap -> GO_ON.release());
+    assertThatThrownBy(overtaken::get).isInstanceOf(BatchRefusedException.class);
+  }
+
+  @Test
+  void writesBetweenSectionsDoNotKeepThemInPlace() {
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () -> {
+                  moveLockToHolder("several");
+                  return caller.call(heap -> reserveThrice(heap, show(heap, "several")) == 3);
+                }))
+        .isTrue();
+  }
+
+  /** Returns how many sections were shipped. */
+  private static long reserveThrice(Heap heap, Show show) {
+    synchronized (show.cart) {
+      long before = heap.statistics().sectionsShipped();
+      for (int seat = 0; seat < 3; seat++) {
+        show.cart.seats++;
+        show.reserve();
+      }
+      return heap.statistics().sectionsShipped() - before;
+    }
+  }
+}
