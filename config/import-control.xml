@@ -115,7 +115,7 @@
       <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|arrays|monitors|fields)" regex="true"/>
     </subpackage>
     <subpackage name="atomics">
-      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|fields|shipping|atomics)" regex="true"/>
+      <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|monitors|fields|shipping|atomics)" regex="true"/>
     </subpackage>
     <subpackage name="shipping">
       <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|arrays|monitors|fields|shipping)" regex="true"/>

@@ -2,8 +2,10 @@ package io.oneheap.agent;
 
 import io.oneheap.HeapSetupException;
 import io.oneheap.runtime.boot.Boot;
+import io.oneheap.runtime.fields.Listings;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Packages;
+import io.oneheap.runtime.monitors.Unwinding;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
 import java.lang.invoke.MethodHandles.Lookup;
@@ -32,6 +34,7 @@ public final class Agent {
       Bridge.define();
       Definitions.connect();
       Boot.leaveAtExit();
+      linkHooksOfLoaders();
       retransformer.start(new Transformer(installation, instrumentation, weaver));
       if (SeenClasses.hasBootClassPath()) {
         inBackground(() -> SeenClasses.watchBootClassPath(instrumentation), "oneheap-boot-classes");
@@ -41,6 +44,12 @@ public final class Agent {
       System.err.println(e.getMessage());
       System.exit(1);
     }
+  }
+
+  /** Other agents call these while a class loads, and that class must not be the hook's own. */
+  private static void linkHooksOfLoaders() {
+    Unwinding.ended(Unwinding.mark());
+    Listings.asWritten(new Object[] {Agent.class}, "getInterfaces");
   }
 
   private static void inBackground(Runnable work, String name) {

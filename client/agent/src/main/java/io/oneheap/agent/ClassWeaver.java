@@ -108,6 +108,7 @@ final class ClassWeaver {
       TaskWeaver.weaveSignals(method);
       weaveCode(node, method);
       ReflectionWeaver.weave(method);
+      ListingWeaver.weave(node.name, method);
       if (readsOneMoment) {
         CallWeaver.weave(outline, method);
       }
@@ -124,14 +125,15 @@ final class ClassWeaver {
   }
 
   private void weaveCode(ClassNode node, MethodNode method) {
-    if ((node.version & 0xFFFF) < V1_7) {
-      throw new UnweavableException("its class file is older than Java 7's. Recompile it");
-    }
-    StackTypes stacks = new StackTypes(node.name, method);
+    boolean hasFrames = (node.version & 0xFFFF) >= V1_7;
+    StackTypes stacks = hasFrames ? new StackTypes(node.name, method) : new StackTypes();
     if (shipping != null) {
       shipping.guard(method);
     }
     ArrayWeaver.weave(method, stacks, hierarchy);
+    if (!hasFrames) {
+      Guards.guardElements(method, node.name.replace('/', '.') + "." + method.name);
+    }
     FieldWeaver.weave(method, stacks, hierarchy);
     FieldWeaver.weaveClones(method, hierarchy);
     UnwindingWeaver.weave(method);

@@ -17,9 +17,9 @@ import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.MethodNode;
 
 /**
- * Hooks the arrays, monitors and reflection of a class that knows nothing of the named packages.
- * Only the methods that a {@link Survey} chose are parsed; the rest are copied as bytes. The class
- * keeps its fields, its modifiers and all but private methods, and so its serialVersionUID.
+ * Hooks the arrays, locks and reflection of a class that knows nothing of the named packages. Only
+ * the methods that a {@link Survey} chose are parsed; the rest are copied as bytes. The class keeps
+ * its fields, its modifiers and all but private methods, and so its serialVersionUID.
  */
 final class LibraryWeaver {
   /** No hook needs more. Working out the exact depth would slow an application's start. */
@@ -128,10 +128,14 @@ final class LibraryWeaver {
     if ((need & Survey.ARRAYS) != 0) {
       weaveArrays(node, method, where);
     }
+    if ((need & Survey.UNWINDS) != 0) {
+      UnwindingWeaver.weave(method);
+    }
     if ((need & Survey.HOOKED) != 0) {
       PauseWeaver.weaveLibrary(method);
       weaveMonitors(method, locksOddly, where);
       ReflectionWeaver.weave(method);
+      ListingWeaver.weave(node.name, method);
     }
   }
 

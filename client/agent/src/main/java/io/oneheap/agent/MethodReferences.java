@@ -81,6 +81,7 @@ final class MethodReferences {
     if (passesArrays
         || MonitorWeaver.hooks(call)
         || ReflectionWeaver.hooks(call)
+        || ListingWeaver.hooks(call)
         || guarded.test(call)) {
       MethodNode lambda = lambda("oneheap$lambda$" + node.methods.size(), site, call);
       node.methods.add(lambda);

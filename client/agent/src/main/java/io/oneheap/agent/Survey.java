@@ -65,7 +65,10 @@ final class Survey {
   /** Its arrays must be woven. */
   static final int ARRAYS = USES_ARRAY | GETS_ARRAY;
 
-  private static final int KNOWN = 8;
+  /** It unlocks, or has a handler that may. */
+  static final int UNWINDS = 8;
+
+  private static final int KNOWN = 16;
 
   private final byte[] classFile;
   private final ClassReader reader;
@@ -132,7 +135,8 @@ final class Survey {
   }
 
   /**
-   * Returns what each method needs, in their order: {@link #HOOKED}, {@link #ARRAYS}, both or 0.
+   * Returns what each method needs, in their order: any of {@link #HOOKED}, {@link #ARRAYS} and
+   * {@link #UNWINDS}.
    */
   int[] needsOfMethods() {
     int at = methodsOf(reader);
@@ -147,7 +151,7 @@ final class Survey {
     int[] needs = new int[methods];
     for (int i = 0; i < methods; i++) {
       int found = ofMethod(at);
-      needs[i] = (found & ARRAYS) == ARRAYS ? found : found & HOOKED;
+      needs[i] = (found & ARRAYS) == ARRAYS ? found : found & ~ARRAYS;
       at = endOfMember(reader, at);
     }
     return needs;
@@ -165,12 +169,23 @@ final class Survey {
     int at = method + 8;
     for (int left = u2(method + 6); left > 0; left--) {
       if (text(at).equals("Code")) {
-        int found = ofCode(at + 14, reader.readInt(at + 10), (u2(method) & ACC_STATIC) != 0);
+        int length = reader.readInt(at + 10);
+        int found =
+            ofCode(at + 14, length, (u2(method) & ACC_STATIC) != 0) | ofHandlers(at + 14 + length);
         return (found & ARRAYS) == USES_ARRAY && ArrayCallees.takesArray(text(method + 4))
             ? found | GETS_ARRAY
             : found;
       }
       at += 6 + reader.readInt(at + 2);
+    }
+    return 0;
+  }
+
+  private int ofHandlers(int table) {
+    for (int i = 0; i < u2(table); i++) {
+      if (UnwindingWeaver.catchesAll(reader.readClass(table + 8 + 8 * i, buffer))) {
+        return UNWINDS;
+      }
     }
     return 0;
   }
@@ -291,6 +306,7 @@ final class Survey {
         || startsWith(owner, "[")
         || startsWith(owner, "java/")
         || startsWith(owner, "sun/")
+        || startsWith(name, "unlock")
         || startsWith(name, "wait")
         || startsWith(name, "notify");
   }
@@ -327,6 +343,8 @@ final class Survey {
   private static int ofCall(String owner, String name, String descriptor) {
     if (owner.startsWith("[")) {
       return USES_ARRAY;
+    } else if (UnwindingWeaver.isUnlock(name, descriptor)) {
+      return UNWINDS;
     }
     int arrays = ArrayCallees.mayBeUnwoven(owner, name, descriptor) ? USES_ARRAY : 0;
     if ((name.equals("clone") && owner.equals("java/lang/Object"))
@@ -342,6 +360,7 @@ final class Survey {
       MethodInsnNode virtual = new MethodInsnNode(INVOKEVIRTUAL, owner, name, descriptor);
       if (PauseWeaver.pauses(owner, name, descriptor)
           || ReflectionWeaver.hooks(virtual)
+          || ListingWeaver.hooks(virtual)
           || MonitorWeaver.hooks(virtual)
           || MonitorWeaver.hooks(new MethodInsnNode(INVOKESTATIC, owner, name, descriptor))) {
         return HOOKED | arrays;

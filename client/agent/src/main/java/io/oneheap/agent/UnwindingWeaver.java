@@ -8,9 +8,12 @@ import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.F_NEW;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.INSTANCEOF;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.MONITOREXIT;
 import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.NOP;
+import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.TOP;
 import static org.objectweb.asm.Type.VOID_TYPE;
 
@@ -24,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FrameNode;
@@ -39,7 +43,8 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Tells {@link Unwinding} of the exceptions that pass through a method which may unlock: one with a
- * call in a {@code finally} clause, a try-with-resources, or a call of {@code unlock}.
+ * call in a {@code finally} clause, a try-with-resources, or a call of {@code unlock}. Libraries'
+ * methods are woven like the program's own.
  *
  * <p>No hook runs at the start of a handler for an {@code Error}, since on a full stack that call
  * would skip the program's own cleanup.
@@ -57,6 +62,11 @@ final class UnwindingWeaver {
    */
   private final Map<LabelNode, VarInsnNode> cleanups = new LinkedHashMap<>();
 
+  /** The catch clauses that unlock and always throw, each with that throw. */
+  private final Map<LabelNode, Rethrow> rethrows = new LinkedHashMap<>();
+
+  private record Rethrow(AbstractInsnNode instruction, int caughtIn) {}
+
   private final List<AbstractInsnNode> unlocks = new ArrayList<>();
   private boolean locks;
 
@@ -64,10 +74,11 @@ final class UnwindingWeaver {
     this.method = method;
     this.code = method.instructions;
     method.tryCatchBlocks.forEach(this::noteIfCleanup);
+    method.tryCatchBlocks.forEach(this::noteIfRethrow);
     for (AbstractInsnNode instruction : code) {
       if (instruction instanceof MethodInsnNode call) {
         locks |= LOCKING.contains(call.name);
-        if (call.name.equals("unlock") && call.desc.equals("()V")) {
+        if (isUnlock(call.name, call.desc)) {
           unlocks.add(call);
         }
       }
@@ -75,23 +86,30 @@ final class UnwindingWeaver {
   }
 
   static void weave(MethodNode method) {
-    UnwindingWeaver weaver = new UnwindingWeaver(method);
-    if (!weaver.cleanups.isEmpty() || !weaver.unlocks.isEmpty()) {
-      weaver.weave();
-    }
+    new UnwindingWeaver(method).weave();
+  }
+
+  static boolean isUnlock(String name, String descriptor) {
+    return name.equals("unlock") && descriptor.equals("()V");
+  }
+
+  /** Takes the class that a handler names, or null for a {@code finally} clause. */
+  static boolean catchesAll(@Nullable String type) {
+    return type == null || type.equals(THROWABLE.getInternalName());
   }
 
   private void weave() {
     catchesAroundUnlocking().forEach(this::weaveCatch);
     cleanups.forEach(this::weaveCleanup);
-    if (!method.name.equals("<init>")) { // No handler may span the call of `super`.
+    rethrows.forEach(this::weaveRethrow);
+    boolean mayUnlock = !cleanups.isEmpty() || !unlocks.isEmpty();
+    if (mayUnlock && !method.name.equals("<init>")) { // No handler may span the call of `super`.
       weaveBody();
     }
   }
 
   private void noteIfCleanup(TryCatchBlockNode range) {
-    boolean catchesAll = range.type == null || range.type.equals(THROWABLE.getInternalName());
-    if (!catchesAll
+    if (!catchesAll(range.type)
         || !(Code.firstReal(range.handler) instanceof VarInsnNode store)
         || store.getOpcode() != ASTORE) {
       return;
@@ -112,6 +130,31 @@ final class UnwindingWeaver {
           return;
         }
       }
+    }
+  }
+
+  /** Only a clause with no branch counts. Any other may recover, and go on with the writes. */
+  private void noteIfRethrow(TryCatchBlockNode range) {
+    if (range.type == null
+        || cleanups.containsKey(range.handler)
+        || !(Code.firstReal(range.handler) instanceof VarInsnNode store)
+        || store.getOpcode() != ASTORE) {
+      return;
+    }
+    boolean unlocking = false;
+    for (AbstractInsnNode next = store.getNext(); next != null; next = next.getNext()) {
+      int opcode = next.getOpcode();
+      if (opcode == ATHROW && unlocking) {
+        rethrows.put(range.handler, new Rethrow(next, store.var));
+      }
+      if (opcode == ATHROW
+          || (opcode >= IFEQ && opcode <= RETURN)
+          || next instanceof JumpInsnNode
+          || next instanceof FrameNode
+          || (opcode >= ISTORE && opcode <= ASTORE && ((VarInsnNode) next).var <= store.var)) {
+        return;
+      }
+      unlocking |= next instanceof MethodInsnNode call && isUnlock(call.name, call.desc);
     }
   }
 
@@ -146,7 +189,19 @@ final class UnwindingWeaver {
     } else {
       code.insertBefore(first, marking(mark));
     }
-    ifException(handler, Code.listOf(new InsnNode(DUP), mark.load(), hook("left", OBJECT)));
+    ifException(handler, Code.listOf(new InsnNode(DUP), mark.load(), leftHook()));
+  }
+
+  private MethodInsnNode leftHook() {
+    boolean onlyUnlocks = !locks && !unlocks.isEmpty() && cleanups.isEmpty();
+    return hook(onlyUnlocks ? "leftUnlocker" : "left", OBJECT);
+  }
+
+  private void weaveRethrow(LabelNode handler, Rethrow rethrow) {
+    ifException(handler, Code.listOf(new InsnNode(DUP), hook("beginCleanup")));
+    code.insertBefore(
+        rethrow.instruction,
+        Code.listOf(new VarInsnNode(ALOAD, rethrow.caughtIn), hook("endCleanup")));
   }
 
   private void weaveCleanup(LabelNode handler, VarInsnNode lastLoad) {
@@ -170,17 +225,22 @@ final class UnwindingWeaver {
     InsnList opening = marking(mark);
     opening.add(start);
     code.insert(code.getFirst().getNext(), opening); // After the variable's first store.
+    for (AbstractInsnNode exit : code.toArray()) {
+      if (exit.getOpcode() >= IRETURN && exit.getOpcode() <= RETURN) {
+        code.insertBefore(
+            exit, Code.listOf(mark.load(), Code.hook(Unwinding.class, "ended", VOID_TYPE, OBJECT)));
+      }
+    }
 
     List<Object> locals = new ArrayList<>(Collections.nCopies(mark.index(), TOP));
     locals.add(OBJECT.getInternalName());
-    boolean onlyUnlocks = !locks && !unlocks.isEmpty() && cleanups.isEmpty();
     code.add(
         Code.listOf(
             handler,
             new FrameNode(F_NEW, locals.size(), locals.toArray(), 1, new Object[] {EXCEPTION}),
             new InsnNode(DUP),
             mark.load(),
-            hook(onlyUnlocks ? "leftUnlocker" : "left", OBJECT),
+            leftHook(),
             new InsnNode(ATHROW)));
     method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, EXCEPTION));
   }
@@ -195,19 +255,23 @@ final class UnwindingWeaver {
             new TypeInsnNode(INSTANCEOF, EXCEPTION),
             new JumpInsnNode(IFEQ, after)));
     call.add(after);
-    call.add(
-        new FrameNode(F_NEW, frame.local.size(), frame.local.toArray(), 1, frame.stack.toArray()));
+    if (frame != null) {
+      call.add(
+          new FrameNode(
+              F_NEW, frame.local.size(), frame.local.toArray(), 1, frame.stack.toArray()));
+    }
     call.add(new InsnNode(NOP));
-    code.insert(frame, call);
+    code.insert(frame != null ? frame : handler, call);
   }
 
-  private static FrameNode frameAt(LabelNode handler) {
+  /** Returns null for a class file with no frames. */
+  private static @Nullable FrameNode frameAt(LabelNode handler) {
     for (AbstractInsnNode next = handler; next.getOpcode() < 0; next = next.getNext()) {
       if (next instanceof FrameNode frame) {
         return frame;
       }
     }
-    throw new UnweavableException("one of its exception handlers has no stack map. Recompile it");
+    return null;
   }
 
   private static AbstractInsnNode firstReal(LabelNode label) {

@@ -1,9 +1,11 @@
 package io.oneheap.agent.classfile;
 
 import io.oneheap.runtime.jvm.Packages;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.HashSet;
 import java.util.Set;
+import org.objectweb.asm.Opcodes;
 
 /** How much of a class is woven. Each level includes those before it. */
 public enum Reach {
@@ -11,7 +13,10 @@ public enum Reach {
   NOTHING,
   /** Any other class may be handed shared objects. Its arrays, monitors and reflection change. */
   LIBRARY,
-  /** A class outside the named packages that names one inside, and so may use its fields. */
+  /**
+   * A class outside the named packages that names one inside, and so may use its fields. Also one
+   * inside whose class file is too old for more.
+   */
   CODE,
   /** A class in the named packages. Its instances can be shared. */
   INSTANCES;
@@ -22,6 +27,8 @@ public enum Reach {
           "org/springframework/core/CollectionFactory",
           "org/springframework/core/convert/support/ArrayToCollectionConverter");
 
+  private static final int MAJOR_VERSION_AT = 6;
+
   private static final Set<String> JDK_PACKAGES = jdkPackages();
 
   public static Reach of(Packages packages, String name, byte[] classFile) {
@@ -29,7 +36,7 @@ public enum Reach {
       return NOTHING;
     }
     if (packages.contain(name)) {
-      return INSTANCES;
+      return isOlderThanJava7(classFile) ? CODE : INSTANCES;
     }
     if (SPRINGS_COLLECTIONS.contains(name) || makesKotlinsCollections(name)) {
       return CODE;
@@ -37,6 +44,11 @@ public enum Reach {
     // Searching the bytes is far cheaper than parsing, and a false match only weaves more.
     String text = new String(classFile, StandardCharsets.ISO_8859_1);
     return packages.areMentionedIn(text) ? CODE : LIBRARY;
+  }
+
+  /** Serializers generate such classes beside the program's own. They have no stack maps. */
+  private static boolean isOlderThanJava7(byte[] classFile) {
+    return ByteBuffer.wrap(classFile).getShort(MAJOR_VERSION_AT) < Opcodes.V1_7;
   }
 
   /** Kotlin has no {@code new} for most collections. These files hold its functions for that. */

@@ -6,6 +6,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.fields.Guard;
+import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.shipping.Locals;
@@ -124,23 +125,26 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
   /** The function runs outside the guard, as it may use other locks, but within a turn. */
   private @Nullable Object update(
       Handle handle, Handle lock, UnaryOperator<@Nullable Object> function, boolean returnsNew) {
-    try (UpdateTurn turn = new UpdateTurn(handle, lock)) {
-      while (true) {
-        Object old;
-        try (Guard guard =
-            new Guard(handle, lock, name())) { // A read grant would have to be traded in.
-          old = Shared.get(seen(handle, guard.version()), VALUE);
-        }
-        Object updated = function.apply(old);
-        try (Guard guard = new Guard(handle, lock, name())) {
-          if (holds(seen(handle, guard.version()), old)) {
-            guard.set(VALUE, updated);
-            turn.passOn();
-            return returnsNew ? updated : old;
+    UpdateTurn turn = new UpdateTurn(handle, lock);
+    return Unwinding.<@Nullable Object>releasing(
+        turn::end,
+        () -> {
+          while (true) {
+            Object old;
+            try (Guard guard =
+                new Guard(handle, lock, name())) { // A read grant would have to be traded in.
+              old = Shared.get(seen(handle, guard.version()), VALUE);
+            }
+            Object updated = function.apply(old);
+            try (Guard guard = new Guard(handle, lock, name())) {
+              if (holds(seen(handle, guard.version()), old)) {
+                guard.set(VALUE, updated);
+                turn.passOn();
+                return returnsNew ? updated : old;
+              }
+            }
           }
-        }
-      }
-    }
+        });
   }
 
   @SuppressWarnings("unchecked")

@@ -13,7 +13,7 @@ import java.util.concurrent.TimeUnit;
  * other's attempts. Nothing depends on it but speed: a function may wait for a thread that wants
  * the turn, so one that has waited long enough goes on without.
  */
-final class UpdateTurn implements AutoCloseable {
+final class UpdateTurn {
   private static final long PATIENCE_NANOS = TimeUnit.SECONDS.toNanos(2);
 
   private final Node node = Shared.node();
@@ -41,8 +41,7 @@ final class UpdateTurn implements AutoCloseable {
   }
 
   /** The turn is a write lock, so a function that threw may have written under it. */
-  @Override
-  public void close() {
+  void end() {
     if (held) {
       node.release(strand, lock);
     }

@@ -4,6 +4,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.collections.contents.ReflectiveCalls;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.monitors.Monitors;
+import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.spi.Shareable;
 import java.io.Serializable;
 import java.lang.reflect.InvocationHandler;
@@ -69,14 +70,18 @@ final class SynchronizedProxy implements InvocationHandler {
     }
     Object wrapper = owner == null ? proxy : owner;
     Object monitor = Objects.requireNonNull(Monitors.monitorFor(wrapper));
+    Object result;
     try {
       synchronized (monitor) {
         Monitors.entered(monitor);
-        return forward(wrapper, call, arguments);
+        result = forward(wrapper, call, arguments);
       }
-    } finally {
-      Monitors.exited(monitor);
+    } catch (Throwable thrown) {
+      Unwinding.exitedBy(thrown, monitor);
+      throw thrown;
     }
+    Monitors.exited(monitor);
+    return result;
   }
 
   private @Nullable Object forward(Object wrapper, Method call, @Nullable Object[] arguments) {

@@ -4,6 +4,7 @@ import io.oneheap.HeapException;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.ConcurrentKeySet;
 import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.sharing.Shared;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -45,6 +46,7 @@ final class Drain<E> {
       throw e;
     }
     if (refusal != null) {
+      Unwinding.endCleanup(refusal);
       throw refusal;
     }
     return moved.size();
@@ -78,6 +80,9 @@ final class Drain<E> {
           throw e;
         }
         refusal = refused;
+        if (source.oneheapHandle() != null) {
+          Unwinding.beginCleanup(refused); // OneHeap's own exception may have cut the target short.
+        }
         break;
       }
       moved.add(element);

@@ -7,6 +7,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Hold;
@@ -120,12 +121,15 @@ final class Gauge implements Assembly {
   }
 
   private <T extends @Nullable Object> T underSharedLock(Mode mode, Supplier<T> body) {
-    try (Hold hold = new Hold(settle(), mode)) {
-      hold.written(true); // A body may throw after its change.
-      T result = body.get();
-      hold.written(result != null);
-      return result;
-    }
+    Hold hold = new Hold(settle(), mode);
+    return Unwinding.releasing(
+        hold::close,
+        () -> {
+          hold.written(true); // A body may throw after its change.
+          T result = body.get();
+          hold.written(result != null);
+          return result;
+        });
   }
 
   /** Makes an attempt, and returns null if an interrupt or an outage cuts it short. */

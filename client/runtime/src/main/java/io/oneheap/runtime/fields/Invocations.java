@@ -46,8 +46,13 @@ public final class Invocations {
     }
   }
 
-  /** Follows the call, and guards a method handle that it has looked up. */
+  /** Follows the call, and guards a method handle that it has looked up, or filters a listing. */
   public static @Nullable Object invoked(@Nullable Object result, Executable callee) {
+    if (callee.getDeclaringClass() == Class.class
+        && result instanceof Object[] listed
+        && Listings.METHODS.contains(callee.getName())) {
+      return Listings.asWritten(listed, callee.getName());
+    }
     return result instanceof MethodHandle handle && reflects(callee)
         ? GuardedHandles.guardDirect(handle)
         : result;

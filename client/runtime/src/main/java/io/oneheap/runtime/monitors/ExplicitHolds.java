@@ -71,9 +71,17 @@ public final class ExplicitHolds {
     }
   }
 
+  static boolean hasAfter(@Nullable Object mark) {
+    return latest() instanceof Taken taken && taken.serial >= serialAfter(mark);
+  }
+
+  private static long serialAfter(@Nullable Object mark) {
+    return mark instanceof Taken taken ? taken.serial + 1 : 0;
+  }
+
   /** Releases the holds taken since a mark, and fails their section. */
   public static void abandonAfter(@Nullable Object mark, HeapException cause) {
-    abandon(mark instanceof Taken taken ? taken.serial + 1 : 0, cause);
+    abandon(serialAfter(mark), cause);
   }
 
   /** Releases the marked hold too. */

@@ -49,21 +49,21 @@ public final class Unwinding {
     return DroppedFrames.watch(
         () -> {
           node.acquire(strand, lock, mode);
-          return releasing(strand, lock, work);
+          return releasing(() -> node.release(strand, lock), () -> Carriers.keeping(work));
         });
   }
 
-  private static <T extends @Nullable Object> T releasing(
-      Strand strand, Handle lock, Supplier<T> work) {
-    RuntimeException thrown = null;
+  /** Runs the program's code and then a release, as a woven {@code finally} clause would. */
+  public static <T extends @Nullable Object> T releasing(Runnable release, Supplier<T> work) {
+    Exception thrown = null;
     try {
-      return Carriers.keeping(work);
-    } catch (RuntimeException e) {
+      return work.get();
+    } catch (Exception e) {
       thrown = e;
       beginCleanup(e);
       throw e;
     } finally {
-      Shared.node().release(strand, lock);
+      release.run();
       if (thrown != null) {
         endCleanup(thrown);
       }
@@ -94,6 +94,21 @@ public final class Unwinding {
     HeapException refusal = refusalIn(thrown);
     if (refusal != null) {
       ExplicitHolds.abandonAfter(mark, refusal);
+    } else {
+      ended(mark);
+    }
+  }
+
+  /**
+   * The stretch has ended with no refusal on its way. If its section has failed even so, something
+   * caught the refusal, and the unlock that it skipped will never come.
+   */
+  public static void ended(@Nullable Object mark) {
+    if (ExplicitHolds.hasAfter(mark)) {
+      Supplier<HeapException> failure = Shared.node().strand().section.failure;
+      if (failure != null) {
+        ExplicitHolds.abandonAfter(mark, failure.get());
+      }
     }
   }
 

@@ -1,0 +1,43 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.CHECKCAST;
+
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.runtime.fields.Listings;
+import java.util.Set;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TypeInsnNode;
+
+/** Passes the lists of a class's interfaces, members and annotations through {@link Listings}. */
+final class ListingWeaver {
+  private static final Type LIST = Type.getType(Object[].class);
+  private static final Set<String> OWNERS =
+      Set.of("java/lang/Class", "java/lang/reflect/AnnotatedElement");
+
+  private ListingWeaver() {}
+
+  static boolean hooks(MethodInsnNode call) {
+    return OWNERS.contains(call.owner) && Listings.METHODS.contains(call.name);
+  }
+
+  static void weave(String caller, MethodNode method) {
+    // Byte Buddy redefines a loaded class from these lists, and the JVM lets it drop nothing.
+    if (caller.contains("bytebuddy/")) {
+      return;
+    }
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction instanceof MethodInsnNode call && hooks(call)) {
+        method.instructions.insert(
+            call,
+            Code.listOf(
+                new LdcInsnNode(call.name),
+                Code.hook(Listings.class, "asWritten", LIST, LIST, Type.getType(String.class)),
+                new TypeInsnNode(CHECKCAST, Type.getReturnType(call.desc).getInternalName())));
+      }
+    }
+  }
+}

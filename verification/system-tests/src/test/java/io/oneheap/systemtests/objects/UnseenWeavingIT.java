@@ -1,0 +1,118 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.google.common.reflect.TypeToken;
+import io.oneheap.UnshareableException;
+import java.lang.invoke.MethodHandles;
+import java.lang.reflect.Field;
+import java.lang.reflect.Method;
+import java.lang.reflect.Proxy;
+import java.util.function.IntSupplier;
+import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.Opcodes;
+import org.objectweb.asm.tree.ClassNode;
+
+/** Programs and libraries find classes as they were written. */
+class UnseenWeavingIT extends TwoNodes {
+  static class Fare implements IntSupplier {
+    public int pence = 40;
+    int[] zones = {1, 2};
+    IntSupplier next;
+
+    @Override
+    public int getAsInt() {
+      return pence;
+    }
+  }
+
+  @Test
+  void reflectionListsNothingThatTheAgentAdded() {
+    alice.run(
+        heap -> {
+          assertThat(Fare.class.getInterfaces()).containsExactly(IntSupplier.class);
+          assertThat(Fare.class.getGenericInterfaces()).containsExactly(IntSupplier.class);
+          assertThat(Fare.class.getAnnotatedInterfaces()).hasSize(1);
+          assertThat(Fare.class.getAnnotations()).isEmpty();
+          assertThat(Fare.class.getDeclaredFields())
+              .extracting(Field::getName)
+              .containsExactlyInAnyOrder("pence", "zones", "next");
+          assertThat(Fare.class.getDeclaredMethods())
+              .extracting(Method::getName)
+              .containsExactly("getAsInt");
+          assertThat(Fare.class.getMethods()).hasSize(Object.class.getMethods().length + 1);
+          assertThat(Stream.of(Fare.class).map(Class::getInterfaces).flatMap(Stream::of))
+              .containsExactly(IntSupplier.class);
+          assertThat((Object[]) Class.class.getMethod("getInterfaces").invoke(Fare.class))
+              .containsExactly(IntSupplier.class);
+          assertThat(TypeToken.of(Fare.class).getTypes().interfaces()).hasSize(1);
+        });
+  }
+
+  @Test
+  void aProxyIsNotStoredAsItsTarget() {
+    share(Fare::new)
+        .locked(
+            bob,
+            fare -> {
+              Object proxy =
+                  Proxy.newProxyInstance(
+                      Fare.class.getClassLoader(),
+                      Fare.class.getInterfaces(),
+                      (self, method, arguments) -> method.invoke(fare, arguments));
+              assertThatThrownBy(() -> fare.next = (IntSupplier) proxy)
+                  .isInstanceOf(UnshareableException.class);
+            });
+  }
+
+  /** What a serializer generates beside a class. */
+  static class Access implements ToIntFunction<Object> {
+    @Override
+    public synchronized int applyAsInt(Object object) {
+      Fare fare = (Fare) object;
+      try {
+        return fare.next == null ? ++fare.pence : fare.zones[1];
+      } finally {
+        Thread.onSpinWait();
+      }
+    }
+  }
+
+  @Test
+  void anOldClassFileUsesSharedFieldsAndRefusesSharedArrays() {
+    Root<Fare> root = share(Fare::new);
+    root.locked(
+        bob,
+        fare -> {
+          ToIntFunction<Fare> access = oldAccess();
+          Fare unshared = new Fare();
+          unshared.next = unshared;
+          assertThat(access.applyAsInt(unshared)).isEqualTo(2);
+          assertThat(access.applyAsInt(fare)).isEqualTo(41);
+          fare.next = fare;
+          assertThatThrownBy(() -> access.applyAsInt(fare)).hasMessageContaining("Java 7");
+        });
+    root.locked(alice, fare -> assertThat(fare.pence).isEqualTo(41));
+  }
+
+  @SuppressWarnings("unchecked")
+  private static ToIntFunction<Fare> oldAccess() throws Exception {
+    String name = UnseenWeavingIT.class.getName() + "$Access";
+    ClassNode node = new ClassNode();
+    new ClassReader(name).accept(node, ClassReader.SKIP_FRAMES);
+    node.version = Opcodes.V1_5;
+    node.nestHostClass = null;
+    ClassWriter writer = new ClassWriter(0);
+    node.name += "5";
+    node.innerClasses.clear();
+    node.methods.forEach(method -> method.localVariables = null);
+    node.accept(writer);
+    Class<?> old = MethodHandles.lookup().defineClass(writer.toByteArray());
+    return (ToIntFunction<Fare>) old.getDeclaredConstructor().newInstance();
+  }
+}
