@@ -26,6 +26,7 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -320,6 +321,22 @@ public final class Layout implements KindWithFields {
   public void shared(Object instance, Handle handle, @Nullable Object[] values) {
     for (long offset : referenceOffsets) {
       JdkInternals.clear(javaClass.cast(instance), offset);
+    }
+  }
+
+  /** Has some final fields, which nothing reads once shared, refer to the JDK objects in them. */
+  void keepInRealFields(Object instance, Handle handle, Set<String> names) {
+    for (int number = 0; number < fields.length; number++) {
+      Field field = fields[number];
+      if (names.contains(field.getName())
+          && Modifier.isFinal(field.getModifiers())
+          && !field.getType().isPrimitive()
+          && get(field, instance) == null) {
+        Object part = FieldAccess.getObject(handle, number);
+        if (!(part instanceof Shareable) && Shared.handleOf(part) != null) {
+          JdkInternals.set(instance, field, part);
+        }
+      }
     }
   }
 

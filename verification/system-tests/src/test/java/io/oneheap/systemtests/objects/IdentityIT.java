@@ -3,10 +3,17 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
+import io.oneheap.junit.TestNode;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** What a program attaches to an object's identity holds for each instance that a node makes. */
@@ -74,5 +81,36 @@ class IdentityIT extends TwoNodes {
     assertThatThrownBy(() -> root.locked(alice, box -> box.value = box.<Page>get().copy()))
         .isInstanceOf(UnshareableException.class)
         .hasMessageContaining("field-by-field copy");
+  }
+
+  @SuppressWarnings("ArrayRecordComponent")
+  record Ticket(Flight flight, byte[] code, Object lock, AtomicInteger uses) {}
+
+  private static final Set<Ticket> HELD = new HashSet<>();
+
+  @Test
+  void aKeyKeepsItsHashAfterItsPartsAreEvicted() {
+    TestNode small = CLUSTER.node("-Doneheap.cache.size=1m");
+    Root<List<Object>> root =
+        share(
+            () -> {
+              List<Object> all = new ArrayList<>();
+              for (int i = 0; i < 20; i++) {
+                all.add(new Ticket(new Flight(), new byte[1], new Object(), new AtomicInteger()));
+              }
+              IntStream.range(0, 2000).forEach(i -> all.add(new Box("x".repeat(2000) + i)));
+              return all;
+            });
+    root.on(
+        small,
+        all -> {
+          all.subList(0, 20).forEach(ticket -> HELD.add((Ticket) ticket));
+          for (int round = 0; round < 4; round++) {
+            all.subList(20, all.size()).forEach(page -> assertThat(((Box) page).value).isNotNull());
+            System.gc();
+          }
+          assertThat(Heap.connect().statistics().evictions()).isPositive();
+          assertThat(HELD).allMatch(HELD::contains);
+        });
   }
 }
