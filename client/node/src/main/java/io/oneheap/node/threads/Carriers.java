@@ -2,7 +2,6 @@ package io.oneheap.node.threads;
 
 import io.oneheap.node.strand.Strand;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,6 +21,11 @@ public final class Carriers {
     int depth;
   }
 
+  /** The program's code, with whatever it throws. */
+  public interface Work<T extends @Nullable Object, E extends Throwable> {
+    T get() throws E;
+  }
+
   private Carriers() {}
 
   /** Says whether the thread is in a shared monitor's wait, and so cannot give up its carrier. */
@@ -32,7 +36,8 @@ public final class Carriers {
   }
 
   /** Runs the program's code under a lock whose waiters keep their carriers. */
-  public static <T extends @Nullable Object> T keeping(Supplier<T> work) {
+  public static <T extends @Nullable Object, E extends Throwable> T keeping(Work<T, E> work)
+      throws E {
     if (!mayPin()) {
       return work.get();
     }

@@ -218,10 +218,11 @@ final class CoreRunner {
     return Objects.requireNonNull(repeat(attempt, wokenSoon, Bells.FOREVER));
   }
 
-  /** Does {@link #block}, but returns null once the time has passed. The caller then cancels. */
-  <T> @Nullable T blockFor(Supplier<@Nullable T> attempt, long limitNanos) {
+  /** Does {@link #block}, but returns null once the time has passed, with the call pending. */
+  <T> @Nullable T blockFor(
+      Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon, long limitNanos) {
     StackRoom.forLock();
-    return repeat(attempt, () -> false, limitNanos);
+    return repeat(attempt, wokenSoon, limitNanos);
   }
 
   private <T> @Nullable T repeat(

@@ -1,6 +1,7 @@
 package io.oneheap.node.threads;
 
 import io.oneheap.node.core.NodeCore;
+import io.oneheap.node.link.Memberships;
 import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -12,9 +13,12 @@ import io.oneheap.protocol.Mode;
 import java.util.List;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
 /** The reads of concurrent maps and of volatile state, which need no lock of the caller's. */
 public final class LookUps {
+  private static final long PATIENCE_NANOS = 1_000_000_000;
+
   private final Node node;
   private final CoreRunner runner;
   private final NodeCore core;
@@ -78,12 +82,41 @@ public final class LookUps {
       // An atomic body keeps the lock until it ends, and may be waiting for this task.
       return node.read(strand, objects.apply(lock));
     }
-    node.acquire(strand, lock, Mode.READ);
+    if (!acquireUnlessKept(strand, lock)) {
+      // The writer has published nothing yet, so what is saved now is the latest.
+      return node.blocks.snapshot(strand, () -> node.read(strand, objects.apply(lock)));
+    }
     try {
       return runner.block(() -> core.read(strand, objects.apply(lock), Parents.NO_SLOT));
     } finally {
       node.release(strand, lock);
     }
+  }
+
+  /**
+   * Takes a read lock, unless that takes long while a snapshot could be had. The JDK's reads take
+   * no lock, so a writer's function may be waiting for this very thread.
+   */
+  private boolean acquireUnlessKept(Strand strand, Handle lock) {
+    Supplier<@Nullable Boolean> attempt = () -> core.acquire(strand, lock, Mode.READ) ? true : null;
+    while (runner.blockFor(attempt, strand.waiter::standBy, PATIENCE_NANOS) == null) {
+      if (runner.call(() -> withdraw(strand, lock))) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean withdraw(Strand strand, Handle lock) {
+    Memberships stripes = core.memberships();
+    boolean mayGoRound =
+        strand.shipped == null
+            && strand.waiter.queuedFor != Mode.NONE
+            && stripes.areServing(stripes.everyStripe());
+    if (mayGoRound) {
+      core.cancel(strand, lock);
+    }
+    return mayGoRound;
   }
 
   /** Returns up to {@code limit} of a concurrent map's buckets with ids above {@code after}. */

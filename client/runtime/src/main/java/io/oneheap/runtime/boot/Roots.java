@@ -140,7 +140,9 @@ final class Roots {
         makings.add(making);
         making.watchLater();
         made =
-            requireNonNull(initial.get(), () -> "The supplier of " + describe(name) + " gave null");
+            requireNonNull(
+                Carriers.keeping(initial::get),
+                () -> "The supplier of " + describe(name) + " gave null");
       } finally {
         hasLock = making.hasLock.getAndSet(false);
         makings.remove(making);

@@ -49,7 +49,7 @@ public final class Unwinding {
     return DroppedFrames.watch(
         () -> {
           node.acquire(strand, lock, mode);
-          return releasing(() -> node.release(strand, lock), () -> Carriers.keeping(work));
+          return releasing(() -> node.release(strand, lock), () -> Carriers.keeping(work::get));
         });
   }
 

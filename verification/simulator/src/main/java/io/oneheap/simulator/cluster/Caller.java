@@ -1,6 +1,9 @@
 package io.oneheap.simulator.cluster;
 
+import static io.oneheap.stripe.settings.ServerSettings.LEASE_NANOS;
+
 import io.oneheap.HeapException;
+import io.oneheap.HeapUnavailableException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.node.moments.MomentLostException;
 import io.oneheap.node.moments.Page;
@@ -54,6 +57,11 @@ public final class Caller {
   private final SimulatedNode node;
   private final String name;
   private final LockUses.OfThread uses;
+
+  /** The lock that the thread is asking for, or 0, and who was inside when it began to. */
+  private long awaited;
+
+  private List<Claims.Hold> ahead = List.of();
   private final List<Held> held = new ArrayList<>();
   private final Map<LockedCell, LockedCell.Version> lastSeen = new HashMap<>();
   private int incarnation;
@@ -102,6 +110,10 @@ public final class Caller {
   boolean acquire(long lock, Mode mode, Patience patience) {
     Handle handle = lockHandle(lock);
     uses.asks(lock);
+    if (awaited != lock) {
+      awaited = lock;
+      ahead = cluster.claims.inside(lock);
+    }
     Boolean taken =
         switch (patience) {
           case ENDLESS -> node.core.acquire(strand, handle, mode) ? Boolean.TRUE : null;
@@ -111,6 +123,7 @@ public final class Caller {
     if (taken == null) {
       return false;
     }
+    awaited = 0;
     mayRenew();
     if (taken && !holds(lock)) {
       uses.entered();
@@ -139,6 +152,7 @@ public final class Caller {
   void cancel(long lock) {
     cluster.trace.note(name, "thread gives up on a lock", lock);
     node.core.cancel(strand, node.handle(lock));
+    awaited = 0;
     mayRenew();
     uses.stopsAsking();
   }
@@ -384,7 +398,12 @@ public final class Caller {
       if (call == null || !call.excuses(failure)) {
         cluster.excuses.checkFailure(failure, node, incarnation, sinceNanos);
       }
+      Promise.NO_FAILURE_WITHOUT_CAUSE.check(
+          !(failure instanceof HeapUnavailableException && onlyWaitedForAWriter(sinceNanos)),
+          "%s gave up waiting for a live thread's lock",
+          name);
     }
+    awaited = 0;
     endCall();
     uses.stopsAsking();
     while (strand.isAtomic()) {
@@ -396,6 +415,23 @@ public final class Caller {
     sectionFailed = true;
     endSectionIfLast();
     return news;
+  }
+
+  /** Returns whether one writer has had the awaited lock throughout, with its stripe in order. */
+  @SuppressWarnings("ReferenceEquality") // A later hold of the same thread is equal.
+  private boolean onlyWaitedForAWriter(long sinceNanos) {
+    return awaited != 0
+        && held.isEmpty()
+        && strand.section.owed == null
+        && !node.isLeaving()
+        && cluster.claims.inside(awaited).stream()
+            .filter(hold -> hold.mode() == Mode.WRITE && hold.node().isAlive() && hold.isLive())
+            .filter(hold -> ahead.stream().anyMatch(earlier -> earlier == hold))
+            .anyMatch(
+                hold ->
+                    !cluster.excuses.hasHadTrouble(node, hold.stripe(), sinceNanos - LEASE_NANOS)
+                        && !cluster.excuses.hasHadTrouble(
+                            hold.node(), hold.stripe(), sinceNanos - LEASE_NANOS));
   }
 
   private void letGo(Held mine, boolean unchanged) {

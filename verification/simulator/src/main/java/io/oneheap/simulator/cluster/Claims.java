@@ -50,6 +50,11 @@ final class Claims {
     inside.add(hold);
   }
 
+  /** Returns the threads that are inside a lock now. */
+  List<Hold> inside(long lock) {
+    return List.copyOf(holds.getOrDefault(lock, List.of()));
+  }
+
   void exit(Hold hold) {
     Objects.requireNonNull(holds.get(hold.lock)).remove(hold);
     ousted.remove(hold);

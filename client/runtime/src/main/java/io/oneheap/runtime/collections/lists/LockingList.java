@@ -14,6 +14,7 @@ import java.util.Comparator;
 import java.util.Iterator;
 import java.util.List;
 import java.util.ListIterator;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.RandomAccess;
 import java.util.Spliterator;
@@ -88,11 +89,20 @@ public final class LockingList<E extends @Nullable Object> extends OneMomentList
   }
 
   public E getFirst() {
-    return contents().guarded(Mode.READ, backwards ? range::getLast : range::getFirst);
+    return nowNotEmpty().get(0);
   }
 
   public E getLast() {
-    return contents().guarded(Mode.READ, backwards ? range::getFirst : range::getLast);
+    List<E> now = nowNotEmpty();
+    return now.get(now.size() - 1);
+  }
+
+  private List<E> nowNotEmpty() {
+    List<E> now = now();
+    if (now.isEmpty()) {
+      throw new NoSuchElementException();
+    }
+    return now;
   }
 
   @Override

@@ -1,0 +1,92 @@
+package io.oneheap.systemtests.coordination;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.Heap;
+import io.oneheap.junit.Pending;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
+import java.util.function.IntSupplier;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+
+/** A read that takes no lock in the JDK meets a writer whose function waits for the reader. */
+class ReadsBesideWritersIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster();
+
+  static final class Session {
+    final Map<String, Integer> map = new ConcurrentHashMap<>(Map.of("key", 1));
+    final List<Integer> list = new CopyOnWriteArrayList<>(List.of(1));
+    final CountDownLatch entered = new CountDownLatch(1);
+    final CountDownLatch writing = new CountDownLatch(1);
+    int uses;
+
+    int touch() {
+      synchronized (this) {
+        return ++uses;
+      }
+    }
+
+    /** Saves nothing of the thread's own, since another thread counts down. */
+    int touchFromFunction() {
+      new Thread(writing::countDown).start();
+      return touch();
+    }
+
+    synchronized int readBesideWriter(IntSupplier read) throws InterruptedException {
+      entered.countDown();
+      writing.await();
+      uses = 10;
+      return read.getAsInt();
+    }
+  }
+
+  @Test
+  void theReadGivesTheSavedValueAndBothThreadsEnd() {
+    TestNode reader = cluster.node();
+    TestNode other = cluster.node();
+    for (TestNode writer : List.of(reader, other)) {
+      String name = writer == reader ? "near" : "far";
+      reader.run(heap -> session(heap, name).map.get("key"));
+      writer.run(heap -> session(heap, name).map.put("key", 2));
+      Pending<Integer> got =
+          reader.submit(
+              heap -> {
+                Session session = session(heap, name);
+                return session.readBesideWriter(() -> session.map.get("key"));
+              });
+      Pending<Integer> size =
+          reader.submit(
+              heap -> {
+                Session session = session(heap, name + " list");
+                return session.readBesideWriter(() -> session.list.size());
+              });
+      Pending<Void> removal =
+          writer.start(
+              heap -> {
+                Session session = session(heap, name + " list");
+                session.entered.await();
+                session.list.removeIf(item -> session.touchFromFunction() > 0);
+              });
+      int computed =
+          writer.call(
+              heap -> {
+                Session session = session(heap, name);
+                session.entered.await();
+                return session.map.compute("key", (key, old) -> session.touchFromFunction());
+              });
+      removal.get();
+
+      assertThat(List.of(got.get(), size.get(), computed)).containsExactly(2, 1, 11);
+    }
+  }
+
+  private static Session session(Heap heap, String name) {
+    return heap.root(name, Session::new);
+  }
+}
