@@ -7,7 +7,7 @@ Fixed.
 **Cause.** A rendering that kept its moment across a lock needed a copy's stripe to reach only that moment, not the lock's floor. So a copy whose invalidation
 was on its way passed for the latest, and the write was not refused.
 
-**Fix.** Under such a lock the stripe must reach the floor. The [first lock](bug-rendering-misses-saved-change.md) then shows the change, and under a later one the write throws.
+**Fix.** Under such a lock the stripe must reach the floor. The lock then [shows the change](bug-rendering-misses-saved-change.md), or the write throws.
 A fork's old read counts against its caller's locks too.
 
 **Test.** `RenderingScenariosTest`.

@@ -36,6 +36,26 @@ class RenderingScenariosTest extends StripesStory {
   }
 
   @Test
+  void soDoesThatOfARenderingWhichWasNotExpectedToLock() {
+    Getter getter = new Getter(a).readCounter();
+    for (int i = 0; i < 1000; i++) {
+      getter.render().run(() -> getter.strand.viewpoint().leave(false));
+      getter.finish();
+    }
+    Faults.Fault late = holdMessagesTo(a, 0);
+    new Getter(b).increment().finish();
+
+    assertThat(getter.render().readCounter().finish().seen).as("with no round trip").isZero();
+    getter.increment();
+    aWhile();
+    late.heal();
+    getter.finish();
+
+    assertThat(getter.failures).isEmpty();
+    assertThat(new Getter(join("c")).readCounter().finish().seen).isEqualTo(2);
+  }
+
+  @Test
   void aWriteUnderALaterLockLosesNoUpdate() {
     Getter getter = new Getter(a).render().lock(EARLIER).readCounter().unlock(EARLIER).finish();
     Faults.Fault late = holdMessagesTo(a, 0);

@@ -101,6 +101,9 @@ public final class Moments {
     strand.fetched = null;
     cache.use(handle);
     copies.refresh(handle);
+    if (strand.viewpoint().isOpening() && !soundings.mayOpen(strand, handle)) {
+      return null;
+    }
     if (!strand.viewpoint().isInMoment()) {
       takeFloorOnce(strand);
       Slots latest = known(strand, handle);

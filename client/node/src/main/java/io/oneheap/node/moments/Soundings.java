@@ -2,9 +2,11 @@ package io.oneheap.node.moments;
 
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
+import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Freshness;
 import io.oneheap.node.strand.Moment;
 import io.oneheap.node.strand.Strand;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -15,13 +17,33 @@ import java.util.function.LongSupplier;
  * each and closing it again. It waits for no stripe whose lease has lapsed.
  */
 final class Soundings {
+  private static final int HABITS = 1 << 10;
+
   private final Memberships memberships;
   private final LongSupplier numbers;
   private final Map<Long, Moment> unanswered = new LinkedHashMap<>();
 
+  /** By type. Types that share a place only sound more often. */
+  private final Freshness.Habit[] habits = new Freshness.Habit[HABITS];
+
   Soundings(Memberships memberships, LongSupplier numbers) {
     this.memberships = memberships;
     this.numbers = numbers;
+    Arrays.setAll(habits, place -> new Freshness.Habit());
+  }
+
+  /** Returns whether a rendering may open its moment, and read its first object. */
+  boolean mayOpen(Strand strand, Handle first) {
+    Freshness freshness = strand.viewpoint().freshness;
+    if (freshness.habit == null) {
+      freshness.habit = habits[first.type & (HABITS - 1)];
+      freshness.soundsFirst = freshness.habit.begin();
+    }
+    if (freshness.soundsFirst && sound(strand)) {
+      freshness.soundsFirst = false;
+      freshness.settle(strand.viewpoint().floor());
+    }
+    return !freshness.soundsFirst;
   }
 
   /** Returns whether the strand's floor covers all that was saved when it first asked. */

@@ -5,12 +5,32 @@ import org.jspecify.annotations.Nullable;
 /**
  * Fits a rendering's one moment to its locks, which must show every saved change.
  *
- * <p>Before its first lock a rendering <i>sounds</i> the stripes for their latest stamps. From then
- * on it reads, under any lock, nothing older than those and that lock. So it takes effect as if it
- * had held all its locks at that time. A pause may tell it of later changes, and the lock after
- * that counts as the first again.
+ * <p>A rendering <i>sounds</i> the stripes for their latest stamps: as it opens if it is likely to
+ * lock, and otherwise before its first lock. From then on it reads, under any lock, nothing older
+ * than those. So it takes effect as if it had held all its locks at that time. A pause may tell it
+ * of later changes, so it sounds again before its next lock.
  */
 public final class Freshness {
+  /** What is known of the renderings that begin with one type of object. */
+  public static final class Habit {
+    private static final int TRIALS = 1000;
+
+    private int renderings;
+    private volatile boolean hasLocked;
+
+    /** Counts a rendering, and returns whether it is likely to lock. */
+    public boolean begin() {
+      renderings = Math.min(TRIALS, renderings + 1);
+      return hasLocked || renderings < TRIALS;
+    }
+  }
+
+  /** Null until the rendering's first read. */
+  public @Nullable Habit habit;
+
+  /** Whether that read is waiting for the stripes. */
+  public boolean soundsFirst;
+
   /** The question that the stripes are being asked, if any. */
   public @Nullable Moment sounding;
 
@@ -27,6 +47,10 @@ public final class Freshness {
 
   void reset() {
     expire();
+    if (habit != null) {
+      habit = null;
+    }
+    soundsFirst = false;
     isAsIfLocked = false;
     due = 0;
   }
@@ -40,6 +64,14 @@ public final class Freshness {
   }
 
   void locked(long floor) {
+    if (habit != null && !habit.hasLocked) {
+      habit.hasLocked = true;
+    }
+    settle(floor);
+  }
+
+  /** Fixes {@link #due} at this, if the stripes have been sounded. */
+  public void settle(long floor) {
     if (!isSettled) {
       due = floor;
       isSettled = hasSounded;
@@ -48,6 +80,7 @@ public final class Freshness {
 
   void copy(Freshness other, boolean isUnderLock) {
     sounding = null;
+    habit = other.habit;
     hasSounded = other.hasSounded;
     isAsIfLocked = isUnderLock;
     due = other.due;

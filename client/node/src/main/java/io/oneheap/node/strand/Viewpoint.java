@@ -182,6 +182,14 @@ public final class Viewpoint {
     return isRendering() && !freshness.hasSounded;
   }
 
+  /** Returns whether the node must see a rendering's first read, to sound the stripes for it. */
+  public boolean isOpening() {
+    return stamp == NOT_OPEN
+        && mustSound()
+        && (freshness.habit == null || freshness.soundsFirst)
+        && !servesCalls;
+  }
+
   /** Notes that the thread has taken a lock, or is about to read volatile state. */
   public void synchronizes() {
     if (isRendering()) {
@@ -461,7 +469,7 @@ public final class Viewpoint {
       takeFloor();
       return hasLease(owner) && !reads.isEarlyDue() ? owner.timeline.through() : NOT_OPEN;
     } else if (stamp == NOT_OPEN) {
-      if (reads.isEarlyDue()) {
+      if (reads.isEarlyDue() || isOpening()) {
         return NOT_OPEN;
       }
       open();

@@ -264,11 +264,12 @@ class OneMomentIT {
   /** A synchronized list's stream reads with no lock, as in the JDK. */
   @ParameterizedTest
   @EnumSource(names = "LIST_STREAM", mode = EnumSource.Mode.EXCLUDE)
-  void aRenderingSeesACompletedAddAndAllThatCameBefore(Query query) {
+  void aRenderingThatHasPausedSeesACompletedAddAndAllThatCameBefore(Query query) {
     Read read =
         rendered(
             shop -> {
               String free = shop.stock.free.value + Gap.cross();
+              Thread.sleep(1);
               return free + " " + query.read.of(shop) + " " + shop.stock.sold.value;
             });
     assertThat(whileSelling(other, true, read)).containsExactly(100, 1, 1);
@@ -276,9 +277,7 @@ class OneMomentIT {
   }
 
   @Test
-  void aRenderingsFirstLockShowsEverySavedChange_andSoDoesOneAfterAPause() {
-    Read first = rendered(shop -> shop.stock.free.value + Gap.cross() + " " + shop.stock.soldNow());
-    assertThat(whileSelling(other, first)).isEqualTo(SOLD_IS_NEW);
+  void aRenderingsLockShowsEverySavedChangeAfterAPause() {
     Read later =
         rendered(
             shop -> {
@@ -288,16 +287,6 @@ class OneMomentIT {
               return free + " " + shop.stock.soldNow();
             });
     assertThat(whileSelling(other, later)).isEqualTo(SOLD_IS_NEW);
-  }
-
-  @Test
-  void aRenderingWritesFromWhatItsFirstLockShows() {
-    Read read =
-        shop -> {
-          rendered(same -> around(same, still -> still.stock.sell())).of(shop);
-          return shop.stock.free.value + " " + shop.stock.soldNow();
-        };
-    assertThat(whileSelling(other, read)).containsExactly(98, 2);
   }
 
   @Test
@@ -329,12 +318,7 @@ class OneMomentIT {
   void aRenderingThatWouldWriteOverAChangeIsRefused() {
     Read read =
         shop -> {
-          Read sells =
-              rendered(
-                  same -> {
-                    same.unrelated.enter();
-                    return around(same, still -> still.stock.sell());
-                  });
+          Read sells = rendered(same -> around(same, still -> still.stock.sell()));
           assertThatThrownBy(() -> sells.of(shop))
               .hasStackTraceContaining("Hold that lock around the whole rendering");
           return shop.stock.free.value + " " + shop.stock.soldNow();
@@ -360,7 +344,6 @@ class OneMomentIT {
           Read total =
               rendered(
                   same -> {
-                    same.unrelated.enter(); // Its first lock settles the moment.
                     int free = same.stock.free.value;
                     int sold = same.stock.soldNow();
                     return (free + sold) + " " + (free + same.stock.sold.value);

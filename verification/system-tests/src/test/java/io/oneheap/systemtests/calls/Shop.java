@@ -56,7 +56,6 @@ class Shop {
   record Label(Stock stock, Unrelated unrelated) {
     @Override
     public String toString() {
-      unrelated.pass(); // A first lock after the sale would have to show it.
       String free = stock.free.value + Gap.cross();
       return free + " " + (unrelated.adder.sum() + stock.soldNow());
     }
