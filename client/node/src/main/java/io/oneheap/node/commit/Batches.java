@@ -202,6 +202,7 @@ public final class Batches {
     Batch batch =
         new Batch(++published, home, home == Batch.SEVERAL ? 0 : windows.get(home).nextNumber());
     batch.writeLocks = locks;
+    batch.isRun = encoded.callers != null;
     recent.published(batch);
     takeDrafts(batch, encoded);
     if (home == Batch.SEVERAL) {

@@ -184,6 +184,7 @@ final class ObjectCheck implements Edit.Finder {
     return reader.saw(change)
         || strand.reads.knows(change.batch())
         || cover(slot, change, basis)
+        || isStaleRun(change.batch(), basis)
         || isExcused(change, slot, basis);
   }
 
@@ -207,6 +208,17 @@ final class ObjectCheck implements Edit.Finder {
       askStripe(slot, answered.stamp(), HeldLock.ids(basis.locks(), lock -> true));
     }
     return true;
+  }
+
+  /**
+   * Returns whether an unsaved run names a lock that the writer holds. No call is open under that
+   * lock, so the run either has been answered, or repeats a declined call and will be refused.
+   */
+  private static boolean isStaleRun(@Nullable Batch batch, Edit.Basis basis) {
+    return batch != null
+        && batch.isRun
+        && !batch.isSettled()
+        && Premises.shareALock(batch.writeLocks, HeldLock.ids(basis.locks(), lock -> true));
   }
 
   private boolean isExcused(Change change, int slot, Edit.Basis basis) {

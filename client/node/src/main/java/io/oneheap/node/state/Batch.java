@@ -38,6 +38,9 @@ public final class Batch {
   /** What it depends on, until it is settled. */
   public Dependencies dependencies = Dependencies.NONE;
 
+  /** Whether it saves the calls that its node has served. */
+  public boolean isRun;
+
   /** When it was published, by the node's count of changes. */
   public long publishedAt;
 
