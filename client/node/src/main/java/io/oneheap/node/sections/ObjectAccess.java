@@ -102,6 +102,10 @@ public final class ObjectAccess {
   private @Nullable Slots readBeneathDraft(Strand strand, Handle handle, int slot) {
     strand.parents.prepareToRead(handle);
     try {
+      Supplier<HeapException> ofParent = strand.parents.failureOver(handle);
+      if (ofParent != null) {
+        throw checks.fail(strand, SectionChecks.dependencyFailed(ofParent));
+      }
       Slots version =
           checks.mayRead(strand, handle) && spanning.mayRead(strand, handle)
               ? moments.read(strand, handle)

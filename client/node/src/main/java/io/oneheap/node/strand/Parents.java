@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import io.oneheap.HeapException;
 import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Edit;
@@ -10,6 +11,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** The sections whose task a strand is running, and what it reads of them. */
@@ -124,6 +126,20 @@ public final class Parents {
 
   public boolean keep(Handle lock) {
     return any(parent -> parent.holds.kept.contains(lock));
+  }
+
+  /**
+   * Returns why a batch has failed that a parent had seen, and that may have changed this object.
+   * The parent then has a draft of each such object.
+   */
+  public @Nullable Supplier<HeapException> failureOver(Handle handle) {
+    for (Strand parent : strands()) {
+      Supplier<HeapException> failure = parent.dependencies.failure();
+      if (failure != null && (handle.hasOverlays || parent.drafts.get(handle) != null)) {
+        return failure;
+      }
+    }
+    return null;
   }
 
   /** Makes the task depend on its parents' unsaved batches, if those may matter to this read. */

@@ -74,8 +74,8 @@ public final class Viewpoint {
   /** In a fork, the viewpoint of the call that it is a part of. */
   public @Nullable Viewpoint caller;
 
-  /** Whether a fork of this call has taken a lock, and so may have written or seen later state. */
-  private volatile boolean forkHasLocked;
+  /** Whether a fork of this call has left its moment, and so may have written or seen later state. */
+  private volatile boolean forkHasMovedOn;
 
   Viewpoint(Memberships memberships, NotedUses uses, Reads reads, Holds holds, Section section) {
     inCall = reads.noted.inCall;
@@ -156,8 +156,8 @@ public final class Viewpoint {
   }
 
   private void beginOutermost() {
-    if (forkHasLocked) {
-      forkHasLocked = false;
+    if (forkHasMovedOn) {
+      forkHasMovedOn = false;
     }
     generation++;
     close();
@@ -166,7 +166,7 @@ public final class Viewpoint {
   /** Has a call's next read open a new moment, as after a sleep or a wait. */
   public void renew() {
     if (!keepsItsMoment()) {
-      close();
+      moveOn();
     }
   }
 
@@ -227,11 +227,11 @@ public final class Viewpoint {
     return inRendering[0] && !inSnapshot;
   }
 
-  /** Follows a parallel stream, after which the call must see what its forks did under locks. */
+  /** Follows a parallel stream, after which the call must see what its forks have seen and done. */
   public void afterForks() {
     Viewpoint whole = caller == null ? this : caller;
-    if (whole.forkHasLocked && !inSnapshot) {
-      forkHasLocked = false;
+    if (whole.forkHasMovedOn && !inSnapshot) {
+      forkHasMovedOn = false;
       close();
     }
   }
@@ -292,7 +292,7 @@ public final class Viewpoint {
 
   /** Starts a new moment, and does {@link #clean} in it. It always checks the lease. */
   public @Nullable Slots latest(Handle handle) {
-    close();
+    moveOn();
     reads.forgetEarly();
     return isInMoment() || holds.count() == 0 || memberships.of(handle.id()).lease.isValid()
         ? clean(handle)
@@ -434,10 +434,15 @@ public final class Viewpoint {
 
   /** Closes the moment, because the thread is now ordered after what it may lack. */
   void restart() {
-    if (caller != null) {
-      caller.forkHasLocked = true;
-    }
     generation++;
+    moveOn();
+  }
+
+  /** Closes the moment in the midst of a call, which a fork's caller must then do too. */
+  private void moveOn() {
+    if (caller != null) {
+      caller.forkHasMovedOn = true;
+    }
     close();
   }
 

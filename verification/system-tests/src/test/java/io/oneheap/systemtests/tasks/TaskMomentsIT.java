@@ -31,6 +31,8 @@ class TaskMomentsIT {
   static final class Hall {
     final List<Seat> seats = new ArrayList<>(Stream.generate(Seat::new).limit(SEATS).toList());
 
+    volatile boolean open;
+
     synchronized int raisePrices() {
       seats.forEach(seat -> seat.price++);
       return seats.get(0).price;
@@ -94,6 +96,29 @@ class TaskMomentsIT {
           hall.seats.parallelStream().limit(20).forEach(seat -> hall.raisePrices());
           assertThat(hall.prices(() -> {})).containsExactly(21);
         });
+  }
+
+  @Test
+  void aCallSeesWhatItsForkHasSeenThroughAVolatileField() {
+    node.run(
+        heap -> {
+          Hall hall = hall(heap, "volatile");
+          ForkJoinTask<Integer> price = ForkJoinTask.adapt(() -> hall.open ? 0 : hall.seats.get(0).price);
+          Runnable raiseAndFork =
+              () -> {
+                spinFor(Stranger.start(() -> hall.raisePrices() + (hall.open ? 1 : 0)));
+                price.fork();
+                spinUntilRun(price);
+                assertThat(Stream.of(1).parallel().map(one -> one).toList()).hasSize(1);
+              };
+          assertThat(hall.twoPrices(raiseAndFork)).containsExactly(0, 1);
+        });
+  }
+
+  private static void spinUntilRun(ForkJoinTask<Integer> task) {
+    while (task.getRawResult() == null) {
+      // A join would start a new moment.
+    }
   }
 
   @Test
