@@ -51,18 +51,42 @@ public final class Conflicts {
    */
   public @Nullable Supplier<HeapException> check(Strand strand, Collection<Unseen> unseen) {
     for (Map.Entry<Handle, Edit> draft : strand.drafts.entries()) {
-      Handle handle = draft.getKey();
-      Conflict conflict = find(strand, handle, draft.getValue(), unseen);
-      if (conflict != null && conflict.isPresumed()) {
-        return Failures.readTooMany(names.ofSlot(handle, conflict.slot()));
-      } else if (conflict != null) {
-        return Failures.conflict(
-            names.ofSlot(handle, conflict.slot()),
-            nameLocks(locksOf(strand)),
-            conflict.batch() == null ? null : nameLocks(conflict.batch().locks));
+      Supplier<HeapException> refusal = check(strand, draft.getKey(), draft.getValue(), unseen);
+      if (refusal != null) {
+        return refusal;
       }
     }
     return null;
+  }
+
+  /**
+   * Returns why a strand's draft of a collection must not be laid over a version, or null. Its steps
+   * name slots, so over another thread's change they would show a state that never existed.
+   */
+  public @Nullable Supplier<HeapException> checkOver(Strand strand, Handle handle, Slots version) {
+    Edit draft = strand.drafts.get(handle);
+    if (draft == null || !draft.mayNotSuit(version)) {
+      return null;
+    }
+    Supplier<HeapException> refusal = check(strand, handle, draft, new ArrayList<>(0));
+    if (refusal == null) {
+      draft.suits(version);
+    }
+    return refusal;
+  }
+
+  private @Nullable Supplier<HeapException> check(
+      Strand strand, Handle handle, Edit draft, Collection<Unseen> unseen) {
+    Conflict conflict = find(strand, handle, draft, unseen);
+    if (conflict == null) {
+      return null;
+    } else if (conflict.isPresumed()) {
+      return Failures.readTooMany(names.ofSlot(handle, conflict.slot()));
+    }
+    return Failures.conflict(
+        names.ofSlot(handle, conflict.slot()),
+        nameLocks(locksOf(strand)),
+        conflict.batch() == null ? null : nameLocks(conflict.batch().locks));
   }
 
   private @Nullable Conflict find(

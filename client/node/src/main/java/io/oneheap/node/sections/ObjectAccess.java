@@ -5,6 +5,7 @@ import io.oneheap.UnlockedWriteException;
 import io.oneheap.node.cache.Copies;
 import io.oneheap.node.commit.Drafting;
 import io.oneheap.node.commit.SpanningBatches;
+import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.conflicts.LocalLockCheck;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.moments.MomentLostException;
@@ -32,6 +33,7 @@ public final class ObjectAccess {
   private final Locks locks;
   private final Drafting drafting;
   private final SpanningBatches spanning;
+  private final Conflicts conflicts;
   private final LocalLockCheck localLocks;
 
   public ObjectAccess(
@@ -42,7 +44,9 @@ public final class ObjectAccess {
       Locks locks,
       Drafting drafting,
       SpanningBatches spanning,
+      Conflicts conflicts,
       LocalLockCheck localLocks) {
+    this.conflicts = conflicts;
     this.localLocks = localLocks;
     this.checks = checks;
     this.stalls = stalls;
@@ -122,10 +126,28 @@ public final class ObjectAccess {
         strand.reads.add(handle, strand.shownBatches());
         strand.reads.noteIfOlder(strand.viewpoint(), handle, Objects.requireNonNull(version));
       }
-      return version == null ? null : strand.parents.over(handle, version, slot);
+      if (version == null) {
+        return null;
+      }
+      requireDraftsToSuit(strand, handle, version);
+      return strand.parents.over(handle, version, slot);
     } catch (HeapException | MomentLostException e) {
       cancel(strand, handle);
       throw e;
+    }
+  }
+
+  /** A run that conflicts is made again, so its callers must not be told. */
+  private void requireDraftsToSuit(Strand strand, Handle handle, Slots version) {
+    if (handle.drafts == 0 || strand.viewpoint().servesCalls()) {
+      return;
+    }
+    Supplier<HeapException> refusal = conflicts.checkOver(strand, handle, version);
+    for (Strand parent : strand.parents.strands()) {
+      refusal = refusal != null ? refusal : conflicts.checkOver(parent, handle, version);
+    }
+    if (refusal != null) {
+      throw checks.fail(strand, refusal);
     }
   }
 

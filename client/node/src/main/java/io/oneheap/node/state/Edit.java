@@ -62,6 +62,9 @@ public final class Edit {
   private Slots base;
   private Slots result;
 
+  /** The last version that the steps were found to suit. */
+  private Slots suited;
+
   private final Scope scope;
 
   /** The thread's write locks, for the steps that follow. */
@@ -74,6 +77,7 @@ public final class Edit {
   public Edit(Slots base, Scope scope) {
     this.base = base;
     this.result = base;
+    this.suited = base;
     this.scope = scope;
   }
 
@@ -85,6 +89,15 @@ public final class Edit {
 
   public boolean isEmpty() {
     return steps.isEmpty();
+  }
+
+  /** Returns whether a collection's slots may have moved beneath the steps. */
+  public boolean mayNotSuit(Slots version) {
+    return version != suited && scope != Scope.FIELDS;
+  }
+
+  public void suits(Slots version) {
+    suited = version;
   }
 
   public boolean isResizing() {

@@ -104,6 +104,10 @@ public final class Viewpoint {
     raiseFloor(callersFloor);
   }
 
+  public boolean servesCalls() {
+    return servesCalls;
+  }
+
   /** Ends a release. Later reads show those of these batches that are saved. */
   public void follow(Dependencies batches) {
     raiseFloor(batches.stamp());

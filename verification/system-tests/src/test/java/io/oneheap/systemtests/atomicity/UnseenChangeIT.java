@@ -315,6 +315,32 @@ class UnseenChangeIT {
   }
 
   @Test
+  void aDraftIsNeverReadOverACollectionWhoseEntriesHaveMoved() {
+    Section section =
+        (show, rival) -> {
+          show.map.put(2, 7);
+          rival.run();
+          assertThat(show.map.get(3)).isIn(null, 9);
+        };
+    Rival moves =
+        show -> {
+          show.map.remove(1);
+          show.map.remove(2);
+          show.map.put(4, 9);
+          show.map.put(3, 9);
+          show.map.put(5, 9);
+        };
+    Section first =
+        (show, rival) -> {
+          show.list.set(0, 7);
+          rival.run();
+          assertThat(show.list).isIn(List.of(7), List.of(0, 7));
+        };
+    assertThat(stage(other, section, moves)).contains("never saw");
+    assertThat(stage(other, first, show -> show.list.add(0, 0))).contains("never saw");
+  }
+
+  @Test
   void anInnerLockExcusesOnlyWhatWasChangedUnderIt() {
     Section section = afterALook(show -> underInner(show, () -> show.sold = 1));
     assertRefused(section, show -> show.sold++);

@@ -1,0 +1,13 @@
+# A draft of a collection showed another key's value
+
+Fixed for drafts.
+
+**How it showed.** One thread put a key. Another, under another shared lock, removed one and put one. The first thread's `get` then returned its own value for the other's key. Only its release threw.
+
+**Cause.** A draft's steps name slots, and were laid over the newest version though its entries had moved. The conflict was looked for only at the release.
+
+**Fix.** When the version beneath a collection's draft changes, the read makes the release's check, and fails the section there. A task checks its parents' drafts too.
+
+An unsaved batch that the stripe is about to refuse is still laid over such a version, for the threads that took a lock behind it, until its refusal comes.
+
+**Test.** `UnseenChangeIT.aDraftIsNeverReadOverACollectionWhoseEntriesHaveMoved`.
