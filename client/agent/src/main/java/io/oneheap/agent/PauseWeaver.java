@@ -19,6 +19,7 @@ import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
+import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
@@ -42,7 +43,6 @@ final class PauseWeaver {
       List.of(
           "acquire",
           "arriveAndAwait",
-          "await",
           "exchange",
           "park",
           "sleep",
@@ -51,7 +51,7 @@ final class PauseWeaver {
           "tryAcquire");
 
   private static final Set<String> JOINS =
-      Set.of("get", "join", "invoke", "invokeAll", "invokeAny");
+      Set.of("get", "join", "invoke", "invokeAll", "invokeAny", "close");
   private static final List<String> TASK_ENDINGS =
       List.of("Future", "Task", "Action", "Executor", "ExecutorService", "Pool");
 
@@ -74,11 +74,16 @@ final class PauseWeaver {
           "isAlive",
           "isTerminated");
 
+  private static final Set<String> PLAIN_INTERFACES =
+      Set.of("java/util/Queue", "java/util/Deque", "java/lang/AutoCloseable");
+
   private PauseWeaver() {}
 
   /** Tells whether a call waits, if {@code owner} declares its method. */
   static boolean pauses(String owner, String name, String descriptor) {
-    if (owner.startsWith(CONCURRENT)) {
+    if (name.startsWith("await")) {
+      return true; // Whoever declares it. A library's latch, for one, inherits it under its own name.
+    } else if (owner.startsWith(CONCURRENT)) {
       return CONCURRENT_PAUSES.stream().anyMatch(name::startsWith)
           || (name.startsWith("poll") && descriptor.contains("TimeUnit"))
           || joinsTask(owner, name);
@@ -113,16 +118,37 @@ final class PauseWeaver {
     }
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       if (instruction instanceof MethodInsnNode call) {
-        // A subclass of Thread calls sleep by its own name.
-        boolean mayInherit = THREAD_PAUSES.contains(call.name) || JOINS.contains(call.name);
-        weavePause(
-            method, call, mayInherit ? hierarchy.unwovenDeclarer(call).orElse("") : call.owner);
+        weavePause(method, call, declarerOf(call, hierarchy));
+        weavePoll(method, call);
       }
       if (instruction.getOpcode() == MONITORENTER) {
         method.instructions.insertBefore(startOfLocking(instruction), renewal());
       } else if (synchronizes(instruction, hierarchy)) {
         method.instructions.insertBefore(instruction, renewal());
       }
+    }
+  }
+
+  /** A subclass, such as one of {@code Thread}, calls what it inherits by its own name. */
+  private static String declarerOf(MethodInsnNode call, Hierarchy hierarchy) {
+    boolean mayMatter =
+        THREAD_PAUSES.contains(call.name)
+            || JOINS.contains(call.name)
+            || POLLS.contains(call.name)
+            || LOCKINGS.contains(call.name)
+            || CONCURRENT_PAUSES.stream().anyMatch(call.name::startsWith);
+    return mayMatter ? hierarchy.unwovenDeclarer(call).orElse("") : call.owner;
+  }
+
+  /** Behind a plain interface, only the receiver can tell whether a call meets other threads. */
+  private static void weavePoll(MethodNode method, MethodInsnNode call) {
+    boolean mayMeet = POLLS.contains(call.name) || call.name.equals("close");
+    if (mayMeet && PLAIN_INTERFACES.contains(call.owner) && call.desc.startsWith("()")) {
+      method.instructions.insertBefore(
+          call,
+          Code.listOf(
+              new InsnNode(DUP),
+              Code.hook(CallMoments.class, "renewIfConcurrent", Type.VOID_TYPE, Code.OBJECT)));
     }
   }
 
@@ -146,12 +172,13 @@ final class PauseWeaver {
 
   private static boolean synchronizes(AbstractInsnNode instruction, Hierarchy hierarchy) {
     if (instruction instanceof MethodInsnNode call) {
+      String declarer = declarerOf(call, hierarchy);
       if (POLLS.contains(call.name)) {
-        return call.owner.startsWith(CONCURRENT) || call.owner.equals(THREAD);
+        return declarer.startsWith(CONCURRENT) || declarer.equals(THREAD);
       }
       return call.owner.startsWith(CONCURRENT + "atomic/")
           ? ATOMIC_READS.stream().anyMatch(call.name::contains)
-          : call.owner.startsWith(CONCURRENT + "locks/") && LOCKINGS.contains(call.name);
+          : declarer.startsWith(CONCURRENT + "locks/") && LOCKINGS.contains(call.name);
     }
     return instruction instanceof FieldInsnNode read
         && (read.getOpcode() == GETFIELD || read.getOpcode() == GETSTATIC)

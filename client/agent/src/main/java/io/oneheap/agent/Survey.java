@@ -352,10 +352,11 @@ final class Survey {
         || ArrayCallees.takesArrayAsObject(owner, name, descriptor)) {
       arrays = ARRAYS;
     }
-    // Object's own methods are the only ones that are hooked whatever their owner.
+    // Object's own methods and waits are the only ones that are hooked whatever their owner.
     if (owner.startsWith("java/")
         || owner.startsWith("sun/")
         || name.equals("wait")
+        || name.startsWith("await")
         || name.startsWith("notify")) {
       MethodInsnNode virtual = new MethodInsnNode(INVOKEVIRTUAL, owner, name, descriptor);
       if (PauseWeaver.pauses(owner, name, descriptor)

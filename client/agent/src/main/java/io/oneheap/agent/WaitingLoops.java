@@ -31,7 +31,8 @@ import org.objectweb.asm.tree.VarInsnNode;
  *
  * <ul>
  *   <li>A loop that reads input, such as a server's.
- *   <li>A spin, which changes nothing, so that only another thread can end it.
+ *   <li>A spin, which changes nothing, so that only another thread can end it. It may ask a
+ *       collection whether that has happened.
  *   <li>A loop of {@code run()}, or of a lambda like it, that steps through nothing, and so is a
  *       thread's main loop.
  * </ul>
@@ -42,6 +43,10 @@ final class WaitingLoops {
   private static final List<String> INPUTS =
       List.of("accept", "hasNext", "next", "read", "receive", "select");
   private static final Set<String> STEPS = Set.of("hasNext", "hasPrevious", "hasMoreElements");
+
+  /** What a spin may ask of a collection in {@code java.util}. */
+  private static final Set<String> QUESTIONS =
+      Set.of("isEmpty", "size", "contains", "containsKey", "get", "getOrDefault", "peek");
 
   private WaitingLoops() {}
 
@@ -62,7 +67,10 @@ final class WaitingLoops {
           List<AbstractInsnNode> loop =
               all.subList(code.indexOf(head), code.indexOf(jumps.get(jumps.size() - 1)) + 1);
           loop.stream().filter(WaitingLoops::isInput).forEach(call -> places.add(call.getNext()));
-          if (isSpin(loop) || (isRun && !stepsThroughSomething(loop))) {
+          if (isSpin(loop)) {
+            loop.stream().filter(WaitingLoops::isQuestion).forEach(ask -> places.add(ask.getNext()));
+            places.addAll(jumps);
+          } else if (isRun && !stepsThroughSomething(loop)) {
             places.addAll(jumps);
           }
         });
@@ -90,9 +98,22 @@ final class WaitingLoops {
     return loop.stream().noneMatch(WaitingLoops::mayChangeAnObject) && carried(loop).isEmpty();
   }
 
+  private static boolean isQuestion(AbstractInsnNode instruction) {
+    return instruction instanceof MethodInsnNode call
+        && call.owner.startsWith("java/util/")
+        && QUESTIONS.contains(call.name);
+  }
+
+  /** Tells whether a call only boxes, unboxes or compares. */
+  private static boolean isPure(MethodInsnNode call) {
+    return call.name.equals("equals")
+        || (call.owner.startsWith("java/lang/")
+            && (call.name.equals("valueOf") || call.name.endsWith("Value")));
+  }
+
   private static boolean mayChangeAnObject(AbstractInsnNode instruction) {
     int opcode = instruction.getOpcode();
-    return instruction instanceof MethodInsnNode
+    return (instruction instanceof MethodInsnNode call && !isQuestion(call) && !isPure(call))
         || instruction instanceof InvokeDynamicInsnNode
         || opcode == PUTFIELD
         || opcode == PUTSTATIC

@@ -7,6 +7,10 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.ThreadReads;
 import io.oneheap.runtime.spi.Shareable;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ExecutorService;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -102,6 +106,16 @@ public final class CallMoments {
       if (noted == null || noted.isInRendering()) {
         joined.strand().viewpoint().paused();
       }
+    }
+  }
+
+  /** Does {@link #renew} if the thread is about to poll a concurrent queue, or to close a pool. */
+  public static void renewIfConcurrent(@Nullable Object receiver) {
+    if (receiver instanceof BlockingQueue
+        || receiver instanceof ConcurrentLinkedQueue
+        || receiver instanceof ConcurrentLinkedDeque
+        || receiver instanceof ExecutorService) {
+      renew();
     }
   }
 

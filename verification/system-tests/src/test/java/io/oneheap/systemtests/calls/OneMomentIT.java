@@ -27,7 +27,11 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Semaphore;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -157,6 +161,10 @@ class OneMomentIT {
     SPIN(shop -> Thread.onSpinWait()),
     PARK(shop -> LockSupport.parkNanos(1)),
     LATCH(shop -> new CountDownLatch(0).await()),
+    INHERITED_LATCH(shop -> new CountDownLatch(0) {}.await()),
+    INHERITED_SEMAPHORE(shop -> new Semaphore(1) {}.acquire()),
+    QUEUE_BEHIND_AN_INTERFACE(shop -> poll(new ConcurrentLinkedQueue<>())),
+    POLLED_MAP(shop -> spinUntilFilled(new ConcurrentHashMap<>(Map.of(1, 1)))),
     QUEUE(shop -> new LinkedBlockingQueue<>().poll(1, TimeUnit.NANOSECONDS)),
     FUTURE(shop -> CompletableFuture.completedFuture(1).join()),
     POLLED_QUEUE(shop -> new LinkedBlockingQueue<>().poll()),
@@ -498,6 +506,16 @@ class OneMomentIT {
           };
       return new GsonBuilder().registerTypeAdapter(Shop.class, serializer).create().toJson(shop);
     };
+  }
+
+  private static void poll(Queue<Object> queue) {
+    assertThat(queue.poll()).isNull();
+  }
+
+  private static void spinUntilFilled(Map<Integer, Integer> results) {
+    while (!results.containsKey(1)) {
+      // Only another thread could end this.
+    }
   }
 
   /** Passes time as a long collection would. A sleep would start a new moment. */
