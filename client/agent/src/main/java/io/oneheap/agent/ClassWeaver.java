@@ -105,7 +105,7 @@ final class ClassWeaver {
       boolean delegated = !hierarchy.keepsMembers() && DelegatedMarks.check(method);
       boolean readsOneMoment = CallWeaver.isNeeded(outline, method);
       PauseWeaver.weaveApplication(method, hierarchy);
-      TaskWeaver.weaveSignals(method);
+      SignalWeaver.weave(method, hierarchy);
       weaveCode(node, method);
       ReflectionWeaver.weave(method);
       ListingWeaver.weave(node.name, method);

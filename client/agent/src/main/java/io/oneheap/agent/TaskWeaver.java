@@ -6,7 +6,6 @@ import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
-import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.SWAP;
 
@@ -48,8 +47,14 @@ final class TaskWeaver {
   private static final String FORK_JOIN_POOL = "java/util/concurrent/ForkJoinPool";
   private static final String POOL = "java/util/concurrent/ThreadPoolExecutor";
 
-  /** A copy of the JDK's pool, which is woven as it loads. */
-  static final String TOMCATS_POOL = "org/apache/tomcat/util/threads/ThreadPoolExecutor";
+  /** A copy of the JDK's pool. */
+  private static final String TOMCATS_POOL = "org/apache/tomcat/util/threads/ThreadPoolExecutor";
+
+  /** The part of a Kotlin coroutine that runs from one suspension to the next, on any dispatcher. */
+  private static final String COROUTINE = "kotlinx/coroutines/DispatchedTask";
+
+  /** The libraries' classes, which are woven as they load. */
+  static final Set<String> LIBRARY_CLASSES = Set.of(TOMCATS_POOL, COROUTINE, COROUTINE + "Kt");
 
   /** How the names of {@code CompletableFuture}'s inner classes begin. */
   private static final String STAGE = "java/util/concurrent/CompletableFuture$";
@@ -106,6 +111,8 @@ final class TaskWeaver {
     for (MethodNode method : node.methods) {
       if ((method.access & ACC_STATIC) == 0 && method.instructions.size() > 0) {
         weave(node.name, method);
+      } else if (node.name.equals(COROUTINE + "Kt") && method.name.equals("dispatch")) {
+        method.instructions.insert(handOver(0)); // By the thread that resumes the coroutine.
       }
     }
     ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
@@ -130,12 +137,14 @@ final class TaskWeaver {
           method.instructions.insert(handOver(1));
       // A future may go to any executor, or be run by whichever thread completes its source.
       case FUTURE_TASK + ".<init>",
+          COROUTINE + ".<init>",
           STAGE + "Completion.<init>",
           STAGE + "AsyncSupply.<init>",
           STAGE + "AsyncRun.<init>" ->
           handOverOnceMade(method);
       case FUTURE_TASK + ".run",
           FUTURE_TASK + ".runAndReset",
+          COROUTINE + ".run",
           FORK_JOIN_TASK + ".doExec",
           STAGE + "AsyncSupply.run",
           STAGE + "AsyncRun.run" ->
@@ -173,22 +182,6 @@ final class TaskWeaver {
         method.instructions.insertBefore(
             instruction,
             Code.listOf(new InsnNode(DUP), Bridge.TAKE.load(), new InsnNode(SWAP), accept()));
-      }
-    }
-  }
-
-  /** Hooks an application's {@code notify}. A library's, such as a logger's, hands nothing over. */
-  static void weaveSignals(MethodNode method) {
-    for (AbstractInsnNode instruction : method.instructions.toArray()) {
-      if (instruction instanceof MethodInsnNode call
-          && call.getOpcode() != INVOKESTATIC
-          && call.desc.equals("()V")
-          && (call.name.equals("notify") || call.name.equals("notifyAll"))) {
-        method.instructions.insertBefore(
-            call,
-            Code.listOf(
-                new InsnNode(DUP),
-                Code.hook(TaskHooks.class, "signal", Type.VOID_TYPE, Code.OBJECT)));
       }
     }
   }

@@ -86,7 +86,7 @@ final class Transformer implements ClassFileTransformer {
         installation.addLoader(loader);
         openToRuntime(module, name);
       }
-      if (name.equals(TaskWeaver.TOMCATS_POOL)) {
+      if (TaskWeaver.LIBRARY_CLASSES.contains(name)) {
         byte[] hooked = TaskWeaver.weave(classFile);
         return Objects.requireNonNullElse(weaver.weave(loader, name, hooked), hooked);
       }

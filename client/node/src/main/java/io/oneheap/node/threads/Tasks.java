@@ -36,6 +36,24 @@ public final class Tasks {
     handOver(current.get(), task);
   }
 
+  /**
+   * Does {@link #handOver} for those who wait at a synchronizer, if the thread sees any drafts. A
+   * parent ships no sections, so a thread with nothing to show does not become one.
+   */
+  public void tell(Object synchronizer) {
+    Strand strand = current.get();
+    if (strand.hasDrafts() || strand.isTask()) {
+      handOver(strand, synchronizer);
+    }
+  }
+
+  /** Makes the current thread a task of the sections that have signalled there. */
+  public void hear(Object synchronizer) {
+    if (!linksOf(synchronizer).isEmpty()) {
+      take(synchronizer);
+    }
+  }
+
   /** Does {@link #handOver} for a part of the thread's own work, which also reads its moment. */
   public void fork(Object task) {
     Strand strand = current.get();

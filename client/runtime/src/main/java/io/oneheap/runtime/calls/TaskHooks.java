@@ -32,6 +32,22 @@ public final class TaskHooks {
     }
   }
 
+  /** Precedes the application's signal through a latch, a future or another synchronizer. */
+  public static void tell(@Nullable Object synchronizer) {
+    Tasks tasks = joined;
+    if (tasks != null && synchronizer != null && Shared.handleOf(synchronizer) == null) {
+      tasks.tell(synchronizer);
+    }
+  }
+
+  /** Follows the application's wait for such a signal. */
+  public static void hear(Object synchronizer) {
+    Tasks tasks = joined;
+    if (tasks != null) {
+      tasks.hear(synchronizer);
+    }
+  }
+
   /** Called as a thread takes an item from a queue. */
   public static void take(@Nullable Object item) {
     Tasks tasks = joined;
@@ -74,6 +90,7 @@ public final class TaskHooks {
   private static boolean servesOthers(Object task) {
     return task instanceof ForkJoinWorkerThread
         || task.getClass().getName().startsWith("sun.nio.ch.Poller")
+        || task.getClass().getName().equals("kotlinx.coroutines.scheduling.CoroutineScheduler$Worker")
         || (task instanceof Thread thread && thread.getName().startsWith("oneheap-"));
   }
 

@@ -1,6 +1,7 @@
 package io.oneheap.runtime.coordination;
 
 import io.oneheap.node.state.Handle;
+import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.monitors.Waiters;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -38,6 +39,7 @@ public final class ShareableCountDownLatch extends CountDownLatch implements Ass
 
   @Override
   public void countDown() {
+    TaskHooks.tell(this); // A method reference has no woven call.
     count.changeIf(() -> count.value() > 0, () -> count.add(-1));
   }
 

@@ -5,16 +5,17 @@ import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
-import java.util.concurrent.Semaphore;
+import java.util.concurrent.locks.LockSupport;
 
 /**
  * A node's thread that sees no other thread's drafts. It is nobody's task, because it gets its work
- * from a plain list and a semaphore.
+ * from a plain list, and is woken with no synchronizer.
  */
 public final class Stranger {
   private static final List<Runnable> WORK = Collections.synchronizedList(new ArrayList<>());
-  private static final Semaphore READY = new Semaphore(0);
+  private static final List<Thread> HIRED = new CopyOnWriteArrayList<>();
 
   private Stranger() {}
 
@@ -22,12 +23,13 @@ public final class Stranger {
   public static void hire() {
     Thread thread = new Thread(Stranger::work);
     thread.setDaemon(true);
+    HIRED.add(thread);
     thread.start();
   }
 
   public static <T> CompletableFuture<T> start(Callable<T> task) {
     CompletableFuture<T> result = start(WORK::add, task);
-    READY.release();
+    HIRED.forEach(LockSupport::unpark);
     return result;
   }
 
@@ -46,13 +48,16 @@ public final class Stranger {
   }
 
   private static void work() {
-    try {
-      while (true) {
-        READY.acquire();
-        WORK.remove(0).run();
+    while (!Thread.currentThread().isInterrupted()) {
+      Runnable next;
+      synchronized (WORK) {
+        next = WORK.isEmpty() ? null : WORK.remove(0);
       }
-    } catch (InterruptedException e) {
-      Thread.currentThread().interrupt();
+      if (next == null) {
+        LockSupport.park();
+      } else {
+        next.run();
+      }
     }
   }
 }

@@ -135,7 +135,7 @@ class TasksIT {
           }
           synchronized (show) {
             show.sold = 2;
-            written.countDown();
+            Stranger.start(Executors.callable(written::countDown)); // Its own signal hands over.
             assertThat(seen.get()).isOne();
           }
         });
