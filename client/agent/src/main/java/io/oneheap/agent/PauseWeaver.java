@@ -13,6 +13,7 @@ import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.agent.classfile.Reach;
 import io.oneheap.runtime.calls.CallMoments;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import org.objectweb.asm.Type;
@@ -41,14 +42,7 @@ final class PauseWeaver {
   /** How the names of the methods that wait begin, in {@code java.util.concurrent}. */
   private static final List<String> CONCURRENT_PAUSES =
       List.of(
-          "acquire",
-          "arriveAndAwait",
-          "exchange",
-          "park",
-          "sleep",
-          "take",
-          "timed",
-          "tryAcquire");
+          "acquire", "arriveAndAwait", "exchange", "park", "sleep", "take", "timed", "tryAcquire");
 
   private static final Set<String> JOINS =
       Set.of("get", "join", "invoke", "invokeAll", "invokeAny", "close");
@@ -82,7 +76,8 @@ final class PauseWeaver {
   /** Tells whether a call waits, if {@code owner} declares its method. */
   static boolean pauses(String owner, String name, String descriptor) {
     if (name.startsWith("await")) {
-      return true; // Whoever declares it. A library's latch, for one, inherits it under its own name.
+      return true; // Whoever declares it. A library's latch, for one, inherits it under its own
+      // name.
     } else if (owner.startsWith(CONCURRENT)) {
       return CONCURRENT_PAUSES.stream().anyMatch(name::startsWith)
           || (name.startsWith("poll") && descriptor.contains("TimeUnit"))
@@ -101,9 +96,16 @@ final class PauseWeaver {
 
   /** Precedes the passes that replace calls and fields. */
   static void weaveLibrary(MethodNode method) {
-    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+    AbstractInsnNode[] all = method.instructions.toArray();
+    boolean awaits =
+        Arrays.stream(all)
+            .anyMatch(each -> each instanceof MethodInsnNode call && call.name.startsWith("await"));
+    for (AbstractInsnNode instruction : all) {
       if (instruction instanceof MethodInsnNode call) {
         weavePause(method, call, call.owner);
+        if (awaits && (call.name.equals("getCount") || call.name.equals("isDone"))) {
+          method.instructions.insertBefore(call, renewal()); // It skips a wait that is over.
+        }
       }
     }
   }

@@ -308,6 +308,7 @@ final class Survey {
         || startsWith(owner, "sun/")
         || startsWith(name, "unlock")
         || startsWith(name, "wait")
+        || startsWith(name, "await")
         || startsWith(name, "notify");
   }
 

@@ -50,7 +50,9 @@ final class TaskWeaver {
   /** A copy of the JDK's pool. */
   private static final String TOMCATS_POOL = "org/apache/tomcat/util/threads/ThreadPoolExecutor";
 
-  /** The part of a Kotlin coroutine that runs from one suspension to the next, on any dispatcher. */
+  /**
+   * The part of a Kotlin coroutine that runs from one suspension to the next, on any dispatcher.
+   */
   private static final String COROUTINE = "kotlinx/coroutines/DispatchedTask";
 
   /** The libraries' classes, which are woven as they load. */

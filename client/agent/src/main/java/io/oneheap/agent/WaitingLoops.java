@@ -68,7 +68,9 @@ final class WaitingLoops {
               all.subList(code.indexOf(head), code.indexOf(jumps.get(jumps.size() - 1)) + 1);
           loop.stream().filter(WaitingLoops::isInput).forEach(call -> places.add(call.getNext()));
           if (isSpin(loop)) {
-            loop.stream().filter(WaitingLoops::isQuestion).forEach(ask -> places.add(ask.getNext()));
+            loop.stream()
+                .filter(WaitingLoops::isQuestion)
+                .forEach(ask -> places.add(ask.getNext()));
             places.addAll(jumps);
           } else if (isRun && !stepsThroughSomething(loop)) {
             places.addAll(jumps);

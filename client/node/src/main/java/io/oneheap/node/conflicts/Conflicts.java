@@ -60,8 +60,8 @@ public final class Conflicts {
   }
 
   /**
-   * Returns why a strand's draft of a collection must not be laid over a version, or null. Its steps
-   * name slots, so over another thread's change they would show a state that never existed.
+   * Returns why a strand's draft of a collection must not be laid over a version, or null. Its
+   * steps name slots, so over another thread's change they would show a state that never existed.
    */
   public @Nullable Supplier<HeapException> checkOver(Strand strand, Handle handle, Slots version) {
     Edit draft = strand.drafts.get(handle);

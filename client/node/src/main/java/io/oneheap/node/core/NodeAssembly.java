@@ -155,7 +155,8 @@ final class NodeAssembly {
 
   private ObjectAccess newObjectAccess() {
     LocalLockCheck localLocks = new LocalLockCheck(recent, conflicts);
-    return new ObjectAccess(checks, stalls, copies, moments, locks, drafting, spanning, conflicts, localLocks);
+    return new ObjectAccess(
+        checks, stalls, copies, moments, locks, drafting, spanning, conflicts, localLocks);
   }
 
   private CallExecutors newExecutors(Dependents dependents, CallNeeds needs) {

@@ -74,7 +74,9 @@ public final class Viewpoint {
   /** In a fork, the viewpoint of the call that it is a part of. */
   public @Nullable Viewpoint caller;
 
-  /** Whether a fork of this call has left its moment, and so may have written or seen later state. */
+  /**
+   * Whether a fork of this call has left its moment, and so may have written or seen later state.
+   */
   private volatile boolean forkHasMovedOn;
 
   Viewpoint(Memberships memberships, NotedUses uses, Reads reads, Holds holds, Section section) {

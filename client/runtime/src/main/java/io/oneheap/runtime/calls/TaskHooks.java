@@ -90,7 +90,9 @@ public final class TaskHooks {
   private static boolean servesOthers(Object task) {
     return task instanceof ForkJoinWorkerThread
         || task.getClass().getName().startsWith("sun.nio.ch.Poller")
-        || task.getClass().getName().equals("kotlinx.coroutines.scheduling.CoroutineScheduler$Worker")
+        || task.getClass()
+            .getName()
+            .equals("kotlinx.coroutines.scheduling.CoroutineScheduler$Worker")
         || (task instanceof Thread thread && thread.getName().startsWith("oneheap-"));
   }
 

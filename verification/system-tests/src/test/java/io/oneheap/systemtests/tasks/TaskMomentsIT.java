@@ -103,7 +103,8 @@ class TaskMomentsIT {
     node.run(
         heap -> {
           Hall hall = hall(heap, "volatile");
-          ForkJoinTask<Integer> price = ForkJoinTask.adapt(() -> hall.open ? 0 : hall.seats.get(0).price);
+          ForkJoinTask<Integer> price =
+              ForkJoinTask.adapt(() -> hall.open ? 0 : hall.seats.get(0).price);
           Runnable raiseAndFork =
               () -> {
                 spinFor(Stranger.start(() -> hall.raisePrices() + (hall.open ? 1 : 0)));
