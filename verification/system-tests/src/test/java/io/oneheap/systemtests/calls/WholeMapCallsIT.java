@@ -2,13 +2,17 @@ package io.oneheap.systemtests.calls;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.cluster.Await;
+import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
@@ -61,5 +65,36 @@ class WholeMapCallsIT {
           }
         });
     moving.get();
+  }
+
+  record Seat(int number) {}
+
+  private static Map<Seat, Integer> sold;
+
+  @Test
+  void theCheckOfStoredKeysDoesNotHoldAMissUpForAnotherStripe() {
+    TestNode node = CLUSTER.node();
+    node.run(
+        heap -> {
+          sold = heap.root("sold", () -> new ConcurrentHashMap<>());
+          sold.put(new Seat(0), 0);
+        });
+    CLUSTER.actives().get(2).kill();
+    try {
+      List<Pending<Void>> misses =
+          IntStream.rangeClosed(1, 24)
+              .mapToObj(i -> node.start(heap -> assertThat(sold.get(new Seat(i))).isNull()))
+              .toList();
+      // Only the first two misses need no check. About 16 keys are on the other stripes.
+      assertThat(
+              Await.within(
+                  Duration.ofSeconds(20),
+                  () -> misses.stream().filter(Pending::isDone).count() > 4))
+          .isTrue();
+      misses.stream().filter(Pending::isDone).forEach(Pending::get);
+    } finally {
+      CLUSTER.servers().startAll();
+      CLUSTER.servers().awaitServing();
+    }
   }
 }
