@@ -23,6 +23,9 @@ public final class Forecast {
   /** Padding to this length is too little to be worth a lookup, or a note of the new length. */
   private static final int FEW_SLOTS = 16;
 
+  /** A batch may create a million short objects, whose lengths are not worth noting either. */
+  private static final int SHORT_SLOTS = 256;
+
   /** How long an object will be after the batch with a stamp. */
   private record Shape(long id, int width, long length, long stamp) {}
 
@@ -145,7 +148,7 @@ public final class Forecast {
         // A length past the limit will be refused, and going by it would hide later padding.
         if (leastBytes <= Limits.OBJECT_BYTES
             && (isNew || length != old.length)
-            && Math.max(length, old.length) > FEW_SLOTS) {
+            && Math.max(length, old.length) > (isNew ? SHORT_SLOTS : FEW_SLOTS)) {
           resized.add(new Shape(id, old.width, length, stamp));
         }
       }
