@@ -5,6 +5,8 @@
 - **Fix:** each process has a random id. A server that meets a new one at an index notes the last as replaced, on disk, and tells its peers. A replaced process is refused, and stays out once told.
   No server is sent a `State` before its process is on record, so none is vouched for while its predecessor could still return.
 - **Test:** `ReplacedServerTest`.
+  A variant of the replication sweep that also hangs, replaces and wakes servers in good standing failed 0 of 12,000 seeds.
+  A process that hung before any peer had met it wakes as a new one with an old disk, and counts as the one bad disk, as a rebooted machine does.
 - **Cost:** one more write of `identity` when a peer restarts. A second process that is started by mistake puts the first out until that is restarted; the status says so.
 - **Options:** ids kept only in memory are lost when both peers restart. Refusing every unknown process in good standing shuts out a sound server after a peer's disk is rolled back.
   Having the replaced process exit, or rejoin as a new one, makes two of them take turns for ever.
