@@ -36,9 +36,11 @@ final class TlsLayer extends ByteToMessageDecoder {
   private static final long HANDSHAKE_SECONDS = 10;
   private static final long RECHECK_SECONDS = 2;
 
-  /** The JDK's ciphers are fast only on arrays. */
+  /**
+   * The JDK's ciphers are fast only on arrays. With large fragments on, it asks for twice the room.
+   */
   private static final ThreadLocal<ByteBuffer> RECORD =
-      ThreadLocal.withInitial(() -> ByteBuffer.allocate(MAX_RECORD_BYTES));
+      ThreadLocal.withInitial(() -> ByteBuffer.allocate(2 * MAX_RECORD_BYTES));
 
   /** The connection that the layer serves. */
   interface Owner {

@@ -81,6 +81,7 @@ final class UpCommand extends Subcommand {
             .withPort(isNew && port == null ? Integer.valueOf(DEFAULT_PORT) : port);
     LocalCluster cluster = LocalCluster.start(directory, withHttp(withCapacity(spec)));
 
+    cluster.requireOneHeap();
     print((isNew ? "A new heap" : "The heap") + " is serving from " + cluster.directory());
     for (LocalServer server : cluster.servers()) {
       server

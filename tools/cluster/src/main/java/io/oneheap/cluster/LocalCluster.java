@@ -4,6 +4,7 @@ import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import io.oneheap.admin.client.OperatorLink;
+import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.protocol.operator.Request;
 import io.oneheap.protocol.operator.ServerStatus;
@@ -298,6 +299,19 @@ public final class LocalCluster implements AutoCloseable {
   public void awaitServing() {
     if (!Await.within(SERVING_LIMIT, this::allInStep)) {
       throw notServing();
+    }
+  }
+
+  /** Throws if a stripe that runs belongs to another heap than the first, so serves no node. */
+  public void requireOneHeap() {
+    List<ServerStatus> all = servers.stream().flatMap(one -> one.status().stream()).toList();
+    for (ServerStatus status : all) {
+      Optional<String> problem =
+          StripeId.mismatch(status.heap(), StripeId.sibling(all.get(0).heap(), status.stripe()));
+      if (problem.isPresent()) {
+        throw new ClusterException(
+            "Server " + status.servers().get(status.self()) + " " + problem.get() + ".");
+      }
     }
   }
 

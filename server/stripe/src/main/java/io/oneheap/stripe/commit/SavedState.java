@@ -362,6 +362,7 @@ public final class SavedState implements Records.Visitor {
   public void recovered(long stripeId, long clockEra) {
     tokenEra(LostNumbers.eraAfter(tokenEra, clockEra, clockEra));
     if (StripeId.count(stripeId) > 1) {
+      stripesInUse = 0; // The operator has accepted a survivor that may have missed every node.
       lastStamp = stampBound() + 1;
       LostNumbers.skip(store, stripeId, lastStamp);
     }

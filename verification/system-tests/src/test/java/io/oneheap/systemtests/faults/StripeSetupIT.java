@@ -80,6 +80,9 @@ class StripeSetupIT {
         Program.oneheap(folder, "status", "--servers", servers.addresses()).finish();
     assertThat(status.exitCode()).isOne();
     assertThat(status.err()).contains("holds stripe 1 of the heap", "restore the whole heap");
+    Program.Outcome up = Program.oneheap(folder, "up", "--dir=" + servers.directory()).finish();
+    assertThat(up.exitCode()).isOne();
+    assertThat(up.err()).contains("holds stripe 1 of the heap");
     TestNode node = cluster.node("-Doneheap.timeout=2s");
     assertThat(
             Await.within(

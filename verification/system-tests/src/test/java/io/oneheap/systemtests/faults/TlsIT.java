@@ -54,7 +54,7 @@ class TlsIT {
     assertThat(traffic.stop()).isPositive();
     assertThat(
             cluster
-                .node()
+                .node("-Djsse.SSLEngine.acceptLargeFragments=true")
                 .<Integer>call(heap -> Arrays.hashCode(heap.root("large", () -> new byte[0]))))
         .isEqualTo(Arrays.hashCode(noise()));
   }

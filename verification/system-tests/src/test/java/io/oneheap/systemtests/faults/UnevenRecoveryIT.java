@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 
-/** The survivor of the stripe with the type table is behind, and the other has lost nothing. */
+/** One stripe's survivor is behind, and the other's has lost nothing. */
 class UnevenRecoveryIT {
   private static final int CUSTOMERS = 40;
 
@@ -48,8 +48,7 @@ class UnevenRecoveryIT {
   @Test
   void whatTheOtherStripeKeptDoesNotTurnIntoNewObjectsOrClasses() {
     LocalCluster servers = cluster.servers();
-    runAndLeave(
-        heap -> IntStream.range(0, CUSTOMERS).forEach(i -> all(heap).put(i, new Customer())));
+    runAndLeave(UnevenRecoveryIT::fill);
     servers.servers(0).get(2).kill();
     runAndLeave(UnevenRecoveryIT::work);
     servers.killAll();
@@ -62,6 +61,25 @@ class UnevenRecoveryIT {
     assertThat(seen)
         .contains("gone", "unknown")
         .isSubsetOf("gone", "unknown", "customer", "Refund", "nothing");
+  }
+
+  @Test
+  void aSurvivorThatMissedEveryNodeServes() {
+    LocalCluster servers = cluster.servers();
+    servers.servers(1).get(2).kill();
+    runAndLeave(UnevenRecoveryIT::fill);
+    servers.killAll();
+    servers.restartFrom(2);
+    servers.startAll();
+    servers.awaitServing();
+
+    cluster.node().run(UnevenRecoveryIT::fill);
+
+    assertThat(cluster.node().<Integer>call(heap -> all(heap).size())).isEqualTo(CUSTOMERS);
+  }
+
+  private static void fill(Heap heap) {
+    IntStream.range(0, CUSTOMERS).forEach(i -> all(heap).put(i, new Customer()));
   }
 
   private void runAndLeave(Task.Action work) {
