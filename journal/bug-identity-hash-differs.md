@@ -7,3 +7,5 @@
 - **Cost:** About 5 bytes for each stored object of a woven class.
 
 Writing the hash into the instance's header would also cover arrays and the JDK's objects, but rests on each JVM's private layout. Those still have a hash for each instance.
+
+Adding the field is a write to the type table, so at first a full store could not be read after the upgrade. A node now goes on without it until the store has room, as `ThirdFormatIT` shows.

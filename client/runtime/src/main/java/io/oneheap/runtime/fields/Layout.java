@@ -1,5 +1,6 @@
 package io.oneheap.runtime.fields;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -49,8 +50,8 @@ public final class Layout implements KindWithFields {
   /** By field number. Filled before {@link #type} is set. */
   private final int[] slots;
 
-  /** For {@link IdentityHashes}, and set with the {@link #slots}. The JDK's classes have none. */
-  private int hashSlot = -1;
+  /** For {@link IdentityHashes}. The JDK's classes have none. */
+  private volatile int hashSlot = -1;
 
   private volatile int type;
   private volatile boolean used;
@@ -111,13 +112,9 @@ public final class Layout implements KindWithFields {
       LocalClasses.requireSameOrigin(javaClass, heapName, renames);
       List<TypeTableFormat.Field> wanted =
           new FieldNames(renames, fields, jdkState).match(types.watch(heapName).fields());
-      boolean keepsHash = Shareable.class.isAssignableFrom(javaClass);
-      if (keepsHash) {
-        wanted.add(TypeTableFormat.IDENTITY_HASH);
-      }
       TypeTable.Registration known = types.register(heapName, wanted);
       Arrays.setAll(slots, known.slots()::get);
-      hashSlot = keepsHash ? known.slots().get(slots.length) : -1;
+      tryToAddHashSlot();
       FieldAccess.addLayout(known.type(), this);
       Kinds.registered(known.type(), this);
       type = known.type();
@@ -125,8 +122,25 @@ public final class Layout implements KindWithFields {
     return type;
   }
 
+  private void addHashSlot() {
+    if (hashSlot < 0 && Shareable.class.isAssignableFrom(javaClass)) {
+      List<TypeTableFormat.Field> hash = List.of(TypeTableFormat.IDENTITY_HASH);
+      hashSlot =
+          JoinedHeap.get().types().register(Kinds.heapNameOf(javaClass), hash).slots().get(0);
+    }
+  }
+
+  private void tryToAddHashSlot() {
+    try {
+      addHashSlot();
+    } catch (BatchRefusedException full) {
+      // No object has the slot yet, and a full store must still be read.
+    }
+  }
+
   @Override
   public int identityHashIn(Handle handle, Slots version) {
+    tryToAddHashSlot();
     // An object from before hashes were kept goes by its id. An identity hash is positive.
     return hashSlot >= 0 && version.get(hashSlot) instanceof Integer kept
         ? kept
@@ -224,6 +238,9 @@ public final class Layout implements KindWithFields {
     if (Shared.handleOf(instance) == null) {
       TransientFields.requireNoData(instance);
     }
+    if (type != 0) {
+      addHashSlot(); // The store may have been full when the type was registered.
+    }
     startUsing();
     if (!writersWarned) {
       warnWriters();
@@ -306,9 +323,10 @@ public final class Layout implements KindWithFields {
 
   @Override
   public Slots image(Object instance, @Nullable Object[] values) {
-    @Nullable Object[] image = new Object[Arrays.stream(slots).reduce(hashSlot, Math::max) + 1];
-    if (hashSlot >= 0) {
-      image[hashSlot] = System.identityHashCode(instance);
+    int hashAt = hashSlot;
+    @Nullable Object[] image = new Object[Arrays.stream(slots).reduce(hashAt, Math::max) + 1];
+    if (hashAt >= 0) {
+      image[hashAt] = System.identityHashCode(instance);
     }
     for (int number = 0; number < slots.length; number++) {
       image[slots[number]] = values[number];

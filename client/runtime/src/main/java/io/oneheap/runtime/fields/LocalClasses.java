@@ -2,6 +2,7 @@ package io.oneheap.runtime.fields;
 
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.UnshareableException;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.runtime.jvm.OwnCode;
@@ -38,6 +39,8 @@ final class LocalClasses {
     String entry = "origin of " + heapName;
     try {
       types.register(entry, List.of(new Field("origin", first)));
+    } catch (BatchRefusedException full) {
+      // The heap has no origin to compare with, and a full store must still be read.
     } catch (UnshareableException e) {
       String stored = types.watch(entry).fields().get(0).type();
       throw new UnshareableException(

@@ -4,6 +4,7 @@ import static io.oneheap.systemtests.upgrade.StoredRailway.SEATS;
 import static io.oneheap.systemtests.upgrade.StoredRailway.TOTAL;
 import static io.oneheap.systemtests.upgrade.StoredRailway.seat;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.cluster.ClusterSpec;
@@ -32,6 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -68,6 +70,28 @@ class ThirdFormatIT {
     LocalCluster.restore(directory, lone, STORED.resolve("3.backup"), (done, total) -> {});
     try (LocalCluster servers = LocalCluster.open(directory, lone)) {
       assertWholeAndTakesMore(servers, TRANSFERS_BEFORE_THE_BACKUP);
+    }
+  }
+
+  record NewKey(int number) {}
+
+  /** A node adds to the type table as it first uses a class, which a full store refuses. */
+  @Test
+  void aBackupOpensWholeInAFullStore(@TempDir Path directory) {
+    ClusterSpec small = spec.withSize(1).withArguments(server -> List.of("--capacity=16m"));
+    LocalCluster.restore(directory, small, STORED.resolve("3.backup"), (done, total) -> {});
+    try (LocalCluster servers = LocalCluster.open(directory, small)) {
+      start(servers)
+          .run(
+              heap -> {
+                Map<Object, String> filler = heap.root("filler", () -> new ConcurrentHashMap<>());
+                assertThatThrownBy(
+                        () ->
+                            IntStream.range(0, 99).forEach(i -> filler.put(i, "x".repeat(1 << 20))))
+                    .hasMessageContaining("full");
+                assertRailway(heap, SEATS);
+                assertThat(filler.get(new NewKey(1))).isNull();
+              });
     }
   }
 

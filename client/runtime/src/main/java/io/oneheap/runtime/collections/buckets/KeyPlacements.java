@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.buckets;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.protocol.TypeTableFormat.Field;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.types.JoinedHeap;
@@ -33,7 +34,11 @@ final class KeyPlacements {
   static boolean isAnyDisputed(List<Class<?>> classes) {
     boolean isDisputed = false;
     for (Class<?> type : classes) {
-      isDisputed |= WAYS.get(type).fields().size() > 1;
+      try {
+        isDisputed |= WAYS.get(type).fields().size() > 1;
+      } catch (BatchRefusedException full) {
+        isDisputed = true; // A full store takes no new way, but must still be read and emptied.
+      }
     }
     return isDisputed;
   }
