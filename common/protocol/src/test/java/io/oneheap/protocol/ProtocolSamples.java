@@ -146,7 +146,9 @@ final class ProtocolSamples {
     to.openMoment(17);
     to.fixMoment(17, 59);
     to.closeMoment(17);
+    to.done(3, 7);
     to.fetchAt(18, 25, new long[] {19, 20});
+    to.requireRecent(18, 25, 4000, new long[] {19, 20});
     to.scanAt(21, 25, 22, ID, Ids.bucket(23), 24);
     to.holds(22, new long[] {26, 27}, true);
     to.revalidate(new long[] {25});

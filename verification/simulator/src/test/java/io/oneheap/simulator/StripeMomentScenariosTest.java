@@ -2,6 +2,7 @@ package io.oneheap.simulator;
 
 import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
+import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.OutcomeUnknownException;
@@ -9,6 +10,10 @@ import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.LockedCell;
+import io.oneheap.HeapException;
+import io.oneheap.simulator.workload.TillWorker;
+import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /** One call or snapshot reads one state of several stripes. */
@@ -198,6 +203,41 @@ class StripeMomentScenariosTest extends StripesStory {
     cut.heal();
 
     sees(reader, one.neighbour(), 1);
+  }
+
+  @Test
+  void aMomentThatOpenedWithoutALeaseNeverShowsWhatWasReplacedLongBefore() {
+    var writer = join("writer");
+    sim.faults.cutOff(a, 1);
+    sim.faults.cutOff(b, 1);
+    sim.faults.cutOff(writer, 0);
+    cutStripesApart();
+    for (int i = 0; i < 30; i++) {
+      succeeds(writer.thread().increment(two.detail()));
+    }
+    sim.world.runFor(4 * SECOND);
+    List<HeapException> failures = new ArrayList<>();
+    var reader =
+        new TillWorker(sim, b, sim.tills) {
+          void call() {
+            run(() -> strand.viewpoint().enterCall());
+            read(strand, one.detail().object, version -> {});
+            read(strand, two.detail().object, version -> {});
+          }
+
+          @Override
+          public void failed(HeapException failure, long sinceNanos) {
+            failures.add(failure);
+          }
+        };
+    reader.call();
+    aWhile();
+    succeeds(a.thread().increment(one.detail()));
+
+    sim.faults.healAll();
+    sim.await("the call", reader.steps::isEmpty);
+
+    assertThat(failures).singleElement().isInstanceOf(HeapUnavailableException.class);
   }
 
   @Test

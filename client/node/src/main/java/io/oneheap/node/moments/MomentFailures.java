@@ -10,7 +10,7 @@ final class MomentFailures {
   static HeapException lost() {
     return new HeapUnavailableException(
         "The moment that this call or rendering reads is lost: the servers no longer have the"
-            + " shared objects as they were when it began. Repeat it. If this recurs, use"
+            + " shared objects as they were when it began, or it began while a stripe was away. Repeat it. If this recurs, use"
             + " heap.snapshot, or render into a buffer if the output is slow.");
   }
 

@@ -73,6 +73,7 @@ public final class Moments {
       strand.restartMoment();
       view.inSnapshot = true;
       view.isPinned = true;
+      view.absent = 0;
       Moment moment = pin(strand);
       moment.unheard = memberships.everyStripe();
       asking.put(moment.number, moment);
@@ -386,9 +387,10 @@ public final class Moments {
     return view.admits(owner.stripe, since, through);
   }
 
-  private static @Nullable Slots past(Strand strand, Handle handle) {
+  private @Nullable Slots past(Strand strand, Handle handle) {
     Viewpoint view = strand.viewpoint();
-    if (handle.hasCopy() && handle.since <= view.stamp && view.stamp <= handle.goodThrough) {
+    boolean wasAbsent = (view.absent & memberships.of(handle.id()).bit()) != 0;
+    if (!wasAbsent && handle.hasCopy() && handle.since <= view.stamp && view.stamp <= handle.goodThrough) {
       return handle.copy();
     }
     Slots fetched = view.moment == null ? null : view.moment.versions.get(handle);
@@ -417,6 +419,19 @@ public final class Moments {
 
   private void send(Moment moment, Collection<Handle> handles) {
     long[] ids = handles.stream().mapToLong(Handle::id).toArray();
-    memberships.sendIds(ids, (stripe, part) -> stripe.fetchAt(moment.number, moment.stamp, part));
+    memberships.sendIds(
+        ids,
+        (stripe, part) -> {
+          requireRecent(moment, memberships.of(part[0]), stripe, part);
+          stripe.fetchAt(moment.number, moment.stamp, part);
+        });
+  }
+
+  /** A moment's stamp knows nothing of a stripe that was absent, so only that can tell its age. */
+  void requireRecent(Moment moment, Membership owner, ToStripe stripe, long... ids) {
+    if ((moment.absent & owner.bit()) != 0) {
+      long ageMillis = TimeUnit.NANOSECONDS.toMillis(memberships.nowNanos() - moment.absentAtNanos);
+      stripe.requireRecent(moment.number, moment.stamp, ageMillis, ids);
+    }
   }
 }

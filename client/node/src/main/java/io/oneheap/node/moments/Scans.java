@@ -77,7 +77,7 @@ public final class Scans {
   /** Returns the page, or null after asking for it. */
   public @Nullable Page scan(Strand strand, Handle map, long afterBucket, int limit) {
     Scan scan = byStrand.get(strand);
-    if (scan != null && scan.page == null && scan.moment != null && scan.moment.lost) {
+    if (scan != null && scan.moment != null && scan.moment.lost) {
       stopWaiting(strand);
       throw moments.giveUp(scan.moment);
     }
@@ -219,6 +219,7 @@ public final class Scans {
           if (moment == null) {
             stripe.scan(scan.request, scan.map, scan.afterBucket, share);
           } else {
+            moments.requireRecent(moment, owner, stripe);
             stripe.scanAt(
                 moment.number, moment.stamp, scan.request, scan.map, scan.afterBucket, share);
           }

@@ -31,6 +31,11 @@ public final class Moment {
   /** The viewpoint's set of leased stripes, for its forks. */
   long leased;
 
+  /** See {@link Viewpoint#absent}. */
+  public final long absent;
+
+  public final long absentAtNanos;
+
   /** The stripe can no longer answer for it. Copies that are old enough still can. */
   public boolean lost;
 
@@ -55,6 +60,8 @@ public final class Moment {
     this.strand = strand;
     this.stamp = stamp;
     this.leased = strand.viewpoint().leased;
+    this.absent = strand.viewpoint().absent;
+    this.absentAtNanos = strand.viewpoint().absentAtNanos;
     this.generation = strand.viewpoint().generation;
   }
 

@@ -46,6 +46,11 @@ public final class Viewpoint {
   /** The set of the stripes whose leases were found good in this moment. */
   long leased;
 
+  /** The set of the stripes that had no lease as the moment opened, and when that was. */
+  public long absent;
+
+  public long absentAtNanos;
+
   public boolean inSnapshot;
   public long stamp = NOT_OPEN;
   public long openedNanos;
@@ -339,6 +344,8 @@ public final class Viewpoint {
     freshness.copy(other.freshness, other.isUnderLock());
     openedNanos = other.openedNanos;
     leased = shared.leased;
+    absent = other.absent;
+    absentAtNanos = other.absentAtNanos;
     isPinned = true;
     takeFloor();
     moveTo(shared.stamp);
@@ -362,7 +369,21 @@ public final class Viewpoint {
     long wallNanos = memberships.wallNanos();
     // The leases come before the stamp, which a renewal raises first.
     leased = memberships.leasedAt(openedNanos, wallNanos);
-    moveTo(Math.max(floor, memberships.recentStampAt(openedNanos, wallNanos)));
+    absent = memberships.everyStripe() & ~leased;
+    absentAtNanos = openedNanos;
+    long recent =
+        absent == 0
+            ? memberships.recentStampAt(openedNanos, wallNanos)
+            : Math.max(memberships.stamps.renewed(), lastHeardFrom(absent));
+    moveTo(Math.max(floor, recent));
+  }
+
+  private long lastHeardFrom(long stripes) {
+    long heard = 0;
+    for (long left = stripes; left != 0; left &= left - 1) {
+      heard = Math.max(heard, memberships.get(Long.numberOfTrailingZeros(left)).timeline.through());
+    }
+    return heard;
   }
 
   /** Opens a snapshot that every stripe has just answered. */

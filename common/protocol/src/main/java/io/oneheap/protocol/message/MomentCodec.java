@@ -14,6 +14,7 @@ public final class MomentCodec {
   private static final int MOMENT_LOST = Tags.MOMENT + 6;
   private static final int CLOSE_MOMENT = Tags.MOMENT + 7;
   private static final int FIX_MOMENT = Tags.MOMENT + 8;
+  private static final int REQUIRE_RECENT = Tags.MOMENT + 9;
 
   private MomentCodec() {}
 
@@ -40,6 +41,11 @@ public final class MomentCodec {
     }
 
     @Override
+    default void requireRecent(long moment, long stamp, long ageMillis, long[] ids) {
+      Ids.writeAll(begin(REQUIRE_RECENT).writeVar(moment).writeVar(stamp).writeVar(ageMillis), ids);
+    }
+
+    @Override
     default void scanAt(
         long moment, long stamp, long request, long map, long afterBucket, int limit) {
       begin(SCAN_AT)
@@ -58,6 +64,7 @@ public final class MomentCodec {
       case FIX_MOMENT -> to.fixMoment(in.readVar(), in.readVar());
       case CLOSE_MOMENT -> to.closeMoment(in.readVar());
       case FETCH_AT -> to.fetchAt(in.readVar(), in.readVar(), Ids.readAll(in));
+      case REQUIRE_RECENT -> to.requireRecent(in.readVar(), in.readVar(), in.readVar(), Ids.readAll(in));
       case SCAN_AT ->
           to.scanAt(
               in.readVar(),

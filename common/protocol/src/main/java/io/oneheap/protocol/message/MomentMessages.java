@@ -21,6 +21,13 @@ public final class MomentMessages {
     /** Asks for objects as they were at a stamp. The answers carry the moment's number. */
     void fetchAt(long moment, long stamp, long[] ids);
 
+    /**
+     * Precedes a request for a moment that opened, this long ago, with no lease on the stripe. The
+     * moment is lost if it lacks a change that may have been saved over a lease before that: to one
+     * of these objects or, with none, to any.
+     */
+    void requireRecent(long moment, long stamp, long ageMillis, long[] ids);
+
     /** A {@link CopyMessages.ToStripe#scan} as of a stamp. */
     void scanAt(long moment, long stamp, long request, long map, long afterBucket, int limit);
   }

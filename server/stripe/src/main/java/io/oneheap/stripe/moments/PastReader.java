@@ -29,15 +29,36 @@ public final class PastReader {
   private final CopyTracker copies;
   private final PartWaits waits;
   private final OpenSnapshots snapshots;
+  private final StampDates dates;
 
   public PastReader(
-      SavedState saved, Clock clock, CopyTracker copies, PartWaits waits, OpenSnapshots snapshots) {
+      SavedState saved, Clock clock, CopyTracker copies, PartWaits waits, OpenSnapshots snapshots, StampDates dates) {
+    this.dates = dates;
     this.waits = waits;
     this.snapshots = snapshots;
     this.saved = saved;
     this.clock = clock;
     this.store = saved.store();
     this.copies = copies;
+  }
+
+  public void tick(long elapsedNanos) {
+    dates.tick(elapsedNanos);
+  }
+
+  /** Tells the node if a moment is too old to show these objects or, with none, a scan. */
+  public void requireRecent(NodeStream stream, long moment, long stamp, long ageMillis, long[] ids) {
+    long due = dates.oneLeaseBefore(ageMillis);
+    if (stamp < due
+        && (ids.length == 0 || Arrays.stream(ids).anyMatch(id -> hasChanged(id, stamp, due)))) {
+      stream.outbox.now().momentLost(moment);
+    }
+  }
+
+  private boolean hasChanged(long id, long after, long through) {
+    StoredVersion before = at(id, after);
+    StoredVersion later = at(id, through);
+    return before == null || later == null || before.stamp() != later.stamp();
   }
 
   public void openSnapshot(NodeStream stream, long moment) {

@@ -30,6 +30,7 @@ import io.oneheap.stripe.metrics.Meters;
 import io.oneheap.stripe.metrics.ThrottledLog;
 import io.oneheap.stripe.moments.OpenSnapshots;
 import io.oneheap.stripe.moments.PastReader;
+import io.oneheap.stripe.moments.StampDates;
 import io.oneheap.stripe.resolver.Resolver;
 import io.oneheap.stripe.settings.Capacity;
 import io.oneheap.stripe.settings.Ownership;
@@ -108,7 +109,7 @@ public final class ActiveView implements SavedState.Observer {
     this.locks = new LockTable(tokens::next, clock, saved.parts(), copies, counters, meters);
     this.grantBudget = new GrantBudget(locks.holders, trackingBytes);
     this.snapshots = new OpenSnapshots(saved.store(), settings);
-    this.moments = new PastReader(saved, clock, copies, waits, snapshots);
+    this.moments = new PastReader(saved, clock, copies, waits, snapshots, new StampDates(saved, calendar, settings.leaseNanos()));
     this.cycles =
         new Cycles(
             view,
@@ -154,6 +155,7 @@ public final class ActiveView implements SavedState.Observer {
     locks.tick();
     grantBudget.tick(elapsedNanos);
     copies.tick();
+    moments.tick(elapsedNanos);
     calls.tick(renewableNanos);
     cycles.tick(renewableNanos);
   }

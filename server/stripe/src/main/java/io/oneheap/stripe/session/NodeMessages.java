@@ -298,6 +298,13 @@ final class NodeMessages implements ToStripe {
   }
 
   @Override
+  public void requireRecent(long moment, long stamp, long ageMillis, long[] ids) {
+    NodeStream stream = session.stream();
+    stream.checkBacklog();
+    active().moments.requireRecent(stream, moment, stamp, ageMillis, own().check(ids));
+  }
+
+  @Override
   public void scanAt(long moment, long stamp, long request, long map, long afterBucket, int limit) {
     NodeStream stream = session.stream();
     stream.checkBacklog();
