@@ -75,8 +75,8 @@ public record Premises(
    * Changes to a slot, or to {@link #ALL_SLOTS}, after a stamp. The one that the batch overwrites
    * must have been made under such a lock.
    *
-   * @param isSuspect whether only inner locks could excuse it, so that no lock may have spanned the
-   *     read and the write. Then it needs proof, and otherwise only that it cannot be ruled out.
+   * @param isSuspect whether all those locks were taken after the read, so that none spans the read
+   *     and the write. Then it needs proof, and otherwise only that it cannot be ruled out.
    */
   public record Unseen(long id, int slot, boolean isSuspect, long afterStamp, List<Long> locks) {}
 

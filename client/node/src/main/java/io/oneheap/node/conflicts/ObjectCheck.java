@@ -11,7 +11,6 @@ import io.oneheap.node.state.HeldLock;
 import io.oneheap.node.state.Horizon;
 import io.oneheap.node.state.KeptVersion;
 import io.oneheap.node.state.Slots;
-import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.ReadList;
 import io.oneheap.node.strand.ReadList.Read;
 import io.oneheap.node.strand.Reads;
@@ -241,8 +240,10 @@ final class ObjectCheck implements Edit.Finder {
 
   private void askStripe(int slot, long afterStamp, List<Long> locks) {
     int named = slot == Edit.ANY_SLOT ? Premises.ALL_SLOTS : slot;
-    List<Hold> holds = strand.holds.all();
-    boolean isSuspect = !holds.isEmpty() && !locks.contains(holds.get(0).lock.handle.id());
+    long firstRead = readers.stream().mapToLong(each -> each.read.seen().time()).min().orElse(0);
+    boolean isSuspect =
+        strand.holds.all().stream()
+            .noneMatch(hold -> hold.takenAt <= firstRead && locks.contains(hold.lock.handle.id()));
     unseen.add(new Unseen(handle.id(), named, isSuspect, afterStamp, locks));
   }
 

@@ -85,6 +85,7 @@ public final class Locks {
     strand.drafts.forgetLast(); // Its next write must start from what this lock shows it.
     Hold hold = new Hold(lock, mode, occupants.tickedAtNanos);
     hold.writesBefore = strand.writes().count();
+    hold.takenAt = changes.now();
     if (mode == Mode.WRITE) {
       long handedOnAt = Math.max(lock.handedOnAt, lock.dependencies().settledAt());
       hold.horizon = new Horizon(handedOnAt, lock.dependencies(), stamp);

@@ -20,6 +20,9 @@ public final class Hold {
   /** What had been published under a write lock when the strand took it. */
   public Horizon horizon = Horizon.NONE;
 
+  /** When the strand took it, on the {@link ChangeClock}. */
+  public long takenAt;
+
   /** Whether a rendering took the lock and stayed in its moment. */
   public boolean keptMoment;
 

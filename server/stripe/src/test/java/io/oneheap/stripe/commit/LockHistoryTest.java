@@ -108,7 +108,7 @@ class LockHistoryTest {
   }
 
   @Test
-  void aChangeFromBeforeTheHistoryBeganIsExcusedOnlyByTheOutermostLock() {
+  void aChangeFromBeforeTheHistoryBeganIsExcusedOnlyByALockThatSpansTheRead() {
     history.startAfter(5);
     addOthers(6);
 
