@@ -10,6 +10,8 @@ Fixed, together with `absent-stripe-read-is-old`.
 If the version was replaced more than a lease before then, the moment is lost, and the read throws. A new active dates all that it inherits as old.
 So that a failover does not trip that, such a moment starts no lower than what the node last heard from the absent stripe.
 
+**Cost.** A node that has no lease during a failover, because it is just joining, may see such an exception. The simulator excuses it only there: 3 of 2,500 seeds had one.
+
 **Not chosen.** Throwing at every old version from such a stripe needs no message, but fails calls that are recent, in any failover that outlasts a lease.
 
 **Test.** `StripeMomentScenariosTest.aMomentThatOpenedWithoutALeaseNeverShowsWhatWasReplacedLongBefore`.

@@ -10,8 +10,14 @@ final class MomentFailures {
   static HeapException lost() {
     return new HeapUnavailableException(
         "The moment that this call or rendering reads is lost: the servers no longer have the"
-            + " shared objects as they were when it began, or it began while a stripe was away. Repeat it. If this recurs, use"
+            + " shared objects as they were when it began. Repeat it. If this recurs, use"
             + " heap.snapshot, or render into a buffer if the output is slow.");
+  }
+
+  static HeapException openedInOutage() {
+    return new HeapUnavailableException(
+        "The moment that this call or rendering reads opened while a stripe was away, and may be too"
+            + " old for that stripe. Repeat it.");
   }
 
   static HeapException youngerObject() {

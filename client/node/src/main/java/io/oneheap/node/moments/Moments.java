@@ -2,6 +2,7 @@ package io.oneheap.node.moments;
 
 import static io.oneheap.node.strand.Viewpoint.NOT_OPEN;
 
+import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Copies;
 import io.oneheap.node.link.Membership;
@@ -24,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -267,7 +269,9 @@ public final class Moments {
       return new MomentLostException();
     }
     strand.restartMoment();
-    return checks.fail(strand, moment.lost ? MomentFailures::lost : MomentFailures::youngerObject);
+    Supplier<HeapException> lost =
+        moment.absent == 0 ? MomentFailures::lost : MomentFailures::openedInOutage;
+    return checks.fail(strand, moment.lost ? lost : MomentFailures::youngerObject);
   }
 
   /** Requests die with their connection. Moments do not, since every server has their past. */

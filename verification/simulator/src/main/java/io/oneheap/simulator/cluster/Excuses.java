@@ -132,9 +132,19 @@ public final class Excuses {
       justified =
           (failure instanceof HeapUnavailableException
                   || failure instanceof OutcomeUnknownException)
-              && (timedOut || node.isLeaving());
+              && (timedOut || node.isLeaving() || wasKeptFromAStripe(failure, node, sinceNanos));
     }
     Promise.NO_FAILURE_WITHOUT_CAUSE.check(justified, "a thread of %s got %s", node, failure);
+  }
+
+  /** A moment that opens with no lease on a troubled stripe may turn out to be too old for it. */
+  private boolean wasKeptFromAStripe(HeapException failure, SimulatedNode node, long sinceNanos) {
+    return String.valueOf(failure.getMessage()).contains("while a stripe was away")
+        && cluster.stripes.stream()
+            .anyMatch(
+                stripe ->
+                    node.hasLackedLease(stripe.index, sinceNanos)
+                        && hasHadTrouble(node, stripe.index, sinceNanos));
   }
 
   /** The lease may return after the node has given up on a batch, and before the thread hears. */
