@@ -4,13 +4,13 @@ import static io.oneheap.simulator.world.World.MILLISECOND;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.OutcomeUnknownException;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.LockedCell;
-import io.oneheap.HeapException;
 import io.oneheap.simulator.workload.TillWorker;
 import java.util.ArrayList;
 import java.util.List;

@@ -394,7 +394,10 @@ public final class Moments {
   private @Nullable Slots past(Strand strand, Handle handle) {
     Viewpoint view = strand.viewpoint();
     boolean wasAbsent = (view.absent & memberships.of(handle.id()).bit()) != 0;
-    if (!wasAbsent && handle.hasCopy() && handle.since <= view.stamp && view.stamp <= handle.goodThrough) {
+    if (!wasAbsent
+        && handle.hasCopy()
+        && handle.since <= view.stamp
+        && view.stamp <= handle.goodThrough) {
       return handle.copy();
     }
     Slots fetched = view.moment == null ? null : view.moment.versions.get(handle);

@@ -53,6 +53,10 @@ public final class Failures {
               + " MiB. Share or change less under one lock, such as by adding to a shared"
               + " ConcurrentHashMap entry by entry.");
 
+  private static final String RESTARTED =
+      " If a server has restarted since the thread's read, it may just not know that change's"
+          + " lock. Then leave all shared locks, and repeat the work.";
+
   private static final String ONE_LOCK =
       " Hold the same shared lock wherever that data is read and then written, for example by"
           + " synchronizing on the object that has it, or use an atomic. The monitor of a class or"
@@ -134,7 +138,7 @@ public final class Failures {
                 slot,
                 locks,
                 otherLocks == null ? "on another node, under another lock" : "under " + otherLocks,
-                ONE_LOCK));
+                otherLocks == null ? ONE_LOCK + RESTARTED : ONE_LOCK));
   }
 
   public static Supplier<HeapException> beyondServersMemory(long roomBytes) {

@@ -64,7 +64,8 @@ public final class MomentCodec {
       case FIX_MOMENT -> to.fixMoment(in.readVar(), in.readVar());
       case CLOSE_MOMENT -> to.closeMoment(in.readVar());
       case FETCH_AT -> to.fetchAt(in.readVar(), in.readVar(), Ids.readAll(in));
-      case REQUIRE_RECENT -> to.requireRecent(in.readVar(), in.readVar(), in.readVar(), Ids.readAll(in));
+      case REQUIRE_RECENT ->
+          to.requireRecent(in.readVar(), in.readVar(), in.readVar(), Ids.readAll(in));
       case SCAN_AT ->
           to.scanAt(
               in.readVar(),

@@ -32,7 +32,12 @@ public final class PastReader {
   private final StampDates dates;
 
   public PastReader(
-      SavedState saved, Clock clock, CopyTracker copies, PartWaits waits, OpenSnapshots snapshots, StampDates dates) {
+      SavedState saved,
+      Clock clock,
+      CopyTracker copies,
+      PartWaits waits,
+      OpenSnapshots snapshots,
+      StampDates dates) {
     this.dates = dates;
     this.waits = waits;
     this.snapshots = snapshots;
@@ -47,7 +52,8 @@ public final class PastReader {
   }
 
   /** Tells the node if a moment is too old to show these objects or, with none, a scan. */
-  public void requireRecent(NodeStream stream, long moment, long stamp, long ageMillis, long[] ids) {
+  public void requireRecent(
+      NodeStream stream, long moment, long stamp, long ageMillis, long[] ids) {
     long due = dates.oneLeaseBefore(ageMillis);
     if (stamp < due
         && (ids.length == 0 || Arrays.stream(ids).anyMatch(id -> hasChanged(id, stamp, due)))) {

@@ -38,7 +38,8 @@ public final class StampDates {
 
   /** Returns a stamp at or above all that was saved one lease before a time this long ago. */
   long oneLeaseBefore(long ageMillis) {
-    long then = TimeUnit.NANOSECONDS.toMillis(nowNanos + nanosSinceTick()) - leaseMillis - ageMillis;
+    long then =
+        TimeUnit.NANOSECONDS.toMillis(nowNanos + nanosSinceTick()) - leaseMillis - ageMillis;
     long stamp = saved.lastStamp();
     for (long i = count - 1; i >= Math.max(0, count - SAMPLES) && millis[placeOf(i)] >= then; i--) {
       stamp = stamps[placeOf(i)];

@@ -109,7 +109,14 @@ public final class ActiveView implements SavedState.Observer {
     this.locks = new LockTable(tokens::next, clock, saved.parts(), copies, counters, meters);
     this.grantBudget = new GrantBudget(locks.holders, trackingBytes);
     this.snapshots = new OpenSnapshots(saved.store(), settings);
-    this.moments = new PastReader(saved, clock, copies, waits, snapshots, new StampDates(saved, calendar, settings.leaseNanos()));
+    this.moments =
+        new PastReader(
+            saved,
+            clock,
+            copies,
+            waits,
+            snapshots,
+            new StampDates(saved, calendar, settings.leaseNanos()));
     this.cycles =
         new Cycles(
             view,

@@ -138,7 +138,8 @@ public final class Excuses {
   }
 
   /** A moment that opens with no lease on a troubled stripe may turn out to be too old for it. */
-  private boolean wasKeptFromAStripe(HeapException failure, SimulatedNode node, long sinceNanos) {
+  private boolean wasKeptFromAStripe(HeapException failure, SimulatedNode node, long readNanos) {
+    long sinceNanos = readNanos - EXPIRY_NANOS; // The moment opened before the read that failed.
     return String.valueOf(failure.getMessage()).contains("while a stripe was away")
         && cluster.stripes.stream()
             .anyMatch(
