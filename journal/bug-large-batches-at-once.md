@@ -4,12 +4,13 @@
 
 **Cause.** Unsaved bytes were bounded for each node only.
 
-**Fix.** While much is unsaved, a node's large frame stays in the network's buffer, off the Java heap. The socket is still read, so the node's renewals
-show that it is alive, as they do behind any long frame. The node's own window bounds what waits.
+**Fix.** While much is unsaved, a node's large frame stays in the network's buffer, off the Java heap. And a frame of 1 MB or more is read only
+while few others are arriving. A socket that waits is not read, and its node counts as alive, as it does behind any long frame.
 
 **Tests.** `JavaHeapTest`, `SocketNetworkTest`.
 
-**Left.** The frames that wait take direct memory, as half-read ones always did. Undecided parts, and batches held back behind them, are not counted:
-waiting on those could keep out the very part that decides them.
+**Wrong guess.** That the first bound was enough. Sixteen frames of 50 MB then used up the direct memory instead.
 
-**Not chosen.** Not reading the sockets, which costs leases. A permit before a frame is read, which lets one slow link hold up every large batch.
+**Cost.** Nodes on slow links that send 64 MB between them hold up other nodes' long frames meanwhile.
+
+**Left.** Undecided parts, and batches held back behind them, are not counted: waiting on those could keep out the very part that decides them.

@@ -110,6 +110,11 @@ public final class ServerJvm {
     return largestCapacityBytes() / 2 * 3;
   }
 
+  /** Returns how much of that quarter long frames may take as they arrive, and one frame more. */
+  public static long arrivingBytes() {
+    return largestCapacityBytes() / 8;
+  }
+
   /** Returns how many objects this JVM's heap has room for, beside a fixed young generation. */
   public static long mostObjects() {
     return (oldBytes() - reservedBytes()) / JAVA_BYTES_PER_OBJECT;

@@ -45,9 +45,6 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   private static final int RETRY_MILLIS = 2;
 
-  /** No sound peer sends this much without an answer. */
-  private static final long MAX_WAITING_BYTES = 2L * (Limits.FRAME_BYTES + Limits.WINDOW_BYTES);
-
   private final EventLoop loop;
   private final Listener listener;
   private final Executor writer;
@@ -283,6 +280,10 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Cuts the input into frames, and buffers no more than this caller has earned. */
   private final class Frames extends LengthFieldBasedFrameDecoder {
+    /** Whether the listener has let the present large frame begin. */
+    private boolean mayRead;
+
+    private boolean isWaiting;
     private boolean isRetryDue;
 
     Frames() {
@@ -299,36 +300,48 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
         in.skipBytes(in.readableBytes());
         return null;
       }
-      if (mustWait(in)) {
-        retrySoon(context, in);
-        return null;
-      }
-      return super.decode(context, in);
+      setWaiting(context, mustWait(in));
+      return isWaiting ? null : super.decode(context, in);
     }
 
     private boolean mustWait(ByteBuf in) {
-      if (in.readableBytes() < LARGE_FRAME_BYTES) {
+      long bytes =
+          in.readableBytes() < FRAME_HEADER_BYTES ? 0 : in.getUnsignedInt(in.readerIndex());
+      if (bytes < LARGE_FRAME_BYTES) {
         return false;
       }
-      long frameBytes = in.getUnsignedInt(in.readerIndex());
-      return frameBytes >= LARGE_FRAME_BYTES
-          && in.readableBytes() >= FRAME_HEADER_BYTES + frameBytes
-          && !listener.hasRoomForLargeFrame(SocketConnection.this);
+      mayRead = mayRead || listener.mayReadLargeFrame(SocketConnection.this, bytes);
+      if (!mayRead || in.readableBytes() < FRAME_HEADER_BYTES + bytes) {
+        return !mayRead;
+      }
+      mayRead = !listener.hasRoomForLargeFrame(SocketConnection.this); // The next must ask anew.
+      return mayRead;
     }
 
-    /** Reading goes on meanwhile, so that the listener sees that the peer is alive. */
-    private void retrySoon(ChannelHandlerContext context, ByteBuf in) {
-      if (in.readableBytes() > MAX_WAITING_BYTES) {
-        close();
-      } else if (!isRetryDue) {
+    private void setWaiting(ChannelHandlerContext context, boolean waits) {
+      if (waits || isWaiting) {
+        context.channel().config().setAutoRead(!waits);
+      }
+      isWaiting = waits;
+      if (waits && !isRetryDue) {
         isRetryDue = true;
         loop.schedule(() -> retry(context), RETRY_MILLIS, TimeUnit.MILLISECONDS);
+      }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) throws Exception {
+      if (isWaiting) {
+        context.fireChannelReadComplete(); // The superclass would ask for another read.
+      } else {
+        super.channelReadComplete(context);
       }
     }
 
     private void retry(ChannelHandlerContext context) {
       isRetryDue = false;
       if (!closing) {
+        reads++; // The peer is not silent: this side is not listening.
         try {
           channelRead(context, Unpooled.EMPTY_BUFFER);
         } catch (Throwable failed) {

@@ -148,6 +148,24 @@ class SocketNetworkTest {
   }
 
   @Test
+  void largeFrameStaysWithItsSenderUntilItMayBeRead() throws Exception {
+    Connection dialled = dial();
+    server.next(Connection.class);
+    server.mayRead = false;
+    dialled.send(new byte[] {1});
+    dialled.send(new byte[48 << 20]);
+    assertThat(server.next(byte[].class)).containsExactly(1);
+    server.refusals.acquire(200);
+    assertThat(dialled.queuedBytes()).isPositive();
+
+    server.mayRead = true;
+
+    assertThat(server.next(byte[].class)).hasSize(48 << 20);
+    dialled.send(new byte[] {2});
+    assertThat(server.next(byte[].class)).containsExactly(2);
+  }
+
+  @Test
   void polledNetworkCallsOnlyItsOwnerAndKeepsOrderAcrossItsWriters() throws Exception {
     int frames = 20_000;
     Address polledAddress = freeAddress();
@@ -230,6 +248,7 @@ class SocketNetworkTest {
   private static final class Events implements Connection.Listener {
     final Semaphore refusals = new Semaphore(0);
     volatile boolean hasRoom = true;
+    volatile boolean mayRead = true;
     final BlockingQueue<Object> heard = new LinkedBlockingQueue<>();
     final CountDownLatch stall = new CountDownLatch(1);
 
@@ -251,6 +270,12 @@ class SocketNetworkTest {
       if (Arrays.equals(frame, STALL)) {
         assertThatCode(stall::await).doesNotThrowAnyException();
       }
+    }
+
+    @Override
+    public boolean mayReadLargeFrame(Connection connection, long bytes) {
+      refusals.release(mayRead ? 0 : 1);
+      return mayRead;
     }
 
     @Override

@@ -41,6 +41,11 @@ final class CertificateCheck implements Connection.Listener {
   }
 
   @Override
+  public boolean mayReadLargeFrame(Connection connection, long bytes) {
+    return inner.mayReadLargeFrame(connection, bytes);
+  }
+
+  @Override
   public boolean hasRoomForLargeFrame(Connection connection) {
     return inner.hasRoomForLargeFrame(connection);
   }

@@ -71,6 +71,7 @@ final class CoreLoop implements Executor, AutoCloseable {
     core = driven;
     WarmUp warmUp = WarmUp.ifThereIsRoom(driven::status);
     driven.limitBatches(ServerJvm.largestBatchBytes());
+    driven.limitArrivals(ServerJvm.arrivingBytes());
     driven.alsoWarnOf(
         () -> Stream.concat(security.warnings().stream(), failures.recent().stream()).toList());
     try {
@@ -154,6 +155,11 @@ final class CoreLoop implements Executor, AutoCloseable {
         heartbeat.addNode(connection);
       }
       deliver(() -> listener.received(connection, frame));
+    }
+
+    @Override
+    public boolean mayReadLargeFrame(Connection connection, long bytes) {
+      return core == null || listener.mayReadLargeFrame(connection, bytes);
     }
 
     @Override

@@ -45,9 +45,14 @@ public interface Connection {
     void opened(Connection connection);
 
     /**
-     * Returns whether a large frame that has arrived may be delivered now. If not, it waits off the
-     * Java heap, with all that follows it, and this is soon asked again.
+     * Returns whether the next frame, which is large, may begin to arrive. If not, reading stops,
+     * {@link #reads} goes on rising, and this is soon asked again.
      */
+    default boolean mayReadLargeFrame(Connection connection, long bytes) {
+      return true;
+    }
+
+    /** The same, for delivering such a frame once it is whole. It waits off the Java heap. */
     default boolean hasRoomForLargeFrame(Connection connection) {
       return true;
     }

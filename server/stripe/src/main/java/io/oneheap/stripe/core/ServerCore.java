@@ -63,6 +63,10 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
   static final long SILENCE_LIMIT_NANOS = 10_000_000_000L;
   private static final long HEARD_LATELY_NANOS = 1_500_000_000;
+
+  /** A shorter frame never waits behind another node's, which may be on a slow link. */
+  private static final long COUNTED_FRAME_BYTES = 1 << 20;
+
   private static final Logger LOG = LoggerFactory.getLogger(ServerCore.class);
 
   /** The far end of an accepted connection. Once it has greeted, it is one of four things. */
@@ -73,6 +77,9 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     @Nullable OperatorSession operator;
     boolean isOtherStripe;
     boolean isDismissed;
+
+    /** The size of the long frame that it has been let to send, or 0. */
+    long arrivingBytes;
   }
 
   private final ServerSettings settings;
@@ -91,6 +98,8 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private Supplier<List<String>> otherWarnings = List::of;
   private Role role;
   private long tickedAtNanos;
+  private long arrivingBytes;
+  private long maxArrivingBytes = Long.MAX_VALUE;
 
   /**
    * Reads the directory, blocking, and starts to recover.
@@ -140,6 +149,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   public void received(Connection connection, byte[] frame) {
     Caller caller = Objects.requireNonNull(callers.get(connection));
     caller.silence.heard();
+    setArriving(caller, 0);
     if (caller.node != null) {
       counters.nodeBytesReceived += Connection.FRAME_HEADER_BYTES + frame.length;
       caller.node.received(frame);
@@ -148,6 +158,23 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     } else if (!caller.isDismissed) {
       greetOrAnswer(connection, caller, frame);
     }
+  }
+
+  @Override
+  public boolean mayReadLargeFrame(Connection connection, long bytes) {
+    Caller caller = callers.get(connection);
+    if (caller == null || caller.node == null || bytes < COUNTED_FRAME_BYTES) {
+      return true;
+    } else if (arrivingBytes >= maxArrivingBytes) {
+      return false;
+    }
+    setArriving(caller, bytes);
+    return true;
+  }
+
+  private void setArriving(Caller caller, long bytes) {
+    arrivingBytes += bytes - caller.arrivingBytes;
+    caller.arrivingBytes = bytes;
   }
 
   /** Each node's unsaved batches are bounded, but many nodes' would still fill the Java heap. */
@@ -162,6 +189,9 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   @Override
   public void closed(Connection connection) {
     Caller caller = callers.remove(connection);
+    if (caller != null) {
+      setArriving(caller, 0);
+    }
     if (caller != null && caller.node != null) {
       caller.node.close();
     } else if (caller != null && caller.peer != null) {
@@ -252,6 +282,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   /** Says what batches the JVM has memory for, before any node connects. */
   public void limitBatches(long bytes) {
     role = role.withBatchBytes(bytes);
+  }
+
+  /** Says how many bytes of nodes' long frames may be arriving before the next must wait. */
+  public void limitArrivals(long bytes) {
+    maxArrivingBytes = bytes;
   }
 
   /** Adds to the status what only the owner knows. */

@@ -16,6 +16,7 @@ import io.oneheap.stripe.settings.ServerSettings;
 import java.lang.management.ManagementFactory;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** A server with the smallest Java heap has 2 MB each for grants, copies and snapshots. */
@@ -113,9 +114,7 @@ class JavaHeapTest {
   @Test
   void aNodesLargeFrameWaitsWhileMuchIsUnsaved() {
     ServerCore core = stripe.active().core;
-    Connection newcomer = new QuietConnection();
-    core.opened(newcomer);
-    core.received(newcomer, Greeting.NODE.frame());
+    Connection newcomer = greeted(core);
     stripe.holdDisks();
     assertThat(core.hasRoomForLargeFrame(newcomer)).isTrue();
 
@@ -124,6 +123,31 @@ class JavaHeapTest {
 
     stripe.releaseDisks();
     assertThat(core.hasRoomForLargeFrame(newcomer)).isTrue();
+  }
+
+  @Test
+  void aLongFrameWaitsUntilAnotherHasArrivedOrIsLost() {
+    ServerCore core = stripe.active().core;
+    core.limitArrivals(10 << 20);
+    List<Connection> nodes = Stream.generate(() -> greeted(core)).limit(4).toList();
+    assertThat(core.mayReadLargeFrame(nodes.get(0), 8 << 20)).isTrue();
+    assertThat(core.mayReadLargeFrame(nodes.get(1), 8 << 20)).isTrue();
+    assertThat(core.mayReadLargeFrame(nodes.get(2), 8 << 20)).isFalse();
+    assertThat(core.mayReadLargeFrame(nodes.get(3), 300_000)).isTrue();
+
+    core.closed(nodes.get(0));
+    assertThat(core.mayReadLargeFrame(nodes.get(2), 8 << 20)).isTrue();
+    assertThat(core.mayReadLargeFrame(nodes.get(3), 8 << 20)).isFalse();
+
+    core.received(nodes.get(1), new byte[0]);
+    assertThat(core.mayReadLargeFrame(nodes.get(3), 8 << 20)).isTrue();
+  }
+
+  private static Connection greeted(ServerCore core) {
+    Connection connection = new QuietConnection();
+    core.opened(connection);
+    core.received(connection, Greeting.NODE.frame());
+    return connection;
   }
 
   private static long bytesAllocatedBy(Runnable action) {
