@@ -7,6 +7,7 @@ import io.micrometer.core.instrument.MeterRegistry;
 import io.micrometer.core.instrument.binder.MeterBinder;
 import io.micrometer.core.instrument.simple.SimpleMeterRegistry;
 import io.oneheap.Heap;
+import io.oneheap.NodeStatistics;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.spring.session.OneHeapSessionRepository;
 import jakarta.servlet.AsyncContext;
@@ -60,6 +61,13 @@ class Probes {
   @GetMapping("/sent")
   long sent() {
     return heap.statistics().bytesSent();
+  }
+
+  /** On several stripes, a read after a save also asks its stripe to catch up, in 8 bytes. */
+  @GetMapping("/sentForChanges")
+  long sentForChanges() {
+    NodeStatistics statistics = heap.statistics();
+    return statistics.bytesSent() - 8 * statistics.catchUps();
   }
 
   @GetMapping("/wallClock")

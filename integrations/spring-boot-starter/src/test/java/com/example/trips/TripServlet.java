@@ -23,6 +23,9 @@ final class TripServlet extends HttpServlet {
         boolean async = request.getParameter("async") != null;
         AsyncContext context = async ? request.startAsync() : null;
         Trip.train(request.getSession()).free--;
+        if (request.getParameter("spoil") != null) {
+          Trip.of(request.getSession()).extra = Thread.currentThread();
+        }
         CompletableFuture.runAsync(() -> answer(response, "taken", context)).join();
         note(gate + " committed " + containers(response).isCommitted());
         pause(gate);

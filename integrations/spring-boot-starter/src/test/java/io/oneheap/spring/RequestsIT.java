@@ -30,6 +30,14 @@ class RequestsIT extends OnTripSite {
     assertThat(user.get(b, "/show")).isEqualTo("9 ");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"", "&async"})
+  void anotherThreadsAnswerIsDroppedIfTheSaveFails(String query) {
+    HttpResponse<String> answer = resume(paused("/servlet/takeAndJoin?spoil" + query));
+    assertThat(answer.statusCode()).isEqualTo(500);
+    assertThat(answer.body()).doesNotContain("taken");
+  }
+
   @Test
   void anotherThreadStreamsAtOnceIfNothingIsUnsaved() {
     var request = user.request(a, "/servlet/flushAndJoin?gate=" + gate);

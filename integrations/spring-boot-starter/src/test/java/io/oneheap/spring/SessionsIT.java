@@ -71,8 +71,12 @@ class SessionsIT {
     user.get(a, "/open?lines=1000");
     user.logIn(a, "reader");
     user.get(a, "/more?line=0");
-    long[] sent = IntStream.range(1, 21).mapToLong(i -> sentFor("/more?line=" + i)).toArray();
-    long[] read = IntStream.range(1, 21).mapToLong(i -> sentFor("/private/name")).toArray();
+    long[] sent =
+        IntStream.range(1, 21)
+            .mapToLong(i -> sentFor("/sentForChanges", "/more?line=" + i))
+            .toArray();
+    long[] read =
+        IntStream.range(1, 21).mapToLong(i -> sentFor("/sent", "/private/name")).toArray();
 
     // Medians, because garbage reports and the expiry of others share the counter.
     assertThat(median(sent)).as("bytes for one field of a 120 KB cart").isBetween(1L, 64L);
@@ -80,10 +84,10 @@ class SessionsIT {
     assertThat(user.get(b, "/more?line=20")).isEqualTo("2");
   }
 
-  private long sentFor(String path) {
-    long before = a.number("/sent");
+  private long sentFor(String counter, String path) {
+    long before = a.number(counter);
     user.get(a, path);
-    return a.number("/sent") - before;
+    return a.number(counter) - before;
   }
 
   private static long median(long[] values) {

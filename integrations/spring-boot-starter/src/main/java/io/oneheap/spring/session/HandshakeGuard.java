@@ -58,7 +58,9 @@ final class HandshakeGuard implements BeanPostProcessor, HandshakeInterceptor {
             instanceof Exchange exchange) {
       attributes.forEach(
           (name, value) -> {
-            if (!OneHeapSession.isSprings(name) && exchange.visit().hasChangeableCopy(value)) {
+            if (value != null
+                && !OneHeapSession.isSprings(name)
+                && exchange.visit().hasChangeableCopy(value)) {
               throw refusal(name, value);
             }
           });

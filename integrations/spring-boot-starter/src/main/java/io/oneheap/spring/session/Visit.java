@@ -86,6 +86,7 @@ final class Visit {
 
   /** Saves, and releases the locks. */
   void endDispatch() {
+    unsaved = () -> true; // The heap forgets a failure with the last lock, before it is noted here.
     try {
       saving(
           () -> {
