@@ -4,7 +4,7 @@
 
 **Cause.** The changed object stayed cached on the node, and the same request or the next one saved it.
 
-**Fix.** No object outlasts its request, and a failed save drops the request's objects. Copies take part in
+**Fix.** A failed save drops the request's objects. Copies take part in
 `atomically`: they are written before the body and at its end, and put back in place if it throws. See
 [session-copies.md](session-copies.md).
 

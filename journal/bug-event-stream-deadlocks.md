@@ -4,6 +4,6 @@
 
 **Cause.** Both had the node's one object of a copy, so the heartbeat's flush tried to save the request's change.
 
-**Fix.** Each request has its own object. See [session-copies.md](session-copies.md).
+**Fix.** No two requests under way have the same object. See [session-copies.md](session-copies.md).
 
 **Test.** `CopiesIT.aStreamDoesNotWaitForAnotherRequestsChange`.

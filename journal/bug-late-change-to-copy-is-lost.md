@@ -8,5 +8,5 @@
 
 **Test.** `CopiesIT.settingAChangedObjectSavesItAfterItsRequest`.
 
-**Also.** A change in place after the response, with no `setAttribute`, is still lost. The object is unshared, so no
+**Also.** A change in place after the response, with no `setAttribute`, is still saved only if that node serves the next request. The object is unshared, so no
 write to it passes through OneHeap, and polling could only save it some time after the program had reported success.

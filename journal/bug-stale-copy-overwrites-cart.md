@@ -9,5 +9,5 @@ unchanged, and throws if it is changed. Outdated objects stay watched. See [sess
 
 **Test.** `CopiesIT.aPollThatSpringEnds…`, `aChangeToAnOutdatedObject…` and `settingAKeptObject…`.
 
-**Cost.** Each request unpacks the copies that it reads. A request that re-reads over 64 versions stops watching those
+**Cost.** Requests that overlap each unpack the copies that they read. A request that re-reads over 64 versions stops watching those
 in the middle.

@@ -5,8 +5,8 @@ version or to a request. So one request's dropped change was saved by the next, 
 
 | Option | Verdict |
 |---|---|
-| Keep the cached object, and clear it while it is lent | An asynchronous request, a job or a socket keeps it past any point at which it could be put back. Not built |
-| **An object for each request, saved only over the version that it came from** | Chosen. It costs an unpacking in each request, and transient fields last for one |
+| A new object for each request, saved only over the version that it came from | Built first, as 77e7301a. A change in place after the response, which that node's next request used to save, was then always lost |
+| **The same, but a request that is over and written leaves its objects for the node's next** | Chosen. A failed request leaves none, and an asynchronous one keeps its own until it completes |
 
 The node remembers each object's copy and version in a weak map, so a program may set an object that it kept from an
 earlier request. That object has no watch, so it is packed and compared with its version.

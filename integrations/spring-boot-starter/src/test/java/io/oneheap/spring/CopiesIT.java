@@ -100,12 +100,22 @@ class CopiesIT extends OnTripSite {
 
   @Test
   @ExpectedToFail("Nothing sees a write to an unshared object")
-  void aChangeInPlaceAfterTheResponseIsSavedOrRefused() {
+  void aChangeInPlaceAfterTheResponseIsSavedAtOnceOrRefused() {
     var request = paused("/addAfterwards?by=nothing");
     request.join();
     resume(request);
     await(() -> a.events("saved " + gate) + a.events("refused " + gate) == 1);
-    assertEverywhere(a.events("saved " + gate) == 1 ? "10 9Z" : "10 ");
+    assertThat(user.get(b, "/show")).isEqualTo(a.events("saved " + gate) == 1 ? "10 9Z" : "10 ");
+  }
+
+  @Test
+  void aChangeInPlaceAfterTheResponseIsSavedByThatNodesNextRequest() {
+    var request = paused("/addAfterwards?by=nothing");
+    request.join();
+    user.get(a, "/add?seat=1A");
+    resume(request);
+    await(() -> a.events("saved " + gate) == 1);
+    assertEverywhere("10 1A9Z");
   }
 
   @Test

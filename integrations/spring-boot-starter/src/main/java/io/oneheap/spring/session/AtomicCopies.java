@@ -33,7 +33,7 @@ final class AtomicCopies implements Participant {
     RuntimeException failure = null;
     try {
       if (copies().stream()
-          .allMatch(each -> marks.getOrDefault(each, each::restoreAsUnpacked).getAsBoolean())) {
+          .allMatch(each -> marks.getOrDefault(each, each::restoreAsLent).getAsBoolean())) {
         return;
       }
     } catch (RuntimeException e) {

@@ -5,6 +5,8 @@ import io.oneheap.spring.copy.Copier;
 import io.oneheap.spring.copy.Copier.Packed;
 import io.oneheap.spring.copy.UnknownFields;
 import io.oneheap.spring.copy.Watch;
+import io.oneheap.spring.session.Loan.Graph;
+import io.oneheap.spring.session.Loan.State;
 import io.oneheap.spring.stored.StoredCopy;
 import io.oneheap.spring.stored.StoredSession;
 import java.util.ArrayList;
@@ -14,16 +16,19 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The copied attributes that one request has of one session. Each is the request's own object, and
- * is saved only over the version that it came from. What changes the heap needs the session's lock.
+ * The copied attributes that one request has of one session. No other request under way has those
+ * objects, and each is saved only over the version that it came from. What changes the heap needs
+ * the session's lock.
  *
  * <p>Attributes that have an object in common are packed together, so that it stays one object.
  * Their copies then have the same tokens: an array of each copy and its attribute in turn.
@@ -40,37 +45,10 @@ final class Copies {
   /** Oldest first. An outdated one stays, so that a change to it is refused and not lost. */
   private final List<Loan> loans = new CopyOnWriteArrayList<>();
 
+  /** How each object was when this request got it. One that the program brought is not here. */
+  private final Map<Loan, State> asLent = new ConcurrentHashMap<>();
+
   private final AtomicInteger saves = new AtomicInteger();
-
-  /** The objects that were packed or unpacked together. */
-  private record Graph(Watch watch, List<Loan> loans) {}
-
-  private record State(Graph graph, Object version) {}
-
-  /** One attribute's object. */
-  private static final class Loan {
-    final Object value;
-    final Origin origin;
-    volatile Graph graph;
-
-    /** Null if the object is the program's. */
-    final @Nullable State asUnpacked;
-
-    Loan(Object value, Origin origin, Graph graph, boolean unpacked) {
-      this.value = value;
-      this.origin = origin;
-      this.graph = graph;
-      this.asUnpacked = unpacked ? state() : null;
-    }
-
-    State state() {
-      return new State(graph, origin.version);
-    }
-
-    boolean hasChanged() {
-      return graph.watch.hasChanged();
-    }
-  }
 
   Copies(
       Store store, StoredSession session, Map<String, Object> attributes, UnknownFields unknown) {
@@ -80,12 +58,71 @@ final class Copies {
     this.unknown = unknown;
   }
 
-  /** Returns the object of a copy. An outdated one with changes stays, for its save to refuse. */
-  Object lend(StoredCopy copy) {
-    Loan known = latestOf(copy);
-    if (known != null && (known.origin.isCurrent() || known.hasChanged())) {
-      return known.value;
+  /**
+   * Returns the object of a copy. An outdated one with changes stays, for its save to refuse.
+   *
+   * @param inherits whether it may be the object that an earlier request has left
+   */
+  Object lend(StoredCopy copy, boolean inherits) {
+    Loan loan = latestOf(copy);
+    if (loan == null || loan.origin.dropped || !(loan.origin.isCurrent() || loan.hasChanged())) {
+      loan = inherits ? takeLeft(copy) : null;
+      loan = loan == null ? unpack(copy) : loan;
+      for (Loan each : loan.graph.loans()) {
+        asLent.put(each, each.state());
+        add(each);
+      }
     }
+    return loan.value;
+  }
+
+  /**
+   * Leaves the objects for this node's next request, once this one is over. A program may have kept
+   * one, and a change to it is then saved with that request.
+   */
+  void leave() {
+    List<Loan> left = store.locks().local(session).left;
+    for (Loan loan : left) {
+      if (!loan.isGood() || namesOf(loan.origin.copy).isEmpty()) {
+        discard(left, loan);
+      }
+    }
+    for (Loan loan : loans) {
+      if (loan.isGood()
+          && !unknown.areIn(loan.graph.watch())
+          && left.stream().noneMatch(other -> other.origin.copy.equals(loan.origin.copy))) {
+        left.add(loan);
+      }
+    }
+  }
+
+  private @Nullable Loan takeLeft(StoredCopy copy) {
+    List<Loan> left = store.locks().local(session).left;
+    for (Loan loan : left) {
+      if (loan.origin.copy.equals(copy)) {
+        if (loan.isGood() && left.containsAll(loan.graph.loans())) {
+          left.removeAll(loan.graph.loans());
+          return loan;
+        }
+        discard(left, loan);
+      }
+    }
+    return null;
+  }
+
+  private void discard(List<Loan> left, Loan loan) {
+    if (left.remove(loan)
+        && !loan.origin.dropped
+        && !loan.origin.isCurrent()
+        && loan.hasChanged()) {
+      LogFactory.getLog(Copies.class)
+          .error(
+              "A change to a %s is lost. It was made to a copied session attribute after its request, and another request has changed that too. Use OneHeapSessionRepository.withLock."
+                  .formatted(loan.value.getClass().getTypeName()));
+    }
+  }
+
+  private Loan unpack(StoredCopy copy) {
     Object version = copy.version();
     Watch watch = store.copier().unpack(StoredCopy.tokensOf(version), unknown);
     Object[] pairs =
@@ -97,11 +134,10 @@ final class Copies {
       Origin origin = new Origin((StoredCopy) pairs[i], version);
       if (origin.copy.equals(copy) || origin.isCurrent()) {
         origin.isAll = pairs.length == 2 && !unknown.areIn(watch);
-        graph.loans.add(new Loan(pairs[i + 1], origin, graph, true));
+        graph.loans().add(new Loan(pairs[i + 1], origin, graph));
       }
     }
-    graph.loans.forEach(this::add);
-    return graph.loans.stream().filter(it -> it.origin.copy.equals(copy)).findAny().get().value;
+    return graph.loans().stream().filter(it -> it.origin.copy.equals(copy)).findAny().orElseThrow();
   }
 
   private @Nullable Loan latestOf(StoredCopy copy) {
@@ -113,12 +149,14 @@ final class Copies {
 
   private void add(Loan loan) {
     store.origins().put(loan.value, loan.origin);
+    loans.remove(loan);
     loans.add(loan);
     if (loans.size() > MOST_OUTDATED) {
       List<Loan> outdated =
           loans.stream().filter(it -> !it.origin.isCurrent() && !it.hasChanged()).toList();
       if (outdated.size() > MOST_OUTDATED) {
         loans.remove(outdated.get(MOST_OUTDATED / 2));
+        asLent.keySet().retainAll(loans);
       }
     }
   }
@@ -135,10 +173,10 @@ final class Copies {
     if (origin == null || namesOf(origin.copy).isEmpty()) {
       loans.remove(loan);
       return null;
-    } else if (loan == null) {
+    } else if (loan == null || origin.dropped) {
       adopt(value, origin);
     } else if (loan.hasChanged()) {
-      save(loan.graph.loans);
+      save(loan.graph.loans());
     }
     return origin.copy;
   }
@@ -151,20 +189,20 @@ final class Copies {
               .formatted(namesOf(origin.copy)));
     }
     Packed packed = pack(value);
-    Loan loan = new Loan(value, origin, new Graph(packed.watch(), new ArrayList<>(1)), false);
-    loan.graph.loans.add(loan);
+    Loan loan = new Loan(value, origin, new Graph(packed.watch(), new ArrayList<>(1)));
+    loan.graph.loans().add(loan);
     @Nullable Object[] was = StoredCopy.tokensOf(origin.version);
     @Nullable Object[] now = packed.tokens();
     if (was.length != now.length
         || !IntStream.range(0, now.length).allMatch(i -> Watch.isSameValue(was[i], now[i]))) {
-      save(loan.graph.loans);
+      save(loan.graph.loans());
     }
     add(loan);
   }
 
   /** Returns whether some copy has this object, which must then stay a copy to be one object. */
   boolean contain(Object value) {
-    return loans.stream().anyMatch(loan -> loan.graph.watch.hasChangeable(value));
+    return loans.stream().anyMatch(loan -> loan.graph.watch().hasChangeable(value));
   }
 
   /** Makes a new copy, which the caller then stores under {@code name}. */
@@ -172,7 +210,7 @@ final class Copies {
     StoredCopy copy = new StoredCopy();
     Packed packed = pack(value);
     Origin origin = new Origin(copy, copy.version());
-    Loan loan = new Loan(value, origin, new Graph(packed.watch(), List.of()), false);
+    Loan loan = new Loan(value, origin, new Graph(packed.watch(), List.of()));
     save(new ArrayList<>(List.of(loan)), packed, name);
     add(loan);
     return copy;
@@ -183,8 +221,8 @@ final class Copies {
     Loan loan = latestOf(copy);
     if (loan != null && namesOf(copy).isEmpty()) {
       loans.removeIf(each -> each.origin.copy.equals(copy));
-      if (loan.origin.isCurrent()) {
-        save(loan.graph.loans);
+      if (loan.isGood()) {
+        save(loan.graph.loans());
       }
     }
   }
@@ -200,7 +238,7 @@ final class Copies {
     for (Loan loan : loans) {
       try {
         if (loans.contains(loan) && loan.hasChanged()) {
-          save(loan.graph.loans);
+          save(loan.graph.loans());
         }
       } catch (RuntimeException e) {
         first = Objects.requireNonNullElse(first, e);
@@ -223,8 +261,8 @@ final class Copies {
   private void save(List<Loan> group, Packed packed, @Nullable String replaced) {
     int size = group.size();
     for (Loan other : loans) {
-      if (!group.contains(other) && packed.watch().overlaps(other.graph.watch)) {
-        other.graph.loans.forEach(loan -> join(group, loan, replaced));
+      if (!group.contains(other) && packed.watch().overlaps(other.graph.watch())) {
+        other.graph.loans().forEach(loan -> join(group, loan, replaced));
       }
     }
     if (group.size() > size) {
@@ -236,7 +274,7 @@ final class Copies {
     Graph graph = new Graph(packed.watch(), group);
     for (Loan loan : group) {
       loan.origin.version = packed.tokens();
-      loan.origin.isAll = size == 1 && !unknown.areIn(graph.watch);
+      loan.origin.isAll = size == 1 && !unknown.areIn(graph.watch());
       loan.graph = graph;
     }
   }
@@ -246,7 +284,7 @@ final class Copies {
     if (names.isEmpty()) {
       loans.remove(loan); // As in one JVM, a change to it is no longer the session's.
     } else if (!group.contains(loan) && !names.stream().allMatch(it -> it.equals(replaced))) {
-      if (!loan.origin.isCurrent()) {
+      if (!loan.isGood()) {
         drop(loan);
         throw new ConcurrentModificationException(
             "The session attribute %s was changed without the session's lock, and another request has changed it too. Get it again, and change it in OneHeapSessionRepository.withLock."
@@ -309,7 +347,7 @@ final class Copies {
   }
 
   /** Does the same for a session that was opened after the mark. */
-  boolean restoreAsUnpacked() {
+  boolean restoreAsLent() {
     return restore(Map.of());
   }
 
@@ -319,13 +357,13 @@ final class Copies {
         .forEach(loans::add);
     boolean restored = true;
     for (Loan loan : loans) {
-      State state = before.getOrDefault(loan, loan.asUnpacked);
+      State state = before.getOrDefault(loan, asLent.get(loan));
       if (state == null) {
         drop(loan);
       } else {
-        loan.graph = state.graph;
-        loan.origin.version = state.version;
-        restored &= state.graph.watch.restore();
+        loan.graph = state.graph();
+        loan.origin.version = state.version();
+        restored &= state.graph().watch().restore();
       }
     }
     return restored;
@@ -334,10 +372,10 @@ final class Copies {
   /** Returns whether this object is of some copy, and leads to anything that can be changed. */
   boolean canChange(Object object) {
     for (Loan loan : loans) {
-      Set<Object> changeable = loan.graph.watch.changeableFrom(object);
-      for (Loan member : loan.graph.loans) {
+      Set<Object> changeable = loan.graph.watch().changeableFrom(object);
+      for (Loan member : loan.graph.loans()) {
         if (Copier.isSecuritys(member.value)) {
-          loan.graph.watch.changeableFrom(member.value).forEach(changeable::remove);
+          loan.graph.watch().changeableFrom(member.value).forEach(changeable::remove);
         }
       }
       if (!changeable.isEmpty()) {

@@ -82,7 +82,7 @@ final class Exchange {
     boolean accessed = visit.holdsLock();
     boolean saved = false;
     try {
-      visit.endDispatch();
+      visit.endDispatch(async == null);
       saved = true;
     } finally {
       if (!saved) {
@@ -100,9 +100,9 @@ final class Exchange {
 
   /** As in a container, a request keeps its session alive even if it never asks for it. */
   void end(boolean accessed) {
-    visit.end();
     OneHeapHttpSession known = session;
     try {
+      visit.end();
       if (accessed) {
         return;
       } else if (known != null) {

@@ -170,7 +170,9 @@ public final class OneHeapSession implements Session {
 
   private @Nullable Object attribute(String name) {
     Object value = attributes.get(name);
-    return value instanceof StoredCopy copy ? copies.lend(copy) : value;
+    return value instanceof StoredCopy copy
+        ? copies.lend(copy, visit != null && visit.isOpen())
+        : value;
   }
 
   /** Returns what changes whenever the attribute is set, or its copy is saved. */

@@ -77,7 +77,7 @@ public final class OneHeapSessionRepository
       }
       return body.apply(session);
     } finally {
-      visit.endDispatch();
+      visit.endDispatch(true);
     }
   }
 

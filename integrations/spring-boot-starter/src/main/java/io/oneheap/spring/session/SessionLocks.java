@@ -7,10 +7,12 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.time.Duration;
 import java.util.Deque;
+import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -53,6 +55,9 @@ final class SessionLocks {
 
     /** What threads without the session's lock synchronize on, in place of the session. */
     final Object mutex = new Object();
+
+    /** The objects of copies that finished requests have left. */
+    final List<Loan> left = new CopyOnWriteArrayList<>();
   }
 
   SessionLocks(Heap heap, FrameworkHooks hooks, Duration limit) {

@@ -71,11 +71,24 @@ final class Visit {
     return Thread.currentThread().equals(dispatcher);
   }
 
+  boolean isOpen() {
+    return !over;
+  }
+
   boolean isOpenRequest() {
     return isRequest && !over;
   }
 
+  /** Call it once the request's changes are written. */
   void end() {
+    if (!over && failure == null) {
+      for (OneHeapSession session : sessions) {
+        if (!session.stored().hasEnded()
+            && (caller == null || caller.copiesOf(session.stored()) == null)) {
+          session.copies().leave();
+        }
+      }
+    }
     over = true;
   }
 
@@ -85,7 +98,7 @@ final class Visit {
   }
 
   /** Saves, and releases the locks. */
-  void endDispatch() {
+  void endDispatch(boolean last) {
     unsaved = () -> true; // The heap forgets a failure with the last lock, before it is noted here.
     try {
       saving(
@@ -93,6 +106,9 @@ final class Visit {
             try {
               write();
               recordAccess();
+              if (last) {
+                end();
+              }
             } finally {
               dispatcher = null;
               releasing(this::releaseAll);
