@@ -20,6 +20,7 @@ import java.net.URI;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -243,6 +244,7 @@ class Probes {
     MultiValueMap<String, Object> copied = new LinkedMultiValueMap<>();
     copied.add("all", type.getConstructor().newInstance());
     session.setAttribute("tags", copied);
+    session.setAttribute("list", List.of("1A", type.getConstructor().newInstance()));
     for (String name : new String[] {"replaced", "removed", "kept"}) {
       session.setAttribute(name, type.getConstructor().newInstance());
     }

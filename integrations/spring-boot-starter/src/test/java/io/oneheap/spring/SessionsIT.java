@@ -251,6 +251,7 @@ class SessionsIT {
     assertThat(user.get(b, "/get?name=kept")).isEqualTo("null");
     // A copy that lacks only a part is refused, or the page would store a new one over it.
     assertThat(user.visit(b, "/tag?tag=new").statusCode()).isEqualTo(500);
+    assertThat(user.visit(b, "/get?name=list").statusCode()).isEqualTo(500);
     assertThat(user.get(a, "/get?name=tags")).contains("Retired");
     user.get(b, "/set?name=tags");
     assertThat(user.get(b, "/tag?tag=new")).isEqualTo("[new]");

@@ -238,10 +238,21 @@ public final class Shared {
   private static Object instanceOf(Composite composite) {
     Object instance = composite.instance();
     if (instance == null) {
-      @Nullable Object[] parts = composite.parts().stream().map(Shared::decode).toArray();
+      @Nullable Object[] parts = partsOf(composite);
       instance = Kinds.valueKindOf(composite.type()).make(parts);
       composite.instance(instance);
     }
     return reached(instance);
+  }
+
+  /** A part's failure is wrapped, so that it is not taken for the value's own missing class. */
+  private static @Nullable Object[] partsOf(Composite composite) {
+    try {
+      return composite.parts().stream().map(Shared::decode).toArray();
+    } catch (UnshareableException e) {
+      UnshareableException inPart = new UnshareableException(String.valueOf(e.getMessage()));
+      inPart.initCause(e);
+      throw inPart;
+    }
   }
 }

@@ -168,15 +168,24 @@ final class Copies {
    */
   @SuppressWarnings("ReferenceEquality")
   @Nullable StoredCopy update(Object value) {
-    Loan loan = loans.stream().filter(it -> it.value == value).findAny().orElse(null);
+    Loan loan =
+        Stream.concat(loans.stream(), store.locks().local(session).left.stream())
+            .filter(it -> it.value == value)
+            .findFirst()
+            .orElse(null);
     Origin origin = loan == null ? store.origins().get(value) : loan.origin;
     if (origin == null || namesOf(origin.copy).isEmpty()) {
       loans.remove(loan);
       return null;
     } else if (loan == null || origin.dropped) {
       adopt(value, origin);
-    } else if (loan.hasChanged()) {
-      save(loan.graph.loans());
+    } else {
+      if (!loans.contains(loan)) {
+        add(loan);
+      }
+      if (loan.hasChanged()) {
+        save(loan.graph.loans());
+      }
     }
     return origin.copy;
   }

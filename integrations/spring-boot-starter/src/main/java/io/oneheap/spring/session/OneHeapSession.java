@@ -140,7 +140,11 @@ public final class OneHeapSession implements Session {
         throw e;
       }
       StoredCopy copy = copies.storedAs(name);
-      if (copy != null && !isSprings(name) && !store.copier().lacks(copy.shapeName())) {
+      boolean isOwnClass =
+          copy == null
+              ? e.getCause() instanceof ClassNotFoundException
+              : store.copier().lacks(copy.shapeName());
+      if (!isOwnClass && !isSprings(name)) {
         UnshareableException refusal =
             new UnshareableException(
                 ("This node lacks the class of a part of the session attribute \"%s\". Deploy that"
