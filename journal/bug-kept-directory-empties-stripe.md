@@ -5,7 +5,7 @@
 **Cause.** A stripe with no nodes in its roster asked the others only whether they were of the same heap.
 
 **Fix.** Each active says which stripes have had a node, and saves what it hears of the others. A stripe with an empty roster waits for every other
-stripe's active, and serves nobody if one names it. A stripe that the first node has not reached is named by none, so it serves.
+stripe's active, and serves nobody if one names it. A stripe that the first node has not reached is named by none, so it serves. `recover` clears what was saved, since it accepts the loss.
 
 **Test.** `KeptDirectoryTest`.
 

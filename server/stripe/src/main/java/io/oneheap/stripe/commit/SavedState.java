@@ -360,6 +360,7 @@ public final class SavedState implements Records.Visitor {
 
   @Override
   public void recovered(long stripeId, long clockEra) {
+    stripesInUse = 0; // The operator has accepted that a stripe may have lost everything.
     tokenEra(LostNumbers.eraAfter(tokenEra, clockEra, clockEra));
     if (StripeId.count(stripeId) > 1) {
       stripesInUse = 0; // The operator has accepted a survivor that may have missed every node.

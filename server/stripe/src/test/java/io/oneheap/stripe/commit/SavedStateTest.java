@@ -10,6 +10,7 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.log.PartId;
@@ -123,6 +124,17 @@ class SavedStateTest {
     assertThat(state.parts().outcome(id)).isEqualTo(11);
     apply(state, out -> Records.forgetCommit(out, id));
     assertThat(state.parts().outcome(id)).isEqualTo(Part.ABORTED);
+  }
+
+  @Test
+  void theStripesInUseAreKeptUntilARecovery() {
+    apply(state, out -> Records.inUse(out, 0b110));
+    SavedState copy = restored(state.snapshot());
+    assertThat(copy.stripesInUse()).isEqualTo(0b110);
+
+    apply(copy, out -> Records.recovered(out, StripeId.of(42, 0, 3), 1));
+
+    assertThat(copy.stripesInUse()).isZero();
   }
 
   @Test
