@@ -10,7 +10,9 @@ an enum constant or a lambda. Delegated calls have this one guard too. The call 
 A class with no initialiser is always ready, so a holder still serves code that it never runs itself. The weaver notes which those
 are, since reflection cannot tell.
 
-**Left:** a delegated body that initialises a class through reflection or library code. That initialiser runs on a strand of
-its own, so it must not take the body's lock. Stopping it once it has begun would break its class.
+A second look found the interface of a lambda, and `EnumSet::allOf`.
+
+**Left:** a delegated body that initialises a class through reflection or library code, and a method reference in a constant whose target the holder has never called. That initialiser runs on a strand of
+its own, so it must not take the hot lock. Stopping it once it has begun would break its class.
 
 **Test:** `InitialisersIT`. **Cost:** the lock moves once for each class that its holder has yet to initialise.

@@ -7,4 +7,6 @@
 **Fix:** boxes are numbered like other inputs. A value inside a constant goes by its hash, and one of the JDK's by its field's name, so those
 sections still ship. `intern` traps, and so does reading a constant comparator when one of its class is an input.
 
-**Test:** `ShippingIT`. **Cost:** a section that returns one of two equal values in the same constant stays in place.
+A delegated answer carries a constant's copy and hash, and the caller takes its own if that matches.
+
+**Tests:** `ShippingIT`, `CallersContextIT`. **Cost:** a section that returns one of two equal values in the same constant stays in place.

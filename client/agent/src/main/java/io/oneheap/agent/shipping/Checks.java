@@ -1,5 +1,6 @@
 package io.oneheap.agent.shipping;
 
+import static org.objectweb.asm.Opcodes.ACC_ABSTRACT;
 import static org.objectweb.asm.Opcodes.ACC_ENUM;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_NATIVE;
@@ -138,14 +139,21 @@ final class Checks {
   }
 
   /**
-   * Returns the check on a class that the instruction may initialise, or whose unguarded code it
-   * makes reachable. It comes on top of {@link #of}, since a delegated call needs it too.
+   * Returns the checks on the classes that the instruction may initialise, or whose unguarded code
+   * it makes reachable. They come on top of {@link #of}, since a delegated call needs them too.
    */
-  @Nullable Check ofClassUse(AbstractInsnNode instruction) {
-    if (instruction instanceof InvokeDynamicInsnNode call) {
-      return call.bsm.getOwner().equals(LAMBDAS) ? ofTarget((Handle) call.bsmArgs[1]) : null;
-    } else if (instruction instanceof MethodInsnNode call && findsConstants(call)) {
-      return new Check.Operands("using", List.of(Type.getArgumentTypes(call.desc)));
+  List<Check> ofClassUses(AbstractInsnNode instruction) {
+    Stream<@Nullable Check> checks =
+        instruction instanceof InvokeDynamicInsnNode call && call.bsm.getOwner().equals(LAMBDAS)
+            ? Stream.of(ofTarget((Handle) call.bsmArgs[1]), ofInterface(call))
+            : Stream.of(ofClassUse(instruction));
+    return checks.<Check>flatMap(Stream::ofNullable).toList();
+  }
+
+  private @Nullable Check ofClassUse(AbstractInsnNode instruction) {
+    if (instruction instanceof MethodInsnNode call && findsConstants(call)) {
+      List<Type> parameters = List.of(Type.getArgumentTypes(call.desc));
+      return new Check.Operands("using", parameters.isEmpty() ? List.of(Code.OBJECT) : parameters);
     }
     return switch (instruction.getOpcode()) {
       case NEW -> ofClass(((TypeInsnNode) instruction).desc);
@@ -156,7 +164,31 @@ final class Checks {
   }
 
   private static boolean findsConstants(MethodInsnNode call) {
-    return ENUM_TOOLS.contains(call.owner) && call.desc.startsWith("(Ljava/lang/Class;");
+    return call.owner.equals("java/lang/Class")
+        ? call.name.equals("getEnumConstants")
+        : ENUM_TOOLS.contains(call.owner) && call.desc.startsWith("(Ljava/lang/Class;");
+  }
+
+  /** Tells whether a method reference would make this call with no guard, where it needs one. */
+  boolean needsGuard(MethodInsnNode call) {
+    return ofCall(call) != null || findsConstants(call);
+  }
+
+  /** Making a lambda initialises those of its interfaces that have default methods. */
+  private @Nullable Check ofInterface(InvokeDynamicInsnNode lambda) {
+    String name = Type.getReturnType(lambda.desc).getInternalName();
+    Predicate<Outline> isInitialised =
+        each ->
+            hasInitialiser(each)
+                && each.methods().values().stream()
+                    .anyMatch(access -> (access & (ACC_ABSTRACT | ACC_STATIC)) == 0);
+    return !Reach.isNeverWoven(name) && hierarchy.findSupertype(name, isInitialised).isPresent()
+        ? new Check.ClassUse(name)
+        : null;
+  }
+
+  private static boolean hasInitialiser(Outline type) {
+    return type.reach() != Reach.NOTHING && type.methods().containsKey("<clinit>()V");
   }
 
   private @Nullable Check ofTarget(Handle target) {
@@ -173,9 +205,7 @@ final class Checks {
     Predicate<Outline> needsCheck =
         each ->
             (hierarchy.isNamed(name) && hasUnguardedCode(each))
-                || (!name.equals(owner)
-                    && each.reach() != Reach.NOTHING
-                    && each.methods().containsKey("<clinit>()V"));
+                || (!name.equals(owner) && hasInitialiser(each));
     return hierarchy.findSupertype(name, needsCheck).isPresent() ? new Check.ClassUse(name) : null;
   }
 
@@ -299,7 +329,7 @@ final class Checks {
       return new Check.Trap("makes a " + type.replace('/', '.'));
     }
     Handle target = (Handle) lambda.bsmArgs[1];
-    return ofCall(callOf(target)) == null
+    return !needsGuard(callOf(target))
         ? null
         : new Check.Trap("refers to " + nameOf(target.getOwner(), target.getName()));
   }

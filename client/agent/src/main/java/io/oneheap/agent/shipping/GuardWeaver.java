@@ -80,10 +80,11 @@ final class GuardWeaver {
     boolean trapped = false; // Then no twin gets further, until another path joins.
     for (AbstractInsnNode instruction : code.toArray()) {
       trapped &= !(instruction instanceof FrameNode);
-      Check check = trapped ? null : checks.of(instruction);
-      if (check != null) {
+      Check check = checks.of(instruction);
+      // A delegated call passes a trap, and notes the constants that it reads.
+      if (check != null && (!trapped || check instanceof Check.Constant)) {
         insertBefore(instruction, guardFor(check));
-        trapped = check instanceof Check.Trap;
+        trapped |= check instanceof Check.Trap;
       }
       weaveClassUse(instruction, checks);
     }
@@ -98,10 +99,7 @@ final class GuardWeaver {
   }
 
   private void weaveClassUse(AbstractInsnNode instruction, Checks checks) {
-    Check check = checks.ofClassUse(instruction);
-    if (check != null) {
-      insertBefore(instruction, guardFor(check));
-    }
+    checks.ofClassUses(instruction).forEach(check -> insertBefore(instruction, guardFor(check)));
   }
 
   private InsnList guardFor(Check check) {

@@ -43,7 +43,7 @@ public final class ShippingWeaver {
 
   /** Tells whether a call needs a guard, which it gets only in a method of the class. */
   public boolean guards(MethodInsnNode call) {
-    return checks.of(call) != null;
+    return checks.needsGuard(call);
   }
 
   /** Adds the twins of the blocks. Comes before the passes that rewrite code. */

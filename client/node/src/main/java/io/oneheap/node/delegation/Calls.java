@@ -201,7 +201,9 @@ public final class Calls {
                 Math.max(stamp, call.fate.stamp),
                 call.lock.id(),
                 written.contains((long) id)));
-    strand.section.hasSaved |= receipt.isSaved() && strand.holds.count() > 0;
+    if (receipt.isSaved()) {
+      strand.noteSaved();
+    }
     return written;
   }
 

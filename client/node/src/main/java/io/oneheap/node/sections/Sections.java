@@ -208,7 +208,9 @@ public final class Sections {
     } else if (failure != null && !strand.section.published) {
       failure = SectionChecks.dependencyFailed(failure);
     }
-    strand.section.hasSaved |= failure == null && strand.section.published;
+    if (failure == null && strand.section.published) {
+      strand.noteSaved();
+    }
     HeapException thrown = failure == null ? null : checks.fail(strand, failure);
     endIfLast(strand);
     if (thrown != null) {

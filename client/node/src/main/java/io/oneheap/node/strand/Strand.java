@@ -118,6 +118,12 @@ public final class Strand {
     return drafts.isMarked();
   }
 
+  /** Notes a save. Repeating a section that has handed this work over would repeat it too. */
+  public void noteSaved() {
+    section.hasSaved |= holds.count() > 0;
+    parents.strands().forEach(parent -> parent.section.hasSaved |= parent.holds.count() > 0);
+  }
+
   /** Returns whether the strand may be reading another's drafts. */
   public boolean isTask() {
     return parents.any(parent -> true);

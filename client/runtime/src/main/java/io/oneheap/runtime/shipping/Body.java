@@ -2,7 +2,6 @@ package io.oneheap.runtime.shipping;
 
 import io.oneheap.HeapException;
 import io.oneheap.runtime.spi.ExecutorThread;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
@@ -20,7 +19,6 @@ final class Body extends ServedBody {
 
   final Surroundings surroundings;
   private final long startNanos = System.nanoTime();
-  private final List<FinalField> constantsRead = new ArrayList<>(0);
   private List<Object> inputs = List.of();
   private List<Object> copiedInputs = List.of();
   private int loops;
@@ -39,10 +37,6 @@ final class Body extends ServedBody {
     copiedInputs = parcel.copiedObjects();
     inputs = parcel.copies();
     inputs.forEach(this::reaching);
-  }
-
-  List<FinalField> constantsRead() {
-    return constantsRead;
   }
 
   /** Tells whether the caller might not meet the same exception in place. */

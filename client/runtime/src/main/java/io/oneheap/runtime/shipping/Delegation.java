@@ -127,6 +127,7 @@ final class Delegation {
     try {
       body.using(site.owner);
       Parcel parcel = new Parcel(site);
+      parcel.suggest(body.constantsRead);
       answer = outcomeOf(parcel, site, message);
       answer = answer == null ? null : body.changed.appendTo(answer, parcel);
     } catch (Parcel.CannotSend | RuntimeException | Error e) {

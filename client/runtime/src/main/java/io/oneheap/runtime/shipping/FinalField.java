@@ -41,7 +41,7 @@ final class FinalField {
     /** The unshared objects in it that are not values. */
     final List<Object> objects = new ArrayList<>();
 
-    /** The hash of each value in it, by which the other node finds its own instance. */
+    /** The hash of each part of it, by which the other node finds its own instance. */
     final IdentityHashMap<Object, Long> keys = new IdentityHashMap<>();
 
     final Map<Long, Object> byKey = new HashMap<>();
@@ -138,6 +138,12 @@ final class FinalField {
     return key;
   }
 
+  /** Does {@link #keyOf}, but gives null for whatever {@link #part} might not find. */
+  @Nullable Long soleKeyOf(Object value) {
+    Long key = hash() == null ? null : contents().keys.get(value);
+    return key == null || contents().ambiguous.contains(key) ? null : key;
+  }
+
   Object part(long key) {
     Object part = contents().byKey.get(key);
     if (part == null) {
@@ -198,7 +204,9 @@ final class FinalField {
     contents.objects.add(value);
     contents.classes.add(value.getClass());
     return kind instanceof Layout layout && layout.isImmutable()
-        ? hashAll(Arrays.asList(layout.realValues(value)), layout.name(), true, contents, depth)
+        ? contents.note(
+            value,
+            hashAll(Arrays.asList(layout.realValues(value)), layout.name(), true, contents, depth))
         : null;
   }
 

@@ -43,9 +43,7 @@ public final class Initialisers {
     }
     // A class may be complete while its superclass's initialiser, which used it, still runs.
     boolean ready =
-        hasNothingToRun(type)
-            && isReady(type.getSuperclass())
-            && (type.isInterface() || areInterfacesReady(type));
+        hasNothingToRun(type) && isReady(type.getSuperclass()) && areInterfacesReady(type);
     if (ready) {
       KNOWN_READY.get(type).set(true);
     }

@@ -2,6 +2,7 @@ package io.oneheap.runtime.shipping;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Answers;
@@ -41,6 +42,7 @@ final class Parcel {
   private static final int ELEMENTS = -4;
   private static final int PART_OF_CONSTANT = -5;
   private static final int JDK_CONSTANT = -6;
+  private static final int LIKE_CONSTANT = -7;
 
   /** The most that a value takes on the wire, apart from its characters and parts. */
   private static final int VALUE_BYTES = 12;
@@ -65,6 +67,8 @@ final class Parcel {
 
   /** Set while a shipped section's answer is packed. */
   private @Nullable List<FinalField> constantsRead;
+
+  private List<FinalField> suggested = List.of();
 
   Parcel(Site site) {
     // With no guards, the copy of any other object could pass for a second one.
@@ -92,6 +96,14 @@ final class Parcel {
    */
   void beginAnswer(List<FinalField> constants) {
     constantsRead = constants;
+  }
+
+  /**
+   * Takes the live list of the constants that a delegated body reads. Nodes may differ in these, so
+   * a part of one travels as a copy, which the caller replaces with its own if that is the same.
+   */
+  void suggest(List<FinalField> constants) {
+    suggested = constants;
   }
 
   /** Adds the packed values to a message. */
@@ -133,6 +145,14 @@ final class Parcel {
     Object packed = constantsRead == null ? null : packByName(value, constantsRead);
     packed = packed != null ? packed : packCopy(value, depth);
     copies.add(value);
+    for (FinalField constant : suggested) {
+      Long key = constant.soleKeyOf(value);
+      if (key != null) {
+        return new Composite(
+            MARKED,
+            new @Nullable Object[] {LIKE_CONSTANT, plain(constant.name), plain(key), packed});
+      }
+    }
     return packed;
   }
 
@@ -255,6 +275,8 @@ final class Parcel {
       int mark = (Integer) requireNonNull(parts.get(0));
       if (mark == EARLIER_COPY) {
         return copies.get((Integer) requireNonNull(parts.get(1)));
+      } else if (mark == LIKE_CONSTANT) {
+        return unpackLikeConstant(parts);
       }
       copy =
           switch (mark) {
@@ -275,6 +297,17 @@ final class Parcel {
 
   private static FinalField constantIn(List<@Nullable Object> parts) {
     return FinalField.named((String) requireNonNull(parts.get(1)));
+  }
+
+  private Object unpackLikeConstant(List<@Nullable Object> parts) {
+    Object copy = requireNonNull(unpack(parts.get(3)));
+    try {
+      Object own = constantIn(parts).part((Long) requireNonNull(parts.get(2)));
+      copies.set(copies.size() - 1, own);
+      return own;
+    } catch (UnshareableException | IllegalArgumentException e) {
+      return copy; // This node's version lacks it.
+    }
   }
 
   private Object unpackValue(Composite packed) {

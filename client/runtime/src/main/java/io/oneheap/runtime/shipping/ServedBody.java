@@ -2,6 +2,8 @@ package io.oneheap.runtime.shipping;
 
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.spi.ExecutorThread;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,6 +22,7 @@ sealed class ServedBody implements ExecutorThread.Guarded permits Body {
   }
 
   final ChangedCollections changed = new ChangedCollections();
+  final List<FinalField> constantsRead = new ArrayList<>(0);
   private @Nullable String cause;
 
   /** Returns the body of the call that this thread is serving, if any. */
@@ -50,7 +53,10 @@ sealed class ServedBody implements ExecutorThread.Guarded permits Body {
   }
 
   void read(FinalField constant) {
-    using(constant.declarer());
+    if (!constantsRead.contains(constant)) {
+      using(constant.declarer());
+      constantsRead.add(constant);
+    }
   }
 
   @Override

@@ -74,7 +74,7 @@ public final class Serving {
     } else if (thrown != null && Body.mayBeOwnTrouble(thrown)) {
       throw thrown;
     }
-    parcel.beginAnswer(body.constantsRead());
+    parcel.beginAnswer(body.constantsRead);
     return body.changed.appendTo(
         thrown == null ? Answer.ofOutputs(parcel, outputs) : Answer.ofThrown(parcel, site, thrown),
         parcel);

@@ -29,7 +29,13 @@ public final class Traps {
   public static void reading(String field) {
     ServedBody body = ServedBody.ofAnyCall();
     if (body != null) {
-      body.read(FinalField.named(field));
+      FinalField constant;
+      try {
+        constant = FinalField.named(field);
+      } catch (RuntimeException e) { // Another loader has another version of the class.
+        throw body.trap("uses the unknown field " + field);
+      }
+      body.read(constant);
     }
   }
 

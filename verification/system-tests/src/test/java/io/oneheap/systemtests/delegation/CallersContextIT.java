@@ -7,6 +7,7 @@ import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,8 @@ class CallersContextIT {
   }
 
   static final class Desk {
+    static final BigDecimal NO_PRICE = new BigDecimal("-1");
+    static final Long PID = ProcessHandle.current().pid();
     static int localCount;
 
     final Cart cart = new Cart();
@@ -68,6 +71,11 @@ class CallersContextIT {
     @Delegated
     synchronized boolean isCartLocked() {
       return Thread.holdsLock(cart);
+    }
+
+    @Delegated
+    synchronized List<Object> constants() {
+      return List.of(NO_PRICE, PID);
     }
 
     @Override
@@ -153,5 +161,23 @@ class CallersContextIT {
   void aCallInARenderingStaysInItsMoment() {
     delegate("rendered");
     assertThat(caller.<String>call(heap -> desk(heap, "rendered").toString())).isEqualTo("true");
+  }
+
+  @Test
+  void aConstantComesBackAsTheCallersOwnIfThatIsTheSame() {
+    long pid = holder.process().pid();
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () -> {
+                  delegate("constants");
+                  return caller.call(
+                      heap -> {
+                        List<Object> constants = desk(heap, "constants").constants();
+                        assertThat(constants.get(0)).isSameAs(Desk.NO_PRICE);
+                        return constants.get(1).equals(pid);
+                      });
+                }))
+        .isTrue();
   }
 }

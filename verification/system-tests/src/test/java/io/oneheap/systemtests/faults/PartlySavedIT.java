@@ -13,6 +13,7 @@ import io.oneheap.systemtests.harness.TestCluster;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -24,6 +25,10 @@ class PartlySavedIT {
   static final class Account {
     final ReentrantReadWriteLock lock = new ReentrantReadWriteLock();
     long balance;
+
+    synchronized void debit() {
+      balance--;
+    }
 
     @Delegated
     synchronized void credit() {
@@ -57,6 +62,13 @@ class PartlySavedIT {
         to.balance++; // An earlier section's save does not count.
       }
     }
+    if (shape.equals("task")) {
+      synchronized (to) {
+        CompletableFuture.runAsync(from::debit).join();
+        sitOutThePause(shape);
+      }
+      return;
+    }
     synchronized (from) {
       from.balance--;
       if (shape.equals("delegated")) {
@@ -79,7 +91,7 @@ class PartlySavedIT {
     TestNode paused = cluster.node();
     TestNode other = cluster.node();
     Map<String, Pending<Void>> payments = new LinkedHashMap<>();
-    for (String shape : List.of("nested", "delegated", "downgraded", "waited", "unsaved")) {
+    for (String shape : List.of("nested", "delegated", "downgraded", "waited", "task", "unsaved")) {
       payments.put(shape, paused.start(heap -> pay(heap, shape)));
       Cue.awaitFrom(paused, payments.get(shape), shape);
     }

@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
@@ -124,6 +125,24 @@ public class InitialisersIT {
     }
   }
 
+  interface Functional {
+    boolean NOTED = note("lambda");
+
+    int get();
+
+    default int twice() {
+      return 2 * get();
+    }
+  }
+
+  enum Referred {
+    ONLY;
+
+    static {
+      note("referred");
+    }
+  }
+
   static final class Heir implements Inherited {}
 
   static final class InMarked {
@@ -172,12 +191,12 @@ public class InitialisersIT {
       case "plain" -> Plain.sell(shop);
       case "slow" -> Slow.sell(shop);
       case "marked" -> shop.sellMarked();
-      default -> useInBlock(shop, what, Input.ONLY);
+      default -> useInBlock(shop, what);
     }
   }
 
-  private static void useInBlock(Shop shop, String what, Input given) {
-    Object input = what.equals("input") ? given : what;
+  private static void useInBlock(Shop shop, String what) {
+    Object input = what.equals("input") ? Input.ONLY : what;
     if (what.equals("stored") && !(shop.latest instanceof Stored)) {
       synchronized (shop) {
         Shop.localCount++;
@@ -192,6 +211,8 @@ public class InitialisersIT {
             case "listed" -> EnumSet.allOf(Listed.class).size();
             case "stored" -> shop.latest == null ? 0 : 1;
             case "inherited" -> new Heir().one();
+            case "lambda" -> ((Functional) () -> 1).twice();
+            case "referred" -> Optional.of(Referred.class).map(EnumSet::allOf).orElseThrow().size();
             case "outside" -> new Outsider().getMessage().length();
             default -> 1;
           };
@@ -222,11 +243,23 @@ public class InitialisersIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"own", "constant", "input", "listed", "stored", "inherited", "outside"})
+  @ValueSource(
+      strings = {
+        "own",
+        "constant",
+        "input",
+        "listed",
+        "stored",
+        "inherited",
+        "lambda",
+        "referred",
+        "outside"
+      })
   void aSectionThatNeedsANewClassRunsInPlace(String what) {
-    offerUntil(what, what.equals("outside") ? "Outsider" : "the holder has not initialised");
+    offerUntil(what, "the holder has not initialised");
     assertThat(initialisedOn(caller)).contains(what);
     assertThat(initialisedOn(holder)).doesNotContain(what);
+    holder.run(heap -> use(new Shop(), what)); // The try has not broken the class there.
   }
 
   @Test

@@ -96,6 +96,7 @@ class ShippedReadsIT {
           };
       HAS_READ.release();
       GO_ON.acquire();
+      show.cart.seats++;
       show.sold = sold + 1;
     }
   }
