@@ -1,5 +1,6 @@
 package io.oneheap.agent;
 
+import io.oneheap.runtime.collections.SubstituteNames;
 import io.oneheap.HeapSetupException;
 import io.oneheap.runtime.boot.Boot;
 import io.oneheap.runtime.fields.Listings;
@@ -48,6 +49,7 @@ public final class Agent {
 
   /** Other agents call these while a class loads, and that class must not be the hook's own. */
   private static void linkHooksOfLoaders() {
+    SubstituteNames.askedFor(Unwinding.class);
     Unwinding.ended(Unwinding.mark());
     Listings.asWritten(new Object[] {Agent.class}, "getInterfaces");
   }

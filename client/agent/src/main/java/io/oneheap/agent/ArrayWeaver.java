@@ -1,5 +1,7 @@
 package io.oneheap.agent;
 
+import io.oneheap.runtime.collections.values.ArrayAsList;
+import java.util.function.IntFunction;
 import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
@@ -127,6 +129,14 @@ final class ArrayWeaver {
     } else if (hierarchy.callsNative(call)) {
       weaveNativeCall(call);
       return;
+    } else if (ArrayCallees.takesGenerator(call.name, call.desc)) {
+      Type generator = Type.getType(IntFunction.class);
+      method.instructions.insertBefore(
+          call, Code.hook(ArrayCalls.class, "unsharedFrom", generator, generator));
+      return;
+    } else if (ArrayCallees.rewritesList(call.owner, call.name)) {
+      lookAgainAfter(call);
+      return;
     } else if (KeeperWeaver.follows(call.owner, call.name)) {
       return;
     } else if (hierarchy.isForLibrary()
@@ -164,6 +174,22 @@ final class ArrayWeaver {
         && call.name.equals("listOf")
         && call.owner.equals("kotlin/collections/CollectionsKt")
         && ArrayCallees.takesArray(call.desc);
+  }
+
+  /** The list may be one of {@code Arrays.asList}, which writes to its array's real elements. */
+  private void lookAgainAfter(MethodInsnNode call) {
+    Type[] parameters = Type.getArgumentTypes(call.desc);
+    InsnList before = new InsnList();
+    Temporary list = Temporary.in(method, OBJECT);
+    before.add(Code.listOf(new InsnNode(DUP), list.store()));
+    for (int i = call.getOpcode() == INVOKESTATIC ? 1 : 0; i < parameters.length; i++) {
+      Temporary argument = Temporary.in(method, parameters[i]);
+      before.insert(argument.store());
+      before.add(argument.load());
+    }
+    method.instructions.insertBefore(call, before);
+    method.instructions.insert(
+        call, Code.listOf(list.load(), Code.hook(ArrayAsList.class, "written", VOID_TYPE, OBJECT)));
   }
 
   private void weaveNativeCall(MethodInsnNode call) {
@@ -232,7 +258,7 @@ final class ArrayWeaver {
       }
       before.add(new InsnNode(DUP));
       if (parameters[i].getSort() != Type.ARRAY
-          && !ArrayCallees.mayWriteInside(declarer, call.name)
+          && !ArrayCallees.mayWriteInside(declarer, call.name, i)
           && !(i == 0 && ArrayCallees.indexesObject(call.owner, call.desc))) {
         before.add(Code.hook(ArrayMirror.class, "show", VOID_TYPE, OBJECT));
       } else if (parameters[i].getSort() == Type.ARRAY

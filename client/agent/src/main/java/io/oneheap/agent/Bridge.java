@@ -34,6 +34,8 @@ enum Bridge {
   BACKING(Function.class),
   READABLE(Function.class),
   REQUIRE_PLAIN(BiConsumer.class),
+  PRIMITIVES_SET(BiConsumer.class),
+  REFERENCES_SET(BiConsumer.class),
   ENTER_RENDERING(Supplier.class),
   ENTER_STREAM(Function.class),
   STREAM_SOURCE(BiFunction.class),

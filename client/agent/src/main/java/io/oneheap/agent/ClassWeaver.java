@@ -109,6 +109,7 @@ final class ClassWeaver {
       weaveCode(node, method);
       ReflectionWeaver.weave(method);
       ListingWeaver.weave(node.name, method);
+      NameWeaver.weave(node.name, method);
       if (readsOneMoment) {
         CallWeaver.weave(outline, method);
       }

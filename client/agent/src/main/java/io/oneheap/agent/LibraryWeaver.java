@@ -136,6 +136,7 @@ final class LibraryWeaver {
       weaveMonitors(method, locksOddly, where);
       ReflectionWeaver.weave(method);
       ListingWeaver.weave(node.name, method);
+      NameWeaver.weave(node.name, method);
     }
   }
 

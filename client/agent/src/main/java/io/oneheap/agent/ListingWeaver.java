@@ -24,9 +24,13 @@ final class ListingWeaver {
     return OWNERS.contains(call.owner) && Listings.METHODS.contains(call.name);
   }
 
+  /** Byte Buddy redefines a loaded class from what reflection says, so it needs the truth. */
+  static boolean redefinesClasses(String caller) {
+    return caller.contains("bytebuddy/");
+  }
+
   static void weave(String caller, MethodNode method) {
-    // Byte Buddy redefines a loaded class from these lists, and the JVM lets it drop nothing.
-    if (caller.contains("bytebuddy/")) {
+    if (redefinesClasses(caller)) {
       return;
     }
     for (AbstractInsnNode instruction : method.instructions.toArray()) {

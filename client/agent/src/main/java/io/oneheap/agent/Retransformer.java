@@ -1,5 +1,6 @@
 package io.oneheap.agent;
 
+import java.io.ObjectStreamClass;
 import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.SIPUSH;
 
@@ -263,6 +264,16 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     Bridge.ARRAY_TO_READ.set(readable);
     Bridge.REFUSE.set(refuse);
     JdkCallWeaver.connect();
+    DeserializationWeaver.connect();
+    change(
+        List.of(ObjectStreamClass.class),
+        classFile ->
+            rewrite(
+                classFile,
+                node -> {
+                  DeserializationWeaver.weave(methodOf(node, "setPrimFieldValues"), Bridge.PRIMITIVES_SET);
+                  DeserializationWeaver.weave(methodOf(node, "setObjFieldValues"), Bridge.REFERENCES_SET);
+                }));
     change(
         List.of(ObjectOutputStream.class),
         classFile ->

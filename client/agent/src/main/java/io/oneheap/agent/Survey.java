@@ -341,7 +341,7 @@ final class Survey {
     return descriptor.charAt(descriptor.lastIndexOf(')') + 1) == '[' ? GETS_ARRAY : 0;
   }
 
-  private static int ofCall(String owner, String name, String descriptor) {
+  private int ofCall(String owner, String name, String descriptor) {
     if (owner.startsWith("[")) {
       return USES_ARRAY;
     } else if (UnwindingWeaver.isUnlock(name, descriptor)) {
@@ -350,6 +350,7 @@ final class Survey {
     int arrays = ArrayCallees.mayBeUnwoven(owner, name, descriptor) ? USES_ARRAY : 0;
     if ((name.equals("clone") && owner.equals("java/lang/Object"))
         || ArrayCallees.returnsKeptArray(owner, name)
+        || ArrayCallees.rewritesList(owner, name)
         || ArrayCallees.takesArrayAsObject(owner, name, descriptor)) {
       arrays = ARRAYS;
     }
@@ -363,6 +364,7 @@ final class Survey {
       if (PauseWeaver.pauses(owner, name, descriptor)
           || ReflectionWeaver.hooks(virtual)
           || ListingWeaver.hooks(virtual)
+          || NameWeaver.hooks(reader.getClassName(), virtual)
           || MonitorWeaver.hooks(virtual)
           || MonitorWeaver.hooks(new MethodInsnNode(INVOKESTATIC, owner, name, descriptor))) {
         return HOOKED | arrays;

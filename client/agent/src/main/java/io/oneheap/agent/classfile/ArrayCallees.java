@@ -71,14 +71,33 @@ public final class ArrayCallees {
   public static boolean mayLookInside(String owner, String method) {
     return !owner.startsWith("java/")
         || owner.startsWith("java/io/")
-        || method.equals("deepEquals");
+        || method.equals("deepEquals")
+        || copiesElements(owner, method);
+  }
+
+  /** These take an array of any primitive as an object, to copy from it or to it. */
+  private static boolean copiesElements(String owner, String method) {
+    return (owner.equals("java/lang/foreign/MemorySegment") && method.equals("copy"))
+        || (owner.startsWith("java/awt/image/") && method.endsWith("DataElements"));
+  }
+
+  /** Tells whether a call rewrites the list that is its first operand, past the list's own set. */
+  public static boolean rewritesList(String owner, String method) {
+    return (owner.equals("java/util/List") && (method.equals("sort") || method.equals("replaceAll")))
+        || (owner.equals("java/util/Collections") && method.equals("sort"));
+  }
+
+  /** Tells whether a call fills an array that a function of its caller's gives it. */
+  public static boolean takesGenerator(String method, String descriptor) {
+    return method.equals("toArray")
+        && descriptor.equals("(Ljava/util/function/IntFunction;)[Ljava/lang/Object;");
   }
 
   /** Tells whether a JDK method is made for arrays, though its parameter is an {@code Object}. */
   public static boolean takesArrayAsObject(String owner, String method, String descriptor) {
     return switch (method) {
       case "arraycopy", "deepEquals", "writeObject", "writeUnshared" -> owner.startsWith("java/");
-      default -> owner.equals(UNSAFE) || indexesObject(owner, descriptor);
+      default -> owner.equals(UNSAFE) || indexesObject(owner, descriptor) || copiesElements(owner, method) || takesGenerator(method, descriptor);
     };
   }
 
@@ -110,7 +129,10 @@ public final class ArrayCallees {
   }
 
   /** Tells whether a method may write to an array that it takes as an object. */
-  public static boolean mayWriteInside(String owner, String method) {
+  public static boolean mayWriteInside(String owner, String method, int parameter) {
+    if (copiesElements(owner, method)) {
+      return parameter > 0 && !method.startsWith("set");
+    }
     return owner.equals(UNSAFE) && !method.startsWith("get");
   }
 
@@ -121,7 +143,9 @@ public final class ArrayCallees {
 
   /** Tells whether a JDK method may keep an array in an object that has no guard for that. */
   public static boolean mayKeepUnguarded(MethodInsnNode call, String declarer) {
-    if (declarer.startsWith("java/awt/") || declarer.contains("/foreign/")) {
+    if (copiesElements(declarer, call.name)) {
+      return false;
+    } else if (declarer.startsWith("java/awt/") || declarer.contains("/foreign/")) {
       return true;
     }
     boolean stores = call.name.equals("<init>") || (call.name.startsWith("set") && !call.itf);

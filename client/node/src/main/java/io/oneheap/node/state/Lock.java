@@ -231,7 +231,7 @@ public final class Lock {
     if (closed || !granted().covers(mode)) {
       return false;
     }
-    return (queue == null || waiter == next() || bypasses < MAX_BYPASSES)
+    return (queue == null || waiter == next() || (bypasses < MAX_BYPASSES && !handle.isFair))
         && (!isRecalled() || isAmongFirst(turnEntries, waiter));
   }
 

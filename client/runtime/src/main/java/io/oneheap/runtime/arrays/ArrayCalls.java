@@ -96,6 +96,22 @@ public final class ArrayCalls {
     ArrayMirror.show(array); // It may hold shared arrays.
   }
 
+  /** Guards the generator of a {@code toArray}, which would fill the real elements of its array. */
+  public static @Nullable IntFunction<?> unsharedFrom(@Nullable IntFunction<?> generator) {
+    if (generator == null || SharedSorts.mask() == 0) {
+      return generator;
+    }
+    return length -> {
+      Object array = generator.apply(length);
+      if (handleOf(array) != null) {
+        throw new UnshareableException(
+            "The generator of toArray returned a shared array, which it would fill where OneHeap"
+                + " cannot see. Return a new array, and copy the result with System.arraycopy.");
+      }
+      return array;
+    };
+  }
+
   /** Precedes a call that may keep an array out of OneHeap's sight for good. */
   public static void giveAway(@Nullable Object array, String callee) {
     if (array != null && array.getClass().isArray()) {
@@ -219,7 +235,8 @@ public final class ArrayCalls {
     }
   }
 
-  private static final class SharedArrayList extends AbstractList<@Nullable Object>
+  /** Not final, like the JDK's list: Jackson writes no type id for a final class. */
+  private static class SharedArrayList extends AbstractList<@Nullable Object>
       implements ArrayView, RandomAccess, Serializable {
     private static final long serialVersionUID = 1;
 

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.collections;
 
-import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
@@ -128,7 +127,8 @@ final class ShellGenerator {
     String name = self.getInternalName();
     String[] interfaces = {SHELL.getInternalName()};
     String parent = plain.getInternalName();
-    out.visit(V17, ACC_PUBLIC | ACC_FINAL, name, signature(), parent, interfaces);
+    // Not final, as in the JDK: Jackson writes no type id for a final class.
+    out.visit(V17, ACC_PUBLIC, name, signature(), parent, interfaces);
     int access = ACC_PRIVATE | ACC_TRANSIENT | ACC_VOLATILE;
     out.visitField(access, BACKING, OBJECT.getDescriptor(), null, null);
     if (substitute.isConcurrent()) {

@@ -335,6 +335,9 @@ final class LockCore implements Assembly {
   @Override
   public void oneheapHandle(@Nullable Handle handle) {
     HeapLock lock = new HeapLock(requireNonNull(handle), readWrite != null);
+    if (isFair()) {
+      lock.makeFair();
+    }
     Lock plain = plain(Mode.WRITE);
     if (plainHolds() == 0 && plain.tryLock()) {
       try {

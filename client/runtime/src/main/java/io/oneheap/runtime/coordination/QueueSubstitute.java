@@ -212,7 +212,7 @@ final class QueueSubstitute {
     ClassWriter out = new ClassWriter(ClassWriter.COMPUTE_MAXS);
     String[] interfaces = {Type.getInternalName(Assembly.class)};
     String parent = Type.getInternalName(plainType);
-    out.visit(V17, ACC_PUBLIC | ACC_FINAL, self.getInternalName(), null, parent, interfaces);
+    out.visit(V17, ACC_PUBLIC, self.getInternalName(), null, parent, interfaces);
     out.visitField(
         ACC_PRIVATE | ACC_FINAL | ACC_TRANSIENT, FIELD, CORE.getDescriptor(), null, null);
     writeConstructor(out, self, getMethod("void <init>(Object[])"));

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.fields;
 
+import io.oneheap.runtime.monitors.Monitors;
 import static java.lang.invoke.MethodType.methodType;
 
 import io.oneheap.runtime.arrays.ArrayCalls;
@@ -66,6 +67,10 @@ public final class GuardedHandles {
     } else if (Invocations.reflects(callee)) {
       return guardReflection(direct, callee, null);
     }
+    MethodHandle onMonitor = monitorHook(callee);
+    if (onMonitor != null) {
+      return onMonitor.asType(direct.type());
+    }
     // The receiver, if there is one, comes before the parameters.
     int first = Math.max(0, direct.type().parameterCount() - callee.getParameterCount());
     MethodHandle guarded = direct;
@@ -79,6 +84,17 @@ public final class GuardedHandles {
       }
     }
     return guarded;
+  }
+
+  /** Returns what stands in for a method that uses a monitor, or null for any other. */
+  private static @Nullable MethodHandle monitorHook(Executable callee) {
+    String name = Invocations.monitorHookFor(callee);
+    if (name == null) {
+      return null;
+    }
+    MethodType type = methodType(((Method) callee).getReturnType(), callee.getParameterTypes());
+    boolean isStatic = Modifier.isStatic(callee.getModifiers());
+    return hook(Monitors.class, name, isStatic ? type : type.insertParameterTypes(0, Object.class));
   }
 
   /** Has a handle to the JDK's reflection make the checks of a call by reflection. */
@@ -109,6 +125,10 @@ public final class GuardedHandles {
     for (Method callee : receiver.getClass().getMethods()) {
       if (callee.getName().equals(name)
           && List.of(callee.getParameterTypes()).equals(type.parameterList())) {
+        MethodHandle onMonitor = monitorHook(callee);
+        if (onMonitor != null) {
+          return onMonitor.bindTo(receiver);
+        }
         return Invocations.reflects(callee)
             ? guardReflection(guarded, callee, receiver)
             : guard(guarded, callee);

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.fields;
 
+import java.util.Map;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Unwoven;
@@ -22,6 +23,9 @@ public final class Invocations {
   public static final Pattern FIELD_ACCESS =
       Pattern.compile("[gs]et(Boolean|Byte|Char|Short|Int|Long|Float|Double)?");
 
+  private static final Map<String, String> MONITOR_HOOKS =
+      Map.of("wait", "await", "notify", "signal", "notifyAll", "signalAll");
+
   private Invocations() {}
 
   /** Precedes the call. Arguments that the JDK will reject are left to it. */
@@ -36,6 +40,7 @@ public final class Invocations {
     if (given.length != callee.getParameterCount()) {
       return;
     } else if (isJdk(callee)) {
+      checkMonitor(callee, receiver, given);
       checkReflection(callee, receiver, given);
       checkArrays(callee, given);
     } else if (Modifier.isNative(callee.getModifiers())) {
@@ -67,6 +72,23 @@ public final class Invocations {
         || (declarer == Field.class && FIELD_ACCESS.matcher(name).matches())
         || (declarer == Lookup.class && (name.startsWith("find") || name.startsWith("unreflect")))
         || (name.equals("newUpdater") && isJdk(callee));
+  }
+
+  /** Returns the name in {@code Monitors} of a method that uses a monitor, or else null. */
+  static @Nullable String monitorHookFor(Executable callee) {
+    if (callee.getDeclaringClass() == Thread.class) {
+      return callee.getName().equals("holdsLock") ? "holdsLock" : null;
+    }
+    return callee.getDeclaringClass() == Object.class ? MONITOR_HOOKS.get(callee.getName()) : null;
+  }
+
+  private static void checkMonitor(
+      Executable callee, @Nullable Object receiver, @Nullable Object[] arguments) {
+    if (monitorHookFor(callee) != null) {
+      Unwoven.refuse(
+          Modifier.isStatic(callee.getModifiers()) ? arguments[0] : receiver,
+          nameOf(callee) + " by reflection. Call it directly, or by a method handle");
+    }
   }
 
   private static void checkReflection(

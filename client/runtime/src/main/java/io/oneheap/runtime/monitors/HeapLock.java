@@ -68,6 +68,12 @@ public final class HeapLock {
     return new HeapLock(object, false);
   }
 
+  /** Has this node's threads served in the order in which they ask. */
+  public void makeFair() {
+    handle.isFair = true;
+    outermost().isFair = true;
+  }
+
   public Handle handle() {
     return handle;
   }

@@ -1,5 +1,15 @@
 package io.oneheap.systemtests.objects;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.List;
+import java.util.ArrayList;
+import java.io.ByteArrayOutputStream;
+import java.beans.XMLEncoder;
+import com.google.gson.JsonSerializer;
+import com.google.gson.JsonPrimitive;
+import com.google.gson.GsonBuilder;
+import com.fasterxml.jackson.databind.jsontype.impl.LaissezFaireSubTypeValidator;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,6 +78,28 @@ class UnseenWeavingIT extends TwoNodes {
               assertThatThrownBy(() -> fare.next = (IntSupplier) proxy)
                   .isInstanceOf(UnshareableException.class);
             });
+  }
+
+  @Test
+  void aCollectionIsWrittenOutUnderTheJdksName() {
+    Use<List<String>> check =
+        seats -> {
+          ObjectMapper typed =
+              new ObjectMapper()
+                  .activateDefaultTyping(
+                      LaissezFaireSubTypeValidator.instance, ObjectMapper.DefaultTyping.NON_FINAL);
+          assertThat(typed.writeValueAsString(seats)).isEqualTo("[\"java.util.ArrayList\",[\"7A\"]]");
+          JsonSerializer<Object> masked = (value, type, context) -> new JsonPrimitive("hidden");
+          assertThat(new GsonBuilder().registerTypeAdapter(ArrayList.class, masked).create().toJson(seats))
+              .contains("hidden");
+          ByteArrayOutputStream xml = new ByteArrayOutputStream();
+          try (XMLEncoder out = new XMLEncoder(xml)) {
+            out.writeObject(seats);
+          }
+          assertThat(xml.toString(UTF_8)).contains("java.util.ArrayList", "7A").doesNotContain("oneheap");
+        };
+    alice.run(heap -> check.accept(new ArrayList<>(List.of("7A"))));
+    UnseenWeavingIT.<List<String>>share(() -> new ArrayList<>(List.of("7A"))).on(bob, check);
   }
 
   /** What a serializer generates beside a class. */

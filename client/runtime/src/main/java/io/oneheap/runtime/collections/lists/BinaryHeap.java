@@ -1,5 +1,7 @@
 package io.oneheap.runtime.collections.lists;
 
+import io.oneheap.runtime.sharing.Shared;
+import java.util.ArrayList;
 import java.util.AbstractQueue;
 import java.util.ArrayDeque;
 import java.util.Collection;
@@ -20,8 +22,16 @@ import org.jspecify.annotations.Nullable;
  * not for programs.
  */
 public class BinaryHeap<E> extends AbstractQueue<E> {
+  /** A check of the order loads this many elements from each end. */
+  private static final int SAMPLE = 32;
+
   private final List<E> list;
   private final @Nullable Comparator<? super E> order;
+
+  private volatile boolean checked;
+
+  /** Whether this node has found the elements in another release's order. */
+  private volatile boolean disordered;
 
   public BinaryHeap(List<E> list, @Nullable Comparator<? super E> order) {
     this.list = list;
@@ -44,7 +54,58 @@ public class BinaryHeap<E> extends AbstractQueue<E> {
   @Override
   public @Nullable E peek() {
     Iterator<E> oneVersion = list.iterator();
-    return oneVersion.hasNext() ? oneVersion.next() : null;
+    E least = oneVersion.hasNext() ? oneVersion.next() : null;
+    if (least != null && isDisordered()) {
+      while (oneVersion.hasNext()) {
+        E next = oneVersion.next();
+        least = isBefore(next, least) ? next : least;
+      }
+    }
+    return least;
+  }
+
+  /** A stored heap may have been built by a release that compared its elements otherwise. */
+  private boolean isDisordered() {
+    if (!checked && (list instanceof SlotList || Shared.handleOf(list) != null)) {
+      disordered = !seemsInOrder(list);
+      checked = true;
+    }
+    return disordered;
+  }
+
+  private boolean seemsInOrder(List<E> stored) {
+    List<E> top = new ArrayList<>();
+    ListIterator<E> each = stored.listIterator();
+    while (each.hasNext() && top.size() < SAMPLE) {
+      top.add(each.next());
+      if (top.size() > 1 && isBefore(top.get(top.size() - 1), top.get(parent(top.size() - 1)))) {
+        return false;
+      }
+    }
+    return top.size() < SAMPLE
+        || noLeafIsBefore(stored, top.get(0));
+  }
+
+  private boolean noLeafIsBefore(List<E> stored, E head) {
+    for (int back = 1; back <= SAMPLE; back++) {
+      E leaf;
+      try {
+        leaf = stored.get(stored.size() - back);
+      } catch (IndexOutOfBoundsException shrunk) {
+        return false; // Only a reader with no lock sees that, and doubt costs it only time.
+      }
+      if (isBefore(leaf, head)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private void heapify() {
+    for (int index = list.size() / 2 - 1; index >= 0; index--) {
+      sink(index, list.get(index));
+    }
+    disordered = false;
   }
 
   @Override
@@ -78,6 +139,9 @@ public class BinaryHeap<E> extends AbstractQueue<E> {
 
   @Override
   public @Nullable E poll() {
+    if (!list.isEmpty() && isDisordered()) {
+      heapify();
+    }
     E first = peek();
     if (first != null) {
       removeAt(0);
@@ -137,8 +201,8 @@ public class BinaryHeap<E> extends AbstractQueue<E> {
   @Override
   public boolean removeIf(Predicate<? super E> filter) {
     boolean removed = list.removeIf(filter);
-    for (int index = list.size() / 2 - 1; removed && index >= 0; index--) {
-      sink(index, list.get(index));
+    if (removed) {
+      heapify();
     }
     return removed;
   }

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.maps;
 
+import java.util.concurrent.atomic.AtomicInteger;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.collections.contents.Contents;
@@ -28,27 +29,34 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
   private static final int ENTRY_SLOTS = 2;
   private static final int OUT_OF_RANGE = Integer.MIN_VALUE;
 
+  /** A check of the order loads at most about this many keys. */
+  private static final int SAMPLE = 64;
+
+  /** The map's size when this node last checked its order. Its views share this. */
+  private final AtomicInteger checkedAt;
+
   private final KeyRange range;
   private final boolean descending;
   private WeakReference<Slots> inOrder = new WeakReference<>(null);
 
   public SortedSlotMap(Contents contents) {
-    this(contents, KeyRange.ALL, false);
+    this(new AtomicInteger(), contents, KeyRange.ALL, false);
   }
 
-  private SortedSlotMap(Contents contents, KeyRange range, boolean descending) {
+  private SortedSlotMap(AtomicInteger checkedAt, Contents contents, KeyRange range, boolean descending) {
     super(contents, HEADER_SLOTS, ENTRY_SLOTS);
+    this.checkedAt = checkedAt;
     this.range = range;
     this.descending = descending;
   }
 
   @Override
   public SharedMap<K, V> oneVersion() {
-    return new SortedSlotMap<>(contents.oneVersion(), range, descending);
+    return new SortedSlotMap<>(checkedAt, contents.oneVersion(), range, descending);
   }
 
   SortedSlotMap<K, V> at(Slots version) {
-    return new SortedSlotMap<>(contents.at(version), range, descending);
+    return new SortedSlotMap<>(checkedAt, contents.at(version), range, descending);
   }
 
   @Override
@@ -65,8 +73,10 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
   private int above(Slots version, @Nullable Object key, boolean orEqual) {
     Comparator<@Nullable Object> order = order(version);
     if (key instanceof Enum && version != inOrder.get()) {
-      requireInOrder(version, order);
+      requireInOrder(version, order, 1);
+      inOrder = new WeakReference<>(version);
     }
+    sampleOrder(version);
     int low = 0;
     for (int high = super.size(version); low < high; ) {
       int middle = (low + high) >>> 1;
@@ -80,20 +90,31 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
     return HEADER_SLOTS + low * ENTRY_SLOTS;
   }
 
+  /** Another release may have stored the keys. This looks at first, and as the size doubles. */
+  private void sampleOrder(Slots version) {
+    int size = super.size(version);
+    if (size > 1 && size / 2 >= checkedAt.get()) {
+      requireInOrder(version, order(version), 1 + size / SAMPLE);
+      checkedAt.set(size);
+    }
+  }
+
   /** Constants are stored by name, but sort by their places in this node's version of the enum. */
-  private void requireInOrder(Slots version, Comparator<@Nullable Object> order) {
-    for (int entry = HEADER_SLOTS + ENTRY_SLOTS; entry < version.length(); entry += ENTRY_SLOTS) {
-      Object before = contents.get(version, entry - ENTRY_SLOTS);
+  private void requireInOrder(Slots version, Comparator<@Nullable Object> order, int stride) {
+    int step = stride * ENTRY_SLOTS;
+    for (int entry = HEADER_SLOTS + step; entry < version.length(); entry += step) {
+      Object before = contents.get(version, entry - step);
       Object key = contents.get(version, entry);
-      if (order.compare(before, key) >= 0) {
+      // An order that keeps ties may call each of two keys the greater.
+      if (order.compare(before, key) >= 0 && order.compare(key, before) <= 0) {
         throw new UnshareableException(
             ("This %s has %s before %s, but this node sorts them otherwise, so it cannot search it."
-                    + " Put the enum's constants back in their old order, or copy the entries one"
+                    + " A key has changed in place, or a release has changed the order. Put the"
+                    + " comparison or the enum's constants back in their old order, or copy the entries one"
                     + " by one into a new collection.")
                 .formatted(contents.name(), before, key));
       }
     }
-    inOrder = new WeakReference<>(version);
   }
 
   private int start(Slots version) {
@@ -184,6 +205,7 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
 
   private Map.@Nullable Entry<K, V> atEnd(boolean first, boolean remove) {
     Slots version = contents.read();
+    sampleOrder(version);
     return copyOf(version, extreme(version, first != descending), remove);
   }
 
@@ -283,13 +305,13 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
 
   @Override
   public SortedSlotMap<K, V> descendingMap() {
-    return new SortedSlotMap<>(contents, range, !descending);
+    return new SortedSlotMap<>(checkedAt, contents, range, !descending);
   }
 
   private SortedSlotMap<K, V> within(@Nullable Bound from, @Nullable Bound to) {
     Comparator<@Nullable Object> order = order(contents.read());
     KeyRange part = descending ? range.within(to, from, order) : range.within(from, to, order);
-    return new SortedSlotMap<>(contents, part, descending);
+    return new SortedSlotMap<>(checkedAt, contents, part, descending);
   }
 
   @Override

@@ -18,6 +18,13 @@ public final class ArrayAsList implements CollectionValue {
 
   private ArrayAsList() {}
 
+  /** Follows a call that may have written to a list's array while another thread shared it. */
+  public static void written(Object list) {
+    if (list.getClass() == JDK_CLASS) {
+      ArrayCalls.written((Object) ARRAY.get(list));
+    }
+  }
+
   @Override
   public boolean covers(Class<?> type) {
     return type == JDK_CLASS || ArrayView.class.isAssignableFrom(type);

@@ -1,0 +1,87 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.junit.TestNode;
+import java.util.Collection;
+import java.util.NavigableSet;
+import java.util.PriorityQueue;
+import java.util.Queue;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.PriorityBlockingQueue;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** A sorted collection answers rightly or throws, once a release sorts its keys otherwise. */
+class EditedOrderIT extends TwoVersions {
+  private static final int KEYS = 300;
+
+  private void deployOrder(TestNode node, String name, String rank) throws Exception {
+    String body =
+        """
+        {
+          record Key(int id) implements Comparable<Key> {
+            int rank() { return %s; }
+            public int compareTo(Key other) { return Integer.compare(rank(), other.rank()); }
+          }
+          public static Object key(int id) { return new Key(id); }
+        }
+        """;
+    deploy(node, name, body.formatted(rank));
+  }
+
+  private static Object key(int id) throws ReflectiveOperationException {
+    return deployed.getMethod("key", int.class).invoke(null, id);
+  }
+
+  private <C extends Collection<Object>> Root<C> storeAndEdit(String name, Maker<C> empty)
+      throws Exception {
+    deployOrder(alice, name, "id");
+    deployOrder(bob, name, "id < 200 ? id : -id");
+    Root<C> root = share(empty);
+    root.locked(
+        alice,
+        keys -> {
+          for (int id = 0; id < KEYS; id++) {
+            keys.add(key(id));
+          }
+        });
+    return root;
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aSetRefusesToSearchButCanBeCopied(boolean concurrent) throws Exception {
+    Root<NavigableSet<Object>> root =
+        storeAndEdit(
+            "Set" + concurrent, () -> concurrent ? new ConcurrentSkipListSet<>() : new TreeSet<>());
+    root.locked(
+        bob,
+        keys -> {
+          assertThatThrownBy(() -> keys.contains(key(250))).isInstanceOf(UnshareableException.class);
+          assertThatThrownBy(keys::first).hasMessageContaining("sorts them otherwise");
+          assertThat(keys.toArray()).hasSize(KEYS);
+          keys.clear();
+          assertThat(keys.add(key(1))).isTrue();
+        });
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQueueGivesItsLeastElement(boolean concurrent) throws Exception {
+    Root<Queue<Object>> root =
+        storeAndEdit(
+            "Queue" + concurrent,
+            () -> concurrent ? new PriorityBlockingQueue<>() : new PriorityQueue<>());
+    root.locked(
+        bob,
+        keys -> {
+          assertThat(keys.peek()).isEqualTo(key(KEYS - 1));
+          assertThat(keys.poll()).isEqualTo(key(KEYS - 1));
+          assertThat(keys.poll()).isEqualTo(key(KEYS - 2));
+        });
+  }
+}
