@@ -1,8 +1,8 @@
 package io.oneheap.agent;
 
-import io.oneheap.runtime.collections.SubstituteNames;
 import io.oneheap.HeapSetupException;
 import io.oneheap.runtime.boot.Boot;
+import io.oneheap.runtime.collections.SubstituteNames;
 import io.oneheap.runtime.fields.Listings;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Packages;

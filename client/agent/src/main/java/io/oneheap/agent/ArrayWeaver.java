@@ -1,7 +1,5 @@
 package io.oneheap.agent;
 
-import io.oneheap.runtime.collections.values.ArrayAsList;
-import java.util.function.IntFunction;
 import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
@@ -26,12 +24,14 @@ import io.oneheap.agent.shipping.ShippingWeaver;
 import io.oneheap.runtime.arrays.ArrayAccess;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.collections.contents.SharedElements;
+import io.oneheap.runtime.collections.values.ArrayAsList;
 import io.oneheap.runtime.fields.NativeCalls;
 import io.oneheap.runtime.sharing.ArrayMirror;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;

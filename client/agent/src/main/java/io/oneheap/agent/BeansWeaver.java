@@ -5,7 +5,10 @@ import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.tree.ClassNode;
 
-/** Hooks the reflection that {@code java.beans} and the linker of scripts do for their callers, as if they were libraries. */
+/**
+ * Hooks the reflection that {@code java.beans} and the linker of scripts do for their callers, as
+ * if they were libraries.
+ */
 final class BeansWeaver {
   static final Set<String> CLASSES =
       Set.of(

@@ -1,6 +1,5 @@
 package io.oneheap.agent;
 
-import java.io.ObjectStreamClass;
 import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.SIPUSH;
 
@@ -19,6 +18,7 @@ import io.oneheap.runtime.types.EnumHashes;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.ObjectOutputStream;
+import java.io.ObjectStreamClass;
 import java.lang.instrument.ClassDefinition;
 import java.lang.instrument.ClassFileTransformer;
 import java.lang.instrument.Instrumentation;
@@ -271,8 +271,10 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
             rewrite(
                 classFile,
                 node -> {
-                  DeserializationWeaver.weave(methodOf(node, "setPrimFieldValues"), Bridge.PRIMITIVES_SET);
-                  DeserializationWeaver.weave(methodOf(node, "setObjFieldValues"), Bridge.REFERENCES_SET);
+                  DeserializationWeaver.weave(
+                      methodOf(node, "setPrimFieldValues"), Bridge.PRIMITIVES_SET);
+                  DeserializationWeaver.weave(
+                      methodOf(node, "setObjFieldValues"), Bridge.REFERENCES_SET);
                 }));
     change(
         List.of(ObjectOutputStream.class),

@@ -103,7 +103,8 @@ final class Transformer implements ClassFileTransformer {
 
   /** The first test keeps this from loading a class while that very class loads. */
   private static boolean reflectsForBeans(String name) {
-    return (name.contains("/beans/") || name.startsWith("jdk/dynalink/")) && BeansWeaver.CLASSES.contains(name);
+    return (name.contains("/beans/") || name.startsWith("jdk/dynalink/"))
+        && BeansWeaver.CLASSES.contains(name);
   }
 
   private static byte @Nullable [] weaveJdk(Class<?> redefined, byte[] classFile) {

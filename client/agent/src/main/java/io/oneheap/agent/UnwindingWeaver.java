@@ -10,6 +10,7 @@ import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.INSTANCEOF;
 import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.ISTORE;
+import static org.objectweb.asm.Opcodes.JSR;
 import static org.objectweb.asm.Opcodes.MONITOREXIT;
 import static org.objectweb.asm.Opcodes.NEW;
 import static org.objectweb.asm.Opcodes.NOP;
@@ -22,6 +23,7 @@ import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.runtime.monitors.Unwinding;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -133,7 +135,10 @@ final class UnwindingWeaver {
     }
   }
 
-  /** Only a clause with no branch counts. Any other may recover, and go on with the writes. */
+  /**
+   * Only a clause whose every path ends in one throw counts. Any other may recover, and go on with
+   * the writes.
+   */
   private void noteIfRethrow(TryCatchBlockNode range) {
     if (range.type == null
         || cleanups.containsKey(range.handler)
@@ -142,18 +147,27 @@ final class UnwindingWeaver {
       return;
     }
     boolean unlocking = false;
+    boolean inScope = true; // A frame may forget the variable, unless the clause loads it later.
+    Set<LabelNode> ahead = new HashSet<>();
     for (AbstractInsnNode next = store.getNext(); next != null; next = next.getNext()) {
       int opcode = next.getOpcode();
-      if (opcode == ATHROW && unlocking) {
+      if (opcode == ATHROW && unlocking && inScope && ahead.isEmpty()) {
         rethrows.put(range.handler, new Rethrow(next, store.var));
       }
       if (opcode == ATHROW
-          || (opcode >= IFEQ && opcode <= RETURN)
-          || next instanceof JumpInsnNode
-          || next instanceof FrameNode
+          || (opcode >= JSR && opcode <= RETURN)
           || (opcode >= ISTORE && opcode <= ASTORE && ((VarInsnNode) next).var <= store.var)) {
         return;
+      } else if (next instanceof JumpInsnNode jump) {
+        if (isBefore(jump, jump.label) || isBefore(jump.label, store)) {
+          ahead.add(jump.label);
+        }
+      } else if (next instanceof LabelNode label) {
+        ahead.remove(label);
+      } else if (next instanceof FrameNode) {
+        inScope = false;
       }
+      inScope |= opcode == ALOAD && ((VarInsnNode) next).var == store.var;
       unlocking |= next instanceof MethodInsnNode call && isUnlock(call.name, call.desc);
     }
   }

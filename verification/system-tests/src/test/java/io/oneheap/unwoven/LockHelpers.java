@@ -1,6 +1,7 @@
 package io.oneheap.unwoven;
 
 import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Supplier;
 
 /** The ways in which a library locks around its caller's work. */
@@ -21,7 +22,9 @@ public final class LockHelpers {
     try {
       work.run();
     } catch (RuntimeException e) {
-      lock.unlock();
+      if (!(lock instanceof ReentrantLock owned) || owned.isHeldByCurrentThread()) {
+        lock.unlock();
+      }
       throw e;
     }
     lock.unlock();

@@ -83,7 +83,8 @@ public final class ArrayCallees {
 
   /** Tells whether a call rewrites the list that is its first operand, past the list's own set. */
   public static boolean rewritesList(String owner, String method) {
-    return (owner.equals("java/util/List") && (method.equals("sort") || method.equals("replaceAll")))
+    return (owner.equals("java/util/List")
+            && (method.equals("sort") || method.equals("replaceAll")))
         || (owner.equals("java/util/Collections") && method.equals("sort"));
   }
 
@@ -97,7 +98,11 @@ public final class ArrayCallees {
   public static boolean takesArrayAsObject(String owner, String method, String descriptor) {
     return switch (method) {
       case "arraycopy", "deepEquals", "writeObject", "writeUnshared" -> owner.startsWith("java/");
-      default -> owner.equals(UNSAFE) || indexesObject(owner, descriptor) || copiesElements(owner, method) || takesGenerator(method, descriptor);
+      default ->
+          owner.equals(UNSAFE)
+              || indexesObject(owner, descriptor)
+              || copiesElements(owner, method)
+              || takesGenerator(method, descriptor);
     };
   }
 

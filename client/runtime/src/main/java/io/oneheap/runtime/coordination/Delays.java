@@ -1,23 +1,24 @@
 package io.oneheap.runtime.coordination;
 
-import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.AbstractInsnNode;
-import java.util.regex.Pattern;
-import java.util.function.Predicate;
-import java.util.Set;
-import java.util.HashSet;
 import io.oneheap.UnshareableException;
 import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.monitors.Waiters;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.Delayed;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /** What a queue asks of the elements of a {@code DelayQueue}. */
 final class Delays {
   /** The end of the descriptor of a method that returns a number, a duration or the like. */
-  private static final Pattern TIME = Pattern.compile("\\)([IJD]|Ljava/lang/Long;|Ljava/time/\\w+;)$");
+  private static final Pattern TIME =
+      Pattern.compile("\\)([IJD]|Ljava/lang/Long;|Ljava/time/\\w+;)$");
 
   private static final Set<String> WALL_CLOCKS = Set.of("currentTimeMillis", "now");
 
@@ -59,15 +60,18 @@ final class Delays {
     return !helper.isInterface()
         && !startsFromWallClock(helper)
         && callsNanoTime(
-            helper, method -> method.name.equals(call.name) && method.desc.equals(call.desc), followed);
+            helper,
+            method -> method.name.equals(call.name) && method.desc.equals(call.desc),
+            followed);
   }
 
-  /** A clock that adds the time elapsed to the date of its start agrees with other nodes' clocks. */
+  /**
+   * A clock that adds the time elapsed to the date of its start agrees with other nodes' clocks.
+   */
   private static boolean startsFromWallClock(Class<?> clock) {
     return OwnCode.of(clock)
         .stepsFrom(method -> method.name.startsWith("<"))
-        .anyMatch(
-            step -> step instanceof MethodInsnNode call && WALL_CLOCKS.contains(call.name));
+        .anyMatch(step -> step instanceof MethodInsnNode call && WALL_CLOCKS.contains(call.name));
   }
 
   /** Returns how long it is until a queue's head, if it has one, may be taken. */

@@ -1,9 +1,9 @@
 package io.oneheap.runtime.fields;
 
-import io.oneheap.runtime.monitors.Monitors;
 import static java.lang.invoke.MethodType.methodType;
 
 import io.oneheap.runtime.arrays.ArrayCalls;
+import io.oneheap.runtime.monitors.Monitors;
 import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodHandles.Lookup;

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.fields;
 
-import java.util.Map;
 import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Unwoven;
@@ -11,6 +10,7 @@ import java.lang.reflect.Executable;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Modifier;
+import java.util.Map;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 

@@ -88,7 +88,8 @@ class OneNodeIT {
           Class<?> type = species.create().getClass();
           assertThat(type.getMethods())
               .filteredOn(method -> !Modifier.isStatic(method.getModifiers()))
-              .filteredOn(method -> method.getDeclaringClass().getName().startsWith("java.util"))
+              .filteredOn(
+                  method -> method.getDeclaringClass().getPackageName().startsWith("java.util"))
               .filteredOn(method -> !Modifier.isFinal(method.getModifiers()))
               .extracting(Method::getName)
               .isSubsetOf("reversed");

@@ -61,7 +61,8 @@ class EditedOrderIT extends TwoVersions {
     root.locked(
         bob,
         keys -> {
-          assertThatThrownBy(() -> keys.contains(key(250))).isInstanceOf(UnshareableException.class);
+          assertThatThrownBy(() -> keys.contains(key(250)))
+              .isInstanceOf(UnshareableException.class);
           assertThatThrownBy(keys::first).hasMessageContaining("sorts them otherwise");
           assertThat(keys.toArray()).hasSize(KEYS);
           keys.clear();

@@ -90,7 +90,8 @@ class FairnessAndClocksIT extends TwoNodes {
         .on(
             bob,
             timers -> {
-              assertThatThrownBy(() -> timers.add(new ByUptime(0))).hasMessageContaining("nanoTime");
+              assertThatThrownBy(() -> timers.add(new ByUptime(0)))
+                  .hasMessageContaining("nanoTime");
               timers.add(new ByDate(0));
               assertThat(timers.poll()).isEqualTo(new ByDate(0));
             });

@@ -53,7 +53,9 @@ public class PastTheWeavingIT extends TwoNodes {
               CallSiteDescriptor get =
                   new CallSiteDescriptor(
                       MethodHandles.publicLookup(),
-                      StandardOperation.GET.withNamespace(StandardNamespace.PROPERTY).named("price"),
+                      StandardOperation.GET
+                          .withNamespace(StandardNamespace.PROPERTY)
+                          .named("price"),
                       methodType(Object.class, Object.class));
               MethodHandle getter =
                   new DynamicLinkerFactory()
@@ -90,7 +92,8 @@ public class PastTheWeavingIT extends TwoNodes {
               MethodHandles.Lookup lookup = MethodHandles.lookup();
               call(lookup.findVirtual(Object.class, "notifyAll", methodType(void.class)), desk);
               call(lookup.bind(desk, "wait", methodType(void.class, long.class)), 1L);
-              MethodHandle holds = lookup.unreflect(Thread.class.getMethod("holdsLock", Object.class));
+              MethodHandle holds =
+                  lookup.unreflect(Thread.class.getMethod("holdsLock", Object.class));
               assertThat(call(holds, desk)).isEqualTo(true);
               assertThatThrownBy(() -> Object.class.getMethod("notify").invoke(desk))
                   .hasMessageContaining("Object.notify by reflection");

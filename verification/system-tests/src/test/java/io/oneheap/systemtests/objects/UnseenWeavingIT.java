@@ -1,24 +1,24 @@
 package io.oneheap.systemtests.objects;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.List;
-import java.util.ArrayList;
-import java.io.ByteArrayOutputStream;
-import java.beans.XMLEncoder;
-import com.google.gson.JsonSerializer;
-import com.google.gson.JsonPrimitive;
-import com.google.gson.GsonBuilder;
-import com.fasterxml.jackson.databind.jsontype.impl.LaissezFaireSubTypeValidator;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.jsontype.impl.LaissezFaireSubTypeValidator;
 import com.google.common.reflect.TypeToken;
+import com.google.gson.GsonBuilder;
+import com.google.gson.JsonPrimitive;
+import com.google.gson.JsonSerializer;
 import io.oneheap.UnshareableException;
+import java.beans.XMLEncoder;
+import java.io.ByteArrayOutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
@@ -88,15 +88,22 @@ class UnseenWeavingIT extends TwoNodes {
               new ObjectMapper()
                   .activateDefaultTyping(
                       LaissezFaireSubTypeValidator.instance, ObjectMapper.DefaultTyping.NON_FINAL);
-          assertThat(typed.writeValueAsString(seats)).isEqualTo("[\"java.util.ArrayList\",[\"7A\"]]");
+          assertThat(typed.writeValueAsString(seats))
+              .isEqualTo("[\"java.util.ArrayList\",[\"7A\"]]");
           JsonSerializer<Object> masked = (value, type, context) -> new JsonPrimitive("hidden");
-          assertThat(new GsonBuilder().registerTypeAdapter(ArrayList.class, masked).create().toJson(seats))
+          assertThat(
+                  new GsonBuilder()
+                      .registerTypeAdapter(ArrayList.class, masked)
+                      .create()
+                      .toJson(seats))
               .contains("hidden");
           ByteArrayOutputStream xml = new ByteArrayOutputStream();
           try (XMLEncoder out = new XMLEncoder(xml)) {
             out.writeObject(seats);
           }
-          assertThat(xml.toString(UTF_8)).contains("java.util.ArrayList", "7A").doesNotContain("oneheap");
+          assertThat(xml.toString(UTF_8))
+              .contains("java.util.ArrayList", "7A")
+              .doesNotContain("oneheap");
         };
     alice.run(heap -> check.accept(new ArrayList<>(List.of("7A"))));
     UnseenWeavingIT.<List<String>>share(() -> new ArrayList<>(List.of("7A"))).on(bob, check);

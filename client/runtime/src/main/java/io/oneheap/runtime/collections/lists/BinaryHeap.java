@@ -1,9 +1,9 @@
 package io.oneheap.runtime.collections.lists;
 
 import io.oneheap.runtime.sharing.Shared;
-import java.util.ArrayList;
 import java.util.AbstractQueue;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -82,8 +82,7 @@ public class BinaryHeap<E> extends AbstractQueue<E> {
         return false;
       }
     }
-    return top.size() < SAMPLE
-        || noLeafIsBefore(stored, top.get(0));
+    return top.size() < SAMPLE || noLeafIsBefore(stored, top.get(0));
   }
 
   private boolean noLeafIsBefore(List<E> stored, E head) {

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.collections.maps;
 
-import java.util.concurrent.atomic.AtomicInteger;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.collections.contents.Contents;
@@ -15,6 +14,7 @@ import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.Spliterator;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -43,7 +43,8 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
     this(new AtomicInteger(), contents, KeyRange.ALL, false);
   }
 
-  private SortedSlotMap(AtomicInteger checkedAt, Contents contents, KeyRange range, boolean descending) {
+  private SortedSlotMap(
+      AtomicInteger checkedAt, Contents contents, KeyRange range, boolean descending) {
     super(contents, HEADER_SLOTS, ENTRY_SLOTS);
     this.checkedAt = checkedAt;
     this.range = range;
