@@ -3,6 +3,7 @@ package io.oneheap.runtime.fields;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.sharing.ArrayMirror;
 import io.oneheap.runtime.sharing.Elements;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.Kinds;
@@ -21,10 +22,11 @@ public final class ObjectCopies {
       return copy;
     }
     if (original.getClass().isArray()) {
-      Elements.of(copy).load(Shared.read(handle), 0, Array.getLength(copy), copy);
+      Elements.of(copy)
+          .load(Places.sawAll(handle, Shared.read(handle)), 0, Array.getLength(copy), copy);
     } else if (Objects.equals(handle, Shared.handleOf(copy))
         && Kinds.of(copy.getClass()) instanceof Layout layout) {
-      layout.detach(copy, layout.versionToCopy(handle));
+      layout.detach(copy, Places.sawAll(handle, layout.versionToCopy(handle)));
     }
     return copy;
   }

@@ -9,6 +9,7 @@ import io.oneheap.runtime.sharing.ArrayMirror;
 import io.oneheap.runtime.sharing.Elements;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Maker;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.Woven;
@@ -142,7 +143,7 @@ public final class ReflectiveAccess {
     Layout layout = Layout.of(handle);
     return layout.isVolatile(number)
         ? FieldAccess.getVolatile(handle, number)
-        : layout.value(Shared.read(handle), number);
+        : layout.value(Places.sawSlot(handle, Shared.read(handle), layout.slot(number)), number);
   }
 
   private static Number number(Handle handle, Field field) {

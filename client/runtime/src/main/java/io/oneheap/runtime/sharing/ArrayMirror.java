@@ -1,6 +1,7 @@
 package io.oneheap.runtime.sharing;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.spi.Woven;
@@ -96,7 +97,7 @@ public final class ArrayMirror {
   private static void showElements(@Nullable Object array) {
     Identities.Entry entry = Identities.findArray(array);
     if (array != null && entry != null) {
-      Slots version = Shared.read(entry.handleOf(array));
+      Slots version = read(entry.handleOf(array));
       if (entry.shown != version) {
         showVersion(array, entry, version);
       }
@@ -133,8 +134,12 @@ public final class ArrayMirror {
     return copy;
   }
 
+  private static Slots read(Handle array) {
+    return Places.sawAll(array, Shared.read(array));
+  }
+
   private static Object copyToRead(Object array, Identities.Entry entry) {
-    Slots version = Shared.read(entry.handleOf(array));
+    Slots version = read(entry.handleOf(array));
     Copy copy = entry.copy;
     if (copy == null || copy.version() != version) {
       copy = new Copy(version, showVersion(array, entry, version));

@@ -58,6 +58,10 @@ public enum Elements {
 
   /** Returns some slots as an unshared array of the same type as {@code array}. */
   public static Object copy(Object array, Slots version, int from, int count) {
+    Handle handle = Shared.handleOf(array);
+    if (handle != null) {
+      Places.sawSlots(handle, version, from, from + count);
+    }
     Object copy = newLike(array, count);
     of(array).load(version, from, count, copy);
     return copy;

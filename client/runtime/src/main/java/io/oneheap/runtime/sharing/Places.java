@@ -5,6 +5,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.SeenValues;
 import io.oneheap.node.strand.Strand;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  * the key is absent. Not for programs.
  */
 public final class Places {
+  /** A read of more slots than this notes none of them. */
+  private static final int MAX_SLOTS = 1 << 12;
+
   private Places() {}
 
   public static boolean areNoted() {
@@ -23,6 +27,21 @@ public final class Places {
   public static Slots sawSlot(Handle object, Slots version, int slot) {
     LocalLockCheck.saw(Shared.node().strand(), object, version, slot);
     return version;
+  }
+
+  /** Follows a copy of some slots, as by {@code clone}. Returns the version. */
+  public static Slots sawSlots(Handle object, Slots version, int from, int to) {
+    Strand strand = Shared.node().strand();
+    if (to - from > MAX_SLOTS) {
+      strand.reads.early.values.forget(object.id());
+    } else if (strand.reads.early.isOn()) {
+      IntStream.range(from, to).forEach(slot -> LocalLockCheck.saw(strand, object, version, slot));
+    }
+    return version;
+  }
+
+  public static Slots sawAll(Handle object, Slots version) {
+    return sawSlots(object, version, 0, version.length());
   }
 
   /** Follows the read of a map's key or a list's index. */

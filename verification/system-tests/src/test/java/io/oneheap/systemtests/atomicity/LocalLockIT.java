@@ -9,11 +9,13 @@ import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableMap;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -58,6 +60,8 @@ class LocalLockIT {
     final AtomicInteger atomic = new AtomicInteger();
     final Map<String, Integer> concurrent = new ConcurrentHashMap<>();
     final Map<String, Integer> sorted = new ConcurrentSkipListMap<>();
+    final NavigableMap<String, Integer> counts = new ConcurrentSkipListMap<>(Map.of("a", 0));
+    final Map<String, Integer> scanned = new ConcurrentHashMap<>(Map.of("a", 0));
     final Map<String, Integer> map = Collections.synchronizedMap(new HashMap<>());
     final Set<String> set = Collections.synchronizedSet(new HashSet<>());
     final Set<String> keys = ConcurrentHashMap.newKeySet();
@@ -84,6 +88,12 @@ class LocalLockIT {
     SECOND_WRITE(Show::getSold, (show, n) -> show.locked(() -> show.sold = (show.held = n))),
     ELEMENT(show -> show.rows[1], (show, n) -> show.locked(() -> show.rows[1] = n)),
     REFERENCE(show -> show.boxes[0], (show, n) -> show.locked(() -> show.boxes[0] = n)),
+    CLONE(show -> show.rows.clone()[1], (show, n) -> show.locked(() -> show.rows[1] = n)),
+    COPY(s -> Arrays.copyOf(s.rows, 2)[1], (show, n) -> show.locked(() -> show.rows[1] = n)),
+    ITERATOR(show -> show.list.iterator().next(), (show, n) -> show.list.set(0, n)),
+    ENTRY(show -> show.counts.firstEntry().getValue(), (show, n) -> show.counts.put("a", n)),
+    VALUES(show -> show.counts.values().iterator().next(), (show, n) -> show.counts.put("a", n)),
+    SCAN(show -> show.scanned.values().iterator().next(), (show, n) -> show.scanned.put("a", n)),
     VOLATILE(show -> show.visits, (show, n) -> show.visits = n),
     ATOMIC(show -> show.atomic.get(), (show, n) -> show.atomic.set(n)),
     CONCURRENT(show -> show.concurrent.getOrDefault("a", 0), (s, n) -> s.concurrent.put("a", n)),

@@ -8,6 +8,7 @@ import io.oneheap.protocol.BucketLayout;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.maps.SharedMap;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
 import java.util.List;
@@ -91,6 +92,7 @@ final class BucketCursor<K, V> implements SharedMap.Cursor<K, V> {
 
   @Override
   public V value() {
+    Places.sawKey(current.bucket.id(), null, current.version, current.entry + BucketLayout.VALUE);
     return read(BucketLayout.VALUE);
   }
 

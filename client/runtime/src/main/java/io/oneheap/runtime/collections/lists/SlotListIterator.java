@@ -3,6 +3,7 @@ package io.oneheap.runtime.collections.lists;
 import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.contents.Walk;
+import io.oneheap.runtime.sharing.Places;
 import java.util.ListIterator;
 import java.util.NoSuchElementException;
 import java.util.Objects;
@@ -46,6 +47,7 @@ final class SlotListIterator<E extends @Nullable Object> implements ListIterator
     }
     E element = reader.get(version, list.offset() + next);
     last = next++;
+    saw(version);
     return element;
   }
 
@@ -62,7 +64,13 @@ final class SlotListIterator<E extends @Nullable Object> implements ListIterator
     }
     E element = list.contents().get(version, list.offset() + next - 1);
     last = --next;
+    saw(version);
     return element;
+  }
+
+  private void saw(Slots version) {
+    int slot = list.offset() + last;
+    Places.sawKey(list.contents().handle().id(), slot, version, slot);
   }
 
   @Override

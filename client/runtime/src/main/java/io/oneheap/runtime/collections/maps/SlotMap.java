@@ -104,6 +104,7 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
     Map.Entry<K, V> copy =
         new SimpleImmutableEntry<>(
             contents.get(version, entry), contents.get(version, entry + VALUE));
+    Places.sawKey(contents.handle().id(), copy.getKey(), version, entry + VALUE);
     if (remove) {
       delete(version, entry);
     }
@@ -351,6 +352,9 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
 
     @Override
     public V value() {
+      if (Places.areNoted()) {
+        Places.sawKey(contents.handle().id(), key(), version, entry + VALUE);
+      }
       return values.get(version, entry + VALUE);
     }
 
