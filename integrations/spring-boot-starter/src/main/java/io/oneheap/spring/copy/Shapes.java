@@ -77,7 +77,7 @@ final class Shapes {
     Class<?> type = wrapped.getClass();
     return wrapped instanceof EnumSet
         || wrapped instanceof EnumMap
-        || (!isJdk(type) && !type.getName().startsWith(RUNTIME) && ifAny(wrapped) == null);
+        || (!isJdk(type) && !type.getPackageName().startsWith(RUNTIME) && ifAny(wrapped) == null);
   }
 
   /** For an object that a record's constructor has made. Returns null if it cannot be watched. */
@@ -112,7 +112,7 @@ final class Shapes {
   }
 
   static boolean isJdk(Class<?> type) {
-    return type.getClassLoader() == null || type.getName().startsWith("java.");
+    return type.getClassLoader() == null || type.getPackageName().startsWith("java.");
   }
 
   /** Earlier releases stored a renamed class under the name in their own code. */
@@ -174,7 +174,7 @@ final class Shapes {
           .refilledBy(Shapes::fill);
     } else if (type == Class.class) {
       return Shape.text(Class.class, named -> classes.storedName(named.getTypeName()), this::load);
-    } else if (type.getName().startsWith(RUNTIME)) {
+    } else if (type.getPackageName().startsWith(RUNTIME)) {
       return classify(requireNonNull(type.getSuperclass())); // A collection that woven code made.
     } else if (isReplacedByMap(type)) {
       return classify(LinkedHashMap.class);

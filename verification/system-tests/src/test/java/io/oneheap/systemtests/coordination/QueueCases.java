@@ -67,7 +67,7 @@ abstract class QueueCases {
             List<Queue<String>> queues = substitutes();
             for (int i = 0; i < queues.size(); i++) {
               Queue<String> model = plainQueues().get(i % plainQueues().size()).get();
-              assertThat(model.getClass().getName()).startsWith("java.");
+              assertThat(model.getClass().getPackageName()).startsWith("java.");
               if (shared) {
                 Scene.share(queues.get(i));
               }
