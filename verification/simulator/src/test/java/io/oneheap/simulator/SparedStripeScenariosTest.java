@@ -3,6 +3,7 @@ package io.oneheap.simulator;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedThread;
@@ -109,6 +110,20 @@ class SparedStripeScenariosTest extends StripesStory {
     succeeds(holder.unlock(one.lock()));
 
     isServed(b.thread().increment(one.field()));
+  }
+
+  @Test
+  void aBatchThatIsAbortedForTheWholeTimeLimitIsRefused() {
+    SimulatedThread blocked =
+        ran(b.thread().lock(two.lock()).write(two.field()).write(two.neighbour()));
+    commitUndecidedOn(1, writerOfBoth(a));
+    die(a);
+    sim.excuses.excuseStrandedPart();
+    waits(blocked.unlock(two.lock()));
+    sim.world.runFor(31 * SECOND);
+
+    assertThat(fails(blocked, BatchRefusedException.class))
+        .hasMessageContaining("gave up on each attempt");
   }
 
   /** Leaves a part of {@code b} undecided on stripe 0, and a batch of {@code a} behind it. */

@@ -6,6 +6,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Carriers;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.monitors.Waiters;
@@ -126,7 +127,7 @@ final class Gauge implements Assembly {
         hold::close,
         () -> {
           hold.written(true); // A body may throw after its change.
-          T result = body.get();
+          T result = Carriers.keeping(body::get);
           hold.written(result != null);
           return result;
         });

@@ -54,6 +54,7 @@ public final class Excuses {
   private final Map<Route, Trouble> routes = new LinkedHashMap<>();
   private final List<Trouble> stripes;
   private final long[] views;
+  private boolean isPartStranded;
 
   Excuses(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -75,6 +76,11 @@ public final class Excuses {
   /** Counts the time for which an active whose disk is stuck holds on to its role. */
   public void excuseStuckActive(SimulatedStripe stripe) {
     stripes.get(stripe.index).nanos += STUCK_ACTIVE_NANOS;
+  }
+
+  /** Says that a story keeps a part undecided for the whole time limit, in another batch's way. */
+  public void excuseStrandedPart() {
+    isPartStranded = true;
   }
 
   /** Counts a whole lease without service. */
@@ -115,7 +121,10 @@ public final class Excuses {
   public void checkFailure(
       HeapException failure, SimulatedNode node, int incarnation, long sinceNanos) {
     boolean justified;
-    if (failure instanceof BatchRefusedException) {
+    if (String.valueOf(failure.getMessage()).contains("gave up on each attempt")) {
+      justified =
+          isPartStranded && cluster.world.nowNanos() - sinceNanos >= cluster.setup.timeLimitNanos();
+    } else if (failure instanceof BatchRefusedException) {
       // These threads keep to each cell's lock, so none of them overwrites an unseen change.
       justified =
           (cluster.storeMayFill() || node.storedGarbage)
