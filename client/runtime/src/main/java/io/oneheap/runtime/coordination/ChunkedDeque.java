@@ -246,6 +246,27 @@ final class ChunkedDeque<E> extends AbstractQueue<E> implements Deque<E> {
     removeAt(place.chunk, place.slot());
   }
 
+  Place<E> firstPlace() {
+    List<@Nullable Object> chunk = end(FRONT);
+    int slot = outerSlot(chunk, FRONT);
+    return new Place<>(
+        chunk, slot - ELEMENTS - addedAtFront(chunk), (E) requireNonNull(chunk.get(slot)));
+  }
+
+  /** Undoes the removal of the first element, so that open iterators still find it. */
+  void restore(Place<E> first) {
+    List<@Nullable Object> front = end(FRONT);
+    boolean wasUnlinked = first.chunk != front && outerSlot(first.chunk, BACK) < 0;
+    first.chunk.set(first.slot(), first.element);
+    increase(ends, SIZE, 1);
+    if (wasUnlinked) {
+      first.chunk.set(BACK, front);
+      front.set(FRONT, first.chunk);
+      ends.set(FRONT, first.chunk);
+      unlinkIfEmpty(front);
+    }
+  }
+
   private @Nullable E peek(int side) {
     return isEmpty() ? null : (E) end(side).get(outerSlot(end(side), side));
   }

@@ -71,11 +71,12 @@ final class Drain<E> {
   /** As in the JDK, what the target took before it refused an element stays moved. */
   private boolean move() {
     while (moved.size() < limit && source.hasHeadToTake()) {
+      Runnable undo = undoOfNextRemoval();
       E element = source.elements.remove();
       try {
         target.add(element);
       } catch (Throwable e) {
-        putBack(element);
+        undo.run();
         if (!(e instanceof RuntimeException refused)) {
           throw e;
         }
@@ -89,6 +90,15 @@ final class Drain<E> {
       TaskHooks.take(element);
     }
     return true;
+  }
+
+  private Runnable undoOfNextRemoval() {
+    if (source.elements instanceof ChunkedDeque<E> chunks) {
+      ChunkedDeque.Place<E> first = chunks.firstPlace();
+      return () -> chunks.restore(first);
+    }
+    E head = source.elements.element();
+    return () -> putBack(head);
   }
 
   private boolean putAllBack() {

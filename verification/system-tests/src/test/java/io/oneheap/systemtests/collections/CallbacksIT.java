@@ -186,6 +186,11 @@ class CallbacksIT {
               .containsExactly(2, 3);
           assertThat(changed(new ArrayList<>(numbers(0, 6)), l -> l.removeIf(e -> l.size() > 4)))
               .isEmpty();
+          assertThat(
+                  changed(
+                      new ArrayList<>(numbers(0, 3)),
+                      list -> list.removeIf(each -> each == 0 ? list.set(2, -1) < 0 : each < 0)))
+              .containsExactly(0, 1);
         });
   }
 

@@ -186,6 +186,23 @@ abstract class BulkQueueCases {
         });
   }
 
+  /** The 128th element is the last of its chunk. */
+  @ParameterizedTest
+  @ValueSource(ints = {5, 127})
+  void anIteratorStillFindsWhatADrainPutBack(int room) {
+    alice.run(
+        heap -> {
+          BlockingQueue<Integer> source = shareIf(true, new LinkedBlockingQueue<>(numbers(200)));
+          Iterator<Integer> walk = source.iterator();
+          IntStream.rangeClosed(0, room).forEach(passed -> walk.next());
+          assertThatThrownBy(() -> source.drainTo(new ArrayBlockingQueue<>(room)))
+              .isInstanceOf(IllegalStateException.class);
+          assertThat(source).containsExactlyElementsOf(numbers(200).subList(room, 200));
+          walk.remove();
+          assertThat(source).containsExactlyElementsOf(numbers(200).subList(room + 1, 200));
+        });
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {0, 1, 2})
   void twoThreadsDrainTwoQueuesIntoEachOther(int shared) {

@@ -31,27 +31,27 @@ final class Sieve<E extends @Nullable Object> {
 
   boolean run(Predicate<? super E> filter) {
     for (int left = elements.size(); left > 0; left--, index++) {
-      boolean chosen =
-          list.removesAsItGoes() ? testInView(filter) : filter.test(elements.get(index));
+      boolean chosen = test(filter); // It may move the index.
       unwanted.set(index, chosen);
     }
     remove();
     return removedAny;
   }
 
-  private boolean testInView(Predicate<? super E> filter) {
+  private boolean test(Predicate<? super E> filter) {
     if (looked) {
       looked = false;
       contents.edits().requireNoResizeSince(seen);
       elements = list.oneVersion();
     }
     E element = elements.get(index);
-    contents.putOff(unwanted.isEmpty() ? () -> looked = true : this::remove);
+    boolean removalsAreDue = list.removesAsItGoes() && !unwanted.isEmpty();
+    contents.putOff(removalsAreDue ? this::remove : () -> looked = true);
     try {
       return filter.test(element);
     } catch (RuntimeException | Error e) {
       contents.putOff(null);
-      if (!(e instanceof HeapException) && !unwanted.isEmpty()) {
+      if (removalsAreDue && !(e instanceof HeapException)) {
         remove();
       }
       throw e;
