@@ -3,7 +3,9 @@ package com.example.plain;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
 import io.oneheap.Heap;
+import jakarta.servlet.AsyncContext;
 import jakarta.servlet.ServletException;
+import jakarta.servlet.ServletResponse;
 import jakarta.servlet.http.HttpServlet;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
@@ -15,11 +17,15 @@ import jakarta.servlet.http.HttpSessionIdListener;
 import jakarta.servlet.http.HttpSessionListener;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.PrintWriter;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinPool;
+import java.util.concurrent.TimeUnit;
 
 /** The pages of {@link PlainSite}. */
 public final class PlainPages extends HttpServlet {
@@ -74,6 +80,7 @@ public final class PlainPages extends HttpServlet {
         ((Object[]) session.getAttribute("copy"))[0] = Thread.currentThread();
         request.getRequestDispatcher("/items").forward(request, response);
       }
+      case "/later" -> answerLater(request, value);
       case "/items" -> response.getWriter().print(items(request.getSession()));
       case "/seat" -> request.getSession().setAttribute("seat", value);
       case "/rotate" -> request.changeSessionId();
@@ -88,6 +95,35 @@ public final class PlainPages extends HttpServlet {
       case "/commit" -> commit(request, response, Integer.parseInt(value));
       case "/saved" -> response.getWriter().print(Heap.connect().snapshot(written()::size));
       default -> response.sendError(HttpServletResponse.SC_NOT_FOUND);
+    }
+  }
+
+  /** Another thread answers, and completes. It may first make a copy that cannot be saved. */
+  private static void answerLater(HttpServletRequest request, String how) throws IOException {
+    HttpSession session = request.getSession();
+    Object[] copy = {new StringBuilder()};
+    session.setAttribute("copy", copy);
+    AsyncContext async = request.startAsync();
+    ServletResponse response = async.getResponse();
+    if (how.contains("flushed")) {
+      response.flushBuffer();
+    }
+    items(session).add("tea");
+    PrintWriter out = response.getWriter();
+    CompletableFuture<Void> worker =
+        CompletableFuture.runAsync(
+            () -> {
+              if (how.contains("spoilt")) {
+                copy[0] = Thread.currentThread();
+              }
+              out.print("added");
+              async.complete();
+            },
+            how.contains("joined")
+                ? ForkJoinPool.commonPool()
+                : CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS));
+    if (how.contains("joined")) {
+      worker.join();
     }
   }
 

@@ -8,6 +8,7 @@ import io.oneheap.spring.session.OneHeapServletFilter;
 import jakarta.servlet.FilterRegistration;
 import jakarta.servlet.ServletContainerInitializer;
 import jakarta.servlet.ServletContext;
+import jakarta.servlet.ServletRegistration;
 import java.net.InetSocketAddress;
 import java.util.EnumSet;
 import java.util.Map;
@@ -50,7 +51,9 @@ public final class PlainSite implements ServletContainerInitializer {
     context.setSessionTimeout(10);
     context.getSessionCookieConfig().setSecure(true);
     context.addListener(PlainPages.Diary.class);
-    context.addServlet("pages", new PlainPages()).addMapping("/");
+    ServletRegistration.Dynamic pages = context.addServlet("pages", new PlainPages());
+    pages.setAsyncSupported(true);
+    pages.addMapping("/");
     FilterRegistration.Dynamic filter = context.addFilter("oneheap", OneHeapServletFilter.class);
     filter.setAsyncSupported(true);
     filter.addMappingForUrlPatterns(EnumSet.of(REQUEST, ASYNC, ERROR), false, "/*");

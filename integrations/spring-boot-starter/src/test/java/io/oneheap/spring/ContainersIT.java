@@ -1,6 +1,7 @@
 package io.oneheap.spring;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.example.classic.ClassicSite;
 import com.example.plain.PlainSite;
@@ -93,6 +94,20 @@ class ContainersIT {
     user.get(jetty, "/logout");
     assertThat(tomcat.get("/heard")).isEqualTo("created; added 1A; new id; ");
     assertThat(jetty.get("/heard")).isEqualTo("replaced 1A; destroyed with 1B; removed 1B; ");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"joined", "free"})
+  void anotherThreadCompletesARequestOnlyIfItIsSaved(String how) {
+    for (SiteNode node : List.of(tomcat, jetty)) {
+      Client shopper = new Client();
+      String path = "/later?value=" + how;
+      assertThat(shopper.get(node, path)).isEqualTo("added");
+      assertThat(shopper.get(node, "/items")).isEqualTo("[tea]");
+      assertThat(shopper.visit(node, path + "-spoilt").statusCode()).isEqualTo(500);
+      assertThatThrownBy(() -> shopper.visit(node, path + "-spoilt-flushed"))
+          .hasCauseInstanceOf(IOException.class);
+    }
   }
 
   @Test
