@@ -15,6 +15,7 @@ import io.oneheap.simulator.workload.TillWorker;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One call or snapshot reads one state of several stripes. */
 class StripeMomentScenariosTest extends StripesStory {
@@ -238,6 +239,25 @@ class StripeMomentScenariosTest extends StripesStory {
     sim.await("the call", reader.steps::isEmpty);
 
     assertThat(failures).singleElement().isInstanceOf(HeapUnavailableException.class);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aMomentThatShowsAWriteShowsThoseThatHadReturnedBeforeItBegan() {
+    var later = join("later");
+    holdMessagesFrom(a, 0);
+    holdMessagesTo(later, 1);
+    holdMessagesTo(b, 1);
+    for (int i = 0; i < 20; i++) {
+      succeeds(a.thread().increment(two.detail()));
+    }
+    succeeds(later.thread().increment(one.detail()));
+    var reader = beginCall(b, one.detail(), two.detail());
+    succeeds(later.thread().increment(one.detail()));
+
+    sim.faults.healAll();
+
+    sees(reader, two.detail(), 20);
   }
 
   @Test
