@@ -16,6 +16,6 @@ So collections name the key that they used.
 
 **Cost.** Under an unshared lock, each read of a field takes the node's mutex. A write that ignores what the thread read may now be refused, if another node raced it.
 
-**Not covered.** A library's own lock, a `StampedLock` and a `Semaphore(1)` are not seen as unshared locks. Nor is a write that rests on other data, such as `add` after `size`, across two shared sections. `putAll` and `getAndSet` are not checked.
+**Not covered.** A library's own lock, a `StampedLock` and a `Semaphore(1)` are not seen as unshared locks. Nor is a write that rests on other data, such as `add` after `size`, across two shared sections. `getAndSet` counts as one atomic call.
 
 **Test.** `LocalLockIT`.

@@ -99,6 +99,8 @@ class LocalLockIT {
     CONCURRENT(show -> show.concurrent.getOrDefault("a", 0), (s, n) -> s.concurrent.put("a", n)),
     SORTED(show -> show.sorted.getOrDefault("a", 0), (show, n) -> show.sorted.put("a", n)),
     MAP(show -> show.map.getOrDefault("a", 0), (show, n) -> show.map.put("a", n)),
+    ALL(show -> show.map.getOrDefault("a", 0), (show, n) -> show.map.putAll(Map.of("a", n))),
+    ALL_CONCURRENT(s -> s.scanned.getOrDefault("a", 0), (s, n) -> s.scanned.putAll(Map.of("a", n))),
     SET(show -> show.set.contains("a") ? 1 : 0, (show, n) -> show.set.add("a")),
     KEYS(show -> show.keys.contains("a") ? 1 : 0, (show, n) -> show.keys.add("a")),
     LIST(show -> show.list.get(0), (show, n) -> show.list.set(0, n)),

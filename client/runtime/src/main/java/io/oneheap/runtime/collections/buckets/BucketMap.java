@@ -137,6 +137,14 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     }
   }
 
+  private void overwrite(
+      Strand strand, Handle bucket, Slots version, Object key, int entry, Runnable writes) {
+    Places.overwrite(bucket.id(), null, version, valueSlot(entry), writes);
+    if (Places.areNoted()) {
+      saw(bucket.id(), node.read(strand, bucket), key);
+    }
+  }
+
   private static int valueSlot(int entry) {
     return entry == ABSENT ? -1 : entry + VALUE;
   }
@@ -298,11 +306,8 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
           if (!isBlind) {
             saw(bucket.id(), latest, key);
           }
-          Runnable writes = () -> save(strand, bucket, entry, key, after);
-          Places.overwrite(bucket.id(), null, latest, valueSlot(entry), writes);
-          if (Places.areNoted()) {
-            saw(bucket.id(), node.read(strand, bucket), key);
-          }
+          overwrite(
+              strand, bucket, latest, key, entry, () -> save(strand, bucket, entry, key, after));
           return new Update<>(before, after, true);
         });
   }
@@ -370,13 +375,14 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
         strand,
         buckets,
         (i, bucket, version) -> {
-          int entry = find(version, requireNonNull(pairs[2 * i]));
-          if (entry == ABSENT) {
-            table.append(strand, bucket, stored.get(i)[0], stored.get(i)[1]);
-            added[0] = true;
-          } else {
-            table.replace(strand, bucket, entry, stored.get(i)[1]);
-          }
+          Object key = requireNonNull(pairs[2 * i]);
+          int entry = find(version, key);
+          added[0] |= entry == ABSENT;
+          Runnable writes =
+              entry == ABSENT
+                  ? () -> table.append(strand, bucket, stored.get(i)[0], stored.get(i)[1])
+                  : () -> table.replace(strand, bucket, entry, stored.get(i)[1]);
+          overwrite(strand, bucket, version, key, entry, writes);
         });
     return added[0];
   }

@@ -148,24 +148,35 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
 
   @Override
   public @Nullable V put(K key, V value) {
-    long id = contents.handle().id();
     Slots version = contents.read();
     int entry = find(version, key);
-    V previous = null;
     if (entry < 0) {
       requireInsertable(version, key);
       @Nullable Object[] pair = contents.encodeAll(new @Nullable Object[] {key, value});
-      Places.overwrite(
-          id, key, version, ABSENT, () -> fill(insert(version, entry), pair[0], pair[1]));
-    } else {
-      previous = contents.get(version, entry + VALUE);
-      Object stored = contents.encode(value);
-      Places.overwrite(id, key, version, entry + VALUE, () -> contents.set(entry + VALUE, stored));
+      store(version, entry, key, pair[0], pair[1]);
+      return null;
     }
+    V previous = contents.get(version, entry + VALUE);
+    store(version, entry, key, null, contents.encode(value));
+    return previous;
+  }
+
+  /** Gives a key its value, whatever {@link #find} has found there. */
+  private void store(
+      Slots version,
+      int entry,
+      @Nullable Object key,
+      @Nullable Object storedKey,
+      @Nullable Object storedValue) {
+    Runnable writes =
+        entry < 0
+            ? () -> fill(insert(version, entry), storedKey, storedValue)
+            : () -> contents.set(entry + VALUE, storedValue);
+    Places.overwrite(
+        contents.handle().id(), key, version, entry < 0 ? ABSENT : entry + VALUE, writes);
     if (Places.areNoted()) {
       look(contents.read(), key);
     }
-    return previous;
   }
 
   @Override
@@ -193,8 +204,8 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
     for (int i = 0; i < pairs.length; i += 2) {
       Slots version = contents.read();
       int entry = find(version, pairs[i]);
-      if (entry < 0) {
-        fill(insert(version, entry), stored[i], stored[i + 1]);
+      if (entry < 0 || Places.areNoted()) {
+        store(version, entry, pairs[i], stored[i], stored[i + 1]);
       } else {
         setValue(version, entry, stored[i + 1]);
       }
