@@ -58,14 +58,13 @@ final class Body extends ServedBody {
     if (constantsRead.contains(constant)) {
       return;
     }
-    using(constant.declarer());
+    super.read(constant);
     Long hash = constant.hash();
     if (hash == null) {
       throw trap("uses " + constant.name + ", which holds an unshared object that can change");
     } else if (!surroundings.constants().contains(hash)) {
       throw trap(READS + constant.name);
     }
-    constantsRead.add(constant);
     constant.objects().forEach(this::reaching);
     if (inputs.stream().anyMatch(constant::mayContain)) {
       throw trap("is given what may be " + constant.name);

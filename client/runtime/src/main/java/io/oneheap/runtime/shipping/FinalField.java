@@ -46,6 +46,8 @@ final class FinalField {
 
     final Map<Long, Object> byKey = new HashMap<>();
 
+    final List<Object> lambdas = new ArrayList<>(0);
+
     /** The hashes that more than one instance has. */
     final Set<Long> ambiguous = new HashSet<>();
 
@@ -67,6 +69,9 @@ final class FinalField {
         }
         if (Identity.isEqualOnlyToItself(value)) {
           classes.add(value.getClass());
+        }
+        if (value.getClass().isHidden()) {
+          lambdas.add(value);
         }
       }
       return key;
@@ -117,6 +122,10 @@ final class FinalField {
 
   List<Object> objects() {
     return contents().objects;
+  }
+
+  List<Object> lambdas() {
+    return JdkInternals.isInitialised(declarer()) ? contents().lambdas : List.of();
   }
 
   boolean reaches(Object instance) {

@@ -2,6 +2,8 @@ package io.oneheap.runtime.shipping;
 
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.spi.ExecutorThread;
+import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.LambdaKind;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -55,6 +57,7 @@ sealed class ServedBody implements ExecutorThread.Guarded permits Body {
   void read(FinalField constant) {
     if (!constantsRead.contains(constant)) {
       using(constant.declarer());
+      constant.lambdas().forEach(ServedBody::makeAgain);
       constantsRead.add(constant);
     }
   }
@@ -62,6 +65,16 @@ sealed class ServedBody implements ExecutorThread.Guarded permits Body {
   @Override
   public final void reaching(Object instance) {
     using(instance.getClass());
+    if (instance.getClass().isHidden()) {
+      makeAgain(instance);
+    }
+  }
+
+  /** Calling a method reference may initialise its class, and only making one has that guard. */
+  private static void makeAgain(Object lambda) {
+    if (Kinds.of(lambda.getClass()) instanceof LambdaKind kind) {
+      kind.make(kind.parts(lambda));
+    }
   }
 
   @Override

@@ -29,13 +29,11 @@ public final class Traps {
   public static void reading(String field) {
     ServedBody body = ServedBody.ofAnyCall();
     if (body != null) {
-      FinalField constant;
       try {
-        constant = FinalField.named(field);
-      } catch (RuntimeException e) { // Another loader has another version of the class.
-        throw body.trap("uses the unknown field " + field);
+        body.read(FinalField.named(field));
+      } catch (RuntimeException e) { // As when another loader has another version of the class.
+        throw body.trap("cannot check " + field + ": " + e);
       }
-      body.read(constant);
     }
   }
 

@@ -17,6 +17,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.function.Function;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -38,6 +39,7 @@ public class InitialisersIT {
   private static TestNode caller;
 
   static final class Shop {
+    static final Function<String, Integer> PRICE = Prices::of;
     static int localCount;
 
     long sold;
@@ -143,6 +145,16 @@ public class InitialisersIT {
     }
   }
 
+  static final class Prices {
+    static {
+      note("constant reference");
+    }
+
+    static Integer of(String item) {
+      return item.length();
+    }
+  }
+
   static final class Heir implements Inherited {}
 
   static final class InMarked {
@@ -213,6 +225,7 @@ public class InitialisersIT {
             case "inherited" -> new Heir().one();
             case "lambda" -> ((Functional) () -> 1).twice();
             case "referred" -> Optional.of(Referred.class).map(EnumSet::allOf).orElseThrow().size();
+            case "constant reference" -> Shop.PRICE.apply("tea");
             case "outside" -> new Outsider().getMessage().length();
             default -> 1;
           };
@@ -253,6 +266,7 @@ public class InitialisersIT {
         "inherited",
         "lambda",
         "referred",
+        "constant reference",
         "outside"
       })
   void aSectionThatNeedsANewClassRunsInPlace(String what) {
