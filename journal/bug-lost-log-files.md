@@ -5,5 +5,5 @@
 - **Fix:** `identity` notes where the log's files end, and once a second how much is saved and forced. Both are noted after the fact, so no crash makes a sound disk fall short. A disk that does is not whole, and a lone server stops.
   For the last second, intact blocks beyond a bad one say how much was saved, and their server elects no shorter log.
 - **Test:** `LostLogTest`, and `LoneServerTest.missingLogFilesStopTheServer`.
-- **Cost:** one more force a second under load, and a scan of the log's unused files at each start. The notes have their own checksum, so older directories open as they are.
+- **Cost:** one more force a second under load, and a scan of the log's unused files at each start. The notes have their own checksum, so older directories open as they are. Until its first start on this release, such a directory shows only the loss of its whole log.
 - **Wrong guess:** that such blocks prove damage on any server. A lagging mirror's torn write has them too, and calling that disk partial would stop a stripe after a power cut that also cost one disk.

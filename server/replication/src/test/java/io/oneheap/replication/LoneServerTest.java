@@ -142,6 +142,29 @@ class LoneServerTest {
         .hasMessageContaining("files are missing");
   }
 
+  @Test
+  void aDirectoryWithNoNotesOpensUnlessItsLogIsGone() throws IOException {
+    Path whole = path.resolve("whole");
+    Path emptied = path.resolve("emptied");
+    for (Path directory : List.of(whole, emptied)) {
+      fill(directory, ReplicaFixture.SMALL, 3);
+      byte[] identity = Files.readAllBytes(directory.resolve("identity"));
+      Arrays.fill(identity, 46, 4096, (byte) 0);
+      Files.write(directory.resolve("identity"), Arrays.copyOf(identity, 4096 + 46));
+    }
+    for (Path file : files(emptied)) {
+      if (FileNames.isSegment(name(file))) {
+        Files.delete(file);
+      }
+    }
+
+    try (ReplicaFixture rig = ReplicaFixture.alone(whole, ReplicaFixture.SMALL).settle()) {
+      assertThat(rig.records).hasSize(3);
+    }
+    assertThatThrownBy(() -> ReplicaFixture.alone(emptied, ReplicaFixture.SMALL))
+        .hasMessageContaining("files are missing");
+  }
+
   /** Only the log's last block may go unnoticed, since damage there looks like a torn write. */
   @Test
   void mutatedFilesGiveTheSavedRecordsOrAnError() throws IOException {

@@ -155,6 +155,10 @@ public record DirectoryContents(
   /** Returns whether the files hold less of the log than they once did. */
   public boolean hasLostLog() {
     LogExtent noted = identity.notes().log();
+    if (noted.equals(LogExtent.UNKNOWN)) {
+      // A server makes a log file as it starts, so one that has been in a view had one.
+      return identity.servers() != 0 && segments.list().isEmpty();
+    }
     long end = history.end().position();
     return segments.end(end) < noted.filesEnd() || end < noted.saved();
   }

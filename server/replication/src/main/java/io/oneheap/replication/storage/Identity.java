@@ -44,6 +44,7 @@ public record Identity(
   /** What lets a server see through a directory or a peer that only seems current. */
   public record Notes(LogExtent log, PeerProcesses peers) {
     static final Notes NONE = new Notes(LogExtent.NONE, PeerProcesses.NONE);
+    static final Notes UNKNOWN = new Notes(LogExtent.UNKNOWN, PeerProcesses.NONE);
   }
 
   /** Returns the first identity of a directory whose log, or snapshot, ends at {@code end}. */
@@ -74,7 +75,7 @@ public record Identity(
         in.readFixed(),
         in.readChoice(DiskTrust.values()),
         in.readByte(),
-        slots.stream().flatMap(slot -> notesIn(slot).stream()).findFirst().orElse(Notes.NONE));
+        slots.stream().flatMap(slot -> notesIn(slot).stream()).findFirst().orElse(Notes.UNKNOWN));
   }
 
   private static long editionOf(byte[] slot) {

@@ -9,4 +9,7 @@ package io.oneheap.replication.storage;
  */
 public record LogExtent(long filesEnd, long saved) {
   public static final LogExtent NONE = new LogExtent(0, 0);
+
+  /** That of a directory which an earlier release wrote. */
+  static final LogExtent UNKNOWN = new LogExtent(-1, 0);
 }
