@@ -1,4 +1,4 @@
-# A copy kept a change that the heap had dropped (fixed)
+# A copy kept a change that the heap had dropped (partly fixed)
 
 **How it showed.** Ten seats became eleven after a lost lease, or after a body of `atomically` threw.
 
@@ -11,3 +11,6 @@
 **Test.** `CopiesIT.aLostLease…`, `aBodyOfAtomicallyThatThrows…` and `aBodyOfAtomicallySaves…`.
 
 **Cost.** A look at the request's copies before and after each `atomically`.
+
+**Left.** A plain `synchronized` block saves its shared writes without the copy's, which a later failure then drops. Writing
+copies at every release would run the copier inside the node's unlock, and was not tried.

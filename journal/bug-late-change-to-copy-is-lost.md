@@ -1,4 +1,4 @@
-# `setAttribute` saved nothing once its request had ended (fixed)
+# `setAttribute` saved nothing once its request had ended (partly fixed)
 
 **How it showed.** A background thread marked a copied order as paid and set it. Other nodes read it as unpaid.
 

@@ -1,4 +1,4 @@
-# One wrong wall clock decided the time with no node (fixed)
+# One wrong wall clock decided the time with no node (partly fixed)
 
 **How it showed.** The clock's keeper was an hour behind and served nobody. After a restart of all nodes, half-hour
 sessions were gone. With a keeper that was ahead, expired ones returned.

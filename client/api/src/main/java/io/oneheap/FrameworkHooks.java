@@ -34,7 +34,7 @@ public interface FrameworkHooks {
     /** Does {@link #storedName} for all of a class's fields, or all of an enum's constants. */
     Map<String, String> storedNames(Class<?> type, Collection<String> members);
 
-    /** Returns what the result of {@code Collections.unmodifiableList} or its kin wraps. */
+    /** Returns what the result of {@code Arrays.asList}, or a read-only view, wraps. */
     Object wrappedBy(Object view);
 
     boolean keepsAccessOrder(Map<?, ?> linkedHashMap);

@@ -11,6 +11,7 @@ import jakarta.servlet.http.HttpSession;
 import java.io.IOException;
 import java.io.Serializable;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.ConcurrentModificationException;
 import java.util.LinkedHashMap;
@@ -196,6 +197,7 @@ class CopyPages {
       recent.put("York", new Trip());
       recent.put("Bath", new Trip());
       Notes notes = new Notes(new StringBuilder(), List.of());
+      all.get(0).extra = Arrays.asList(new Trip());
       session.setAttribute(
           "history", new History(all, Collections.unmodifiableList(all), recent, notes));
     }

@@ -6,6 +6,7 @@ import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.jvm.Renames;
 import java.lang.invoke.VarHandle;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.LinkedHashMap;
@@ -18,6 +19,8 @@ final class KnownClasses implements FrameworkHooks.Classes {
       PrivateFields.find(LinkedHashMap.class, "accessOrder");
   private static final VarHandle WRAPPED_COLLECTION =
       PrivateFields.find(Collections.unmodifiableCollection(List.of()).getClass(), "c");
+  private static final Class<?> LIST_OF_ARRAY = Arrays.asList().getClass();
+  private static final VarHandle WRAPPED_ARRAY = PrivateFields.find(LIST_OF_ARRAY, "a");
   private static final VarHandle WRAPPED_MAP =
       PrivateFields.find(Collections.unmodifiableMap(Map.of()).getClass(), "m");
 
@@ -40,6 +43,9 @@ final class KnownClasses implements FrameworkHooks.Classes {
 
   @Override
   public Object wrappedBy(Object view) {
+    if (LIST_OF_ARRAY.isInstance(view)) {
+      return WRAPPED_ARRAY.get(view);
+    }
     return (view instanceof Map ? WRAPPED_MAP : WRAPPED_COLLECTION).get(view);
   }
 

@@ -27,6 +27,7 @@ public final class Copier {
   private static final String SPRING = "org.springframework";
 
   private final Shapes shapes;
+  private final Classes classes;
 
   /** The tokens of a graph, and a watch on the graph as it was packed. */
   @SuppressWarnings("ArrayRecordComponent") // The heap stores the array as it is.
@@ -35,7 +36,8 @@ public final class Copier {
   /** Copies classes of Spring, of Jakarta EE and of these packages. */
   public Copier(Collection<String> packages, ClassLoader loader, Classes classes) {
     List<String> allowed = Stream.concat(Stream.of(SPRING, "jakarta"), packages.stream()).toList();
-    shapes = new Shapes(allowed, loader, classes);
+    this.shapes = new Shapes(allowed, loader, classes);
+    this.classes = classes;
   }
 
   /**
@@ -47,6 +49,7 @@ public final class Copier {
   public Packed pack(Object root, Predicate<Object> share, UnknownFields unknown) {
     Packing packing = new Packing(share, unknown);
     packing.addObject(root, root.getClass().getTypeName(), false);
+    packing.requireNoArrayBehindList();
     @Nullable Object[] tokens = packing.tokens.toArray();
     // What another node could not read, or would misread, fails in the request that stores it.
     new Trial(shapes, new Unpacking(shapes, tokens, new UnknownFields())).requireFaithful();
@@ -74,6 +77,7 @@ public final class Copier {
     private final IdentityHashMap<Object, Integer> numbers = new IdentityHashMap<>();
     private final Predicate<Object> share;
     private final UnknownFields unknown;
+    private final List<Object> arraysBehindLists = new ArrayList<>(0);
 
     Packing(Predicate<Object> share, UnknownFields unknown) {
       this.share = share;
@@ -96,6 +100,9 @@ public final class Copier {
       @Nullable Object[] parts = unknown.addTo(seen.parts, object);
       Collections.addAll(tokens, OBJECT, shapes.nameOf(shape), parts.length);
       for (Object part : parts) {
+        if (part != null && JdkShapes.isListOfArray(part.getClass())) {
+          arraysBehindLists.add(classes.wrappedBy(part));
+        }
         if (part instanceof Character) {
           Collections.addAll(tokens, CHARACTER, part);
         } else if (numbers.containsKey(part)) {
@@ -105,6 +112,14 @@ public final class Copier {
         } else {
           addObject(part, name, JdkShapes.isView(part) && (flat || isSecuritys(object)));
         }
+      }
+    }
+
+    void requireNoArrayBehindList() {
+      if (arraysBehindLists.stream().anyMatch(numbers::containsKey)) {
+        throw new UnshareableException(
+            "Cannot copy an array together with its Arrays.asList, which would no longer follow"
+                + " it. Keep only one of them.");
       }
     }
 

@@ -97,10 +97,14 @@ final class JdkShapes {
       return EXACT.get(Charset.class);
     } else if (type.getName().equals("sun.util.calendar.ZoneInfo")) {
       return EXACT.get(TimeZone.class);
-    } else if (type.getName().equals("java.util.Arrays$ArrayList")) {
+    } else if (isListOfArray(type)) {
       return EXACT.get(ArrayList.class);
     }
     return READ_ONLY.matcher(type.getName()).matches() ? readOnly(type) : EXACT.get(type);
+  }
+
+  static boolean isListOfArray(Class<?> type) {
+    return type.getName().equals("java.util.Arrays$ArrayList");
   }
 
   /** Returns whether this is a read-only view that has a shape. */

@@ -19,6 +19,10 @@ import org.jspecify.annotations.Nullable;
 
 /** Builds a graph from its tokens. */
 final class Unpacking {
+  private static final String IN_A_CYCLE =
+      "It is in a cycle with a record, an array, or a sorted or read-only collection. Use a plain"
+          + " class or an ArrayList there.";
+
   private final Shapes shapes;
   private final UnknownFields unknown;
   private final Iterator<@Nullable Object> tokens;
@@ -144,8 +148,10 @@ final class Unpacking {
     try {
       return shape.builder().apply(blank, parts);
     } catch (NullPointerException e) {
-      if (!cyclic || !Containers.isKeyed(blank)) {
+      if (!cyclic) {
         throw e;
+      } else if (!Containers.isKeyed(blank)) {
+        throw new IllegalArgumentException(IN_A_CYCLE, e);
       }
       return cast(blank); // A key's hash read a field that is not yet set. It is filled again.
     }
@@ -154,8 +160,7 @@ final class Unpacking {
   private Object again(Integer number) {
     Object object = objects.get(number);
     if (object == null) {
-      throw new IllegalArgumentException(
-          "It is in a cycle with a record, an array, or a sorted or read-only collection.");
+      throw new IllegalArgumentException(IN_A_CYCLE);
     }
     cyclic |= !finished.get(number);
     return object;

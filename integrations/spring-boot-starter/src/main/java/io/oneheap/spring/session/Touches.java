@@ -3,6 +3,7 @@ package io.oneheap.spring.session;
 import io.oneheap.spring.stored.SessionTable;
 import io.oneheap.spring.stored.StoredSession;
 import java.time.Duration;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 
@@ -24,7 +25,7 @@ final class Touches {
   }
 
   void start(Chores chores) {
-    chores.repeat("Recording accesses to web sessions", PAUSE, () -> waiting.forEach(this::settle));
+    chores.repeat("Recording accesses to web sessions", PAUSE, this::settleAll);
   }
 
   /** The caller does the work itself if too much is waiting. */
@@ -36,10 +37,22 @@ final class Touches {
     }
   }
 
-  private void settle(String id) {
-    waiting.remove(id);
-    if (!touch(id)) {
+  /** Walks a copy, or it could meet those that it puts back for ever. */
+  private void settleAll() {
+    RuntimeException failure = null;
+    for (String id : List.copyOf(waiting)) {
+      waiting.remove(id);
+      try {
+        if (touch(id)) {
+          continue;
+        }
+      } catch (RuntimeException e) {
+        failure = e;
+      }
       waiting.add(id);
+    }
+    if (failure != null) {
+      throw failure;
     }
   }
 

@@ -9,6 +9,7 @@ import java.io.ObjectOutputStream;
 import java.io.Serializable;
 import java.math.BigDecimal;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -18,6 +19,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import org.junit.jupiter.api.Test;
 
 /** A rebuilt copy behaves as its original does, or is refused. */
@@ -140,6 +142,30 @@ class FaithfulCopiesTest {
     vouchers.put("SPRING", 5);
     assertThat(copy(Collections.unmodifiableMap(vouchers)).get("spring")).isEqualTo(5);
     assertRefused(Collections.unmodifiableSet(new HashMap<>().keySet()), "KeySet");
+  }
+
+  @Test
+  void anArrayBesideItsListIsRefused() {
+    String[] seats = {"1A"};
+    assertThat(copy(List.of(Arrays.asList(seats))).get(0)).containsExactly("1A");
+    assertRefused(List.of(Arrays.asList(seats), seats), "Arrays.asList");
+  }
+
+  static class Stop implements Serializable, Comparable<Stop> {
+    final Set<Stop> route = new TreeSet<>();
+    String name = "York";
+
+    @Override
+    public int compareTo(Stop other) {
+      return name.compareTo(other.name);
+    }
+  }
+
+  @Test
+  void aSortedSetThatWouldCompareAnUnfinishedKeyIsRefused() {
+    Stop stop = new Stop();
+    stop.route.add(stop);
+    assertRefused(stop, "cycle");
   }
 
   @Test

@@ -29,7 +29,8 @@ record ReflectedClasses(Map<String, String> renames) implements FrameworkHooks.C
 
   @Override
   public Object wrappedBy(Object view) {
-    return new DirectFieldAccessor(view).getPropertyValue(view instanceof Map ? "m" : "c");
+    String field = JdkShapes.isListOfArray(view.getClass()) ? "a" : view instanceof Map ? "m" : "c";
+    return new DirectFieldAccessor(view).getPropertyValue(field);
   }
 
   @Override

@@ -20,6 +20,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.springframework.beans.DirectFieldAccessor;
 
 /** The clock and the sweeper, on a heap that is only pretended. */
@@ -67,6 +68,12 @@ class ExpiryTest {
         .setPropertyValue("wallMillis", last + (Long.parseLong(errors[0]) - minutesDown) * minute);
     stored.addDowntime();
     assertThat((stored.millis() - last) / minute).isEqualTo(minutesDown);
+  }
+
+  @Test
+  @ExpectedToFail("Two wall clocks that disagree cannot tell which is right")
+  void oneOfTwoWallClocksThatWasAheadDoesNotShortenALongTimeWithNoNode() {
+    oneWrongWallClockDoesNotChangeTheTimeWithNoNode("60 0", 300);
   }
 
   @Test
