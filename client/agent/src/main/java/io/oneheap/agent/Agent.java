@@ -9,10 +9,13 @@ import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.monitors.Unwinding;
 import java.io.IOException;
 import java.lang.instrument.Instrumentation;
+import java.lang.invoke.MethodHandle;
 import java.lang.invoke.MethodHandles.Lookup;
+import java.lang.invoke.MethodType;
 import java.net.URL;
 import java.net.URLClassLoader;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -30,6 +33,7 @@ public final class Agent {
       inBackground(new CacheFile(libraries, String.valueOf(options)), "oneheap-cache");
       inBackground(weaver::warmUp, "oneheap-warm-up");
       Lookup insider = insider(instrumentation);
+      refuseTraining(insider);
       Retransformer retransformer = new Retransformer(instrumentation);
       Installation installation = Boot.install(packages, insider, retransformer);
       Bridge.define();
@@ -44,6 +48,22 @@ public final class Agent {
       // An exception from here would bury the message under the JVM's own crash report.
       System.err.println(e.getMessage());
       System.exit(1);
+    }
+  }
+
+  /** The JVM that assembles an AOT cache crashes on a run that this agent has rewritten. */
+  private static void refuseTraining(Lookup insider) throws Throwable {
+    MethodHandle arguments =
+        insider.findStatic(
+            Class.forName("jdk.internal.misc.VM"),
+            "getRuntimeArguments",
+            MethodType.methodType(String[].class));
+    for (String option :
+        Objects.requireNonNullElse((String[]) arguments.invokeExact(), new String[0])) {
+      if (option.startsWith("-XX:AOTCacheOutput=") || option.equals("-XX:AOTMode=record")) {
+        throw new HeapSetupException(
+            "The OneHeap agent does not work with the JDK's AOT cache. Remove " + option + ".");
+      }
     }
   }
 
