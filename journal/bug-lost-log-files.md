@@ -1,4 +1,4 @@
-# Servers that had lost log files counted as whole (fixed)
+# Servers that had lost log files counted as whole (fixed, from the first start on this release)
 
 - **Showed:** after `rm log-*`, or a bad byte in the middle of the only current log, the stripe served an empty or older heap with no warning.
 - **Cause:** nothing recorded how far the log had reached, so a short log looked like a torn write.

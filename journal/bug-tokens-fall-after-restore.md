@@ -1,4 +1,4 @@
-# Fencing tokens fell after a restore if a clock had been ahead (fixed)
+# Fencing tokens fell after a restore if a clock had been ahead (fixed, up to three days)
 
 - **Showed:** one start with the clock a day ahead, then a backup, two restarts and a restore gave out old tokens again.
 - **Cause:** an era that is ahead of the clock only counts views, and a restore forgot those since the backup.

@@ -24,6 +24,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The files, as one server with no other copy meets them. */
 class LoneServerTest {
@@ -148,9 +149,7 @@ class LoneServerTest {
     Path emptied = path.resolve("emptied");
     for (Path directory : List.of(whole, emptied)) {
       fill(directory, ReplicaFixture.SMALL, 3);
-      byte[] identity = Files.readAllBytes(directory.resolve("identity"));
-      Arrays.fill(identity, 46, 4096, (byte) 0);
-      Files.write(directory.resolve("identity"), Arrays.copyOf(identity, 4096 + 46));
+      dropNotes(directory);
     }
     for (Path file : files(emptied)) {
       if (FileNames.isSegment(name(file))) {
@@ -163,6 +162,27 @@ class LoneServerTest {
     }
     assertThatThrownBy(() -> ReplicaFixture.alone(emptied, ReplicaFixture.SMALL))
         .hasMessageContaining("files are missing");
+  }
+
+  @Test
+  @ExpectedToFail("An earlier release recorded nothing of how far its log reached")
+  void aDirectoryWithNoNotesThatLacksItsLastFilesStopsTheServer() throws IOException {
+    fill(path, ReplicaFixture.SMALL, 10);
+    dropNotes(path);
+    for (Path file :
+        files(path).stream().filter(f -> FileNames.isSegment(name(f))).skip(1).toList()) {
+      Files.delete(file);
+    }
+
+    assertThatThrownBy(() -> ReplicaFixture.alone(path, ReplicaFixture.SMALL).close())
+        .hasMessageContaining("files are missing");
+  }
+
+  /** Leaves the identity as an earlier release wrote it. */
+  private static void dropNotes(Path directory) throws IOException {
+    byte[] identity = Files.readAllBytes(directory.resolve("identity"));
+    Arrays.fill(identity, 46, 4096, (byte) 0);
+    Files.write(directory.resolve("identity"), Arrays.copyOf(identity, 4096 + 46));
   }
 
   /** Only the log's last block may go unnoticed, since damage there looks like a torn write. */

@@ -363,7 +363,6 @@ public final class SavedState implements Records.Visitor {
     stripesInUse = 0; // The operator has accepted that a stripe may have lost everything.
     tokenEra(LostNumbers.eraAfter(tokenEra, clockEra, clockEra));
     if (StripeId.count(stripeId) > 1) {
-      stripesInUse = 0; // The operator has accepted a survivor that may have missed every node.
       lastStamp = stampBound() + 1;
       LostNumbers.skip(store, stripeId, lastStamp);
     }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The eras of restored heaps. They count seconds. */
 class LostNumbersTest {
@@ -25,6 +26,12 @@ class LostNumbersTest {
   @Test
   void aClockThatWasADayAheadAfterTheBackupIsOutrun() {
     assertThat(LostNumbers.eraAfter(BACKUP, BACKUP, BACKUP + 10)).isGreaterThan(BACKUP + 10 + DAY);
+  }
+
+  @Test
+  @ExpectedToFail("The backup holds no trace of that clock")
+  void aClockThatWasAMonthAheadAfterTheBackupIsOutrun() {
+    assertThat(LostNumbers.eraAfter(BACKUP, BACKUP, BACKUP + 10)).isGreaterThan(BACKUP + 30 * DAY);
   }
 
   @Test
