@@ -8,4 +8,4 @@
 
 A name alone would be a new wrong answer for a constant that holds its node's id: every node would take the stored one for itself. So a shared copy goes with the name, and a node whose constant has other data reads that.
 
-A constant with an `equals` is still copied. By name, a release that changed a fee would change it in every stored booking.
+An empty array goes by name too. One with elements is still shared as any other, since refusing it would stop every class that starts from a table of defaults. A constant with an `equals` is still copied. By name, a release that changed a fee would change it in every stored booking.

@@ -2,6 +2,7 @@ package io.oneheap.agent;
 
 import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
@@ -49,8 +50,8 @@ final class ConstantWeaver {
     Type type = Type.getType(put.desc);
     FieldNode field = put.owner.equals(outline.name()) ? outline.field(put.name, put.desc) : null;
     return field != null
-        && (field.access & ACC_FINAL) != 0
-        && type.getSort() == Type.OBJECT
+        && (field.access & (ACC_FINAL | ACC_SYNTHETIC)) == ACC_FINAL
+        && Code.isReference(type)
         && !type.equals(STRING)
         && !(outline.isEnum() && type.getInternalName().equals(outline.name()));
   }

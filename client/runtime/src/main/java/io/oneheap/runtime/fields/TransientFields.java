@@ -67,6 +67,9 @@ public final class TransientFields {
       Object value = each.get(instance);
       if (!Shared.isDefault(value) && !each.isWorkedOutLazily(value) && isData(value, 0)) {
         throw refusal(each, "Its transient field %s holds data, which other nodes would not get.");
+      } else if (value != null && value.getClass() == Object.class && !each.isLazy) {
+        throw refusal(
+            each, "Its transient field %s holds a lock, which other nodes would not get.");
       }
     }
   }

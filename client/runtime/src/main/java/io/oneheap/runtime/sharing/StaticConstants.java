@@ -81,7 +81,8 @@ public final class StaticConstants implements ValueKind, Catalog {
         && (constant.heapName != null
             || (!constant.declarer.refersTo(null)
                 && Kinds.of(value.getClass()) instanceof Kind
-                && !(value instanceof Throwable || value.getClass().isArray())
+                && !(value instanceof Throwable)
+                && (!value.getClass().isArray() || isEmptyArray(value))
                 && OwnCode.comparesByIdentity(value.getClass())));
   }
 
@@ -97,6 +98,10 @@ public final class StaticConstants implements ValueKind, Catalog {
     return travelsByName(value) ? Arrays.toString(Arrays.copyOf(KIND.parts(value), 2)) : null;
   }
 
+  private static boolean isEmptyArray(Object value) {
+    return value.getClass().isArray() && Array.getLength(value) == 0;
+  }
+
   private static boolean isImmutable(@Nullable Object value, Set<Object> seen) {
     if (value == null
         || Shared.isSlotValue(value)
@@ -105,7 +110,7 @@ public final class StaticConstants implements ValueKind, Catalog {
         || !seen.add(value)) {
       return true;
     } else if (value.getClass().isArray()) {
-      return Array.getLength(value) == 0;
+      return isEmptyArray(value);
     }
     @Nullable Object[] parts =
         Kinds.of(value.getClass()) instanceof KindWithFields kind
@@ -138,6 +143,8 @@ public final class StaticConstants implements ValueKind, Catalog {
       if (Kinds.of(value.getClass()) instanceof KindWithFields kind
           && requireNonNull(kind.finalContents(value)).length > 0) {
         constant.copy = kind.copyOfUnshared(value);
+      } else if (value.getClass().isArray()) {
+        constant.copy = Array.newInstance(value.getClass().getComponentType(), 0);
       }
       constant.heapName = heapNameOf(declarer, constant.field, Installation.get().renames());
     }
@@ -150,9 +157,17 @@ public final class StaticConstants implements ValueKind, Catalog {
 
   @Override
   public Object make(@Nullable Object[] parts) {
-    Object own = find((String) requireNonNull(parts[0]), (String) requireNonNull(parts[1]));
     Object copy = parts[2];
-    return copy == null || hasSameData(own, copy) ? own : copy;
+    boolean isArray = copy != null && copy.getClass().isArray();
+    try {
+      Object own = find((String) requireNonNull(parts[0]), (String) requireNonNull(parts[1]));
+      return copy == null || hasSameData(own, copy) ? own : copy;
+    } catch (UnshareableException gone) {
+      if (!isArray) {
+        throw gone;
+      }
+      return requireNonNull(copy); // A library's next version may keep its empty array elsewhere.
+    }
   }
 
   private static Object find(String className, String heapName) {
@@ -173,7 +188,8 @@ public final class StaticConstants implements ValueKind, Catalog {
       if (Modifier.isStatic(field.getModifiers())
           && heapNameOf(declarer, field.getName(), renames).equals(heapName)) {
         Object own = Constants.valueOf(field);
-        if (own != null && (own instanceof Shareable || own.getClass() == Object.class)) {
+        if (own != null
+            && (own instanceof Shareable || own.getClass() == Object.class || isEmptyArray(own))) {
           return own;
         }
       }
@@ -188,9 +204,11 @@ public final class StaticConstants implements ValueKind, Catalog {
    * A field that either version lacks, or that holds an object with an identity, does not count.
    */
   private static boolean hasSameData(Object own, Object copy) {
-    if (own.getClass() != copy.getClass()
-        || !(Kinds.of(own.getClass()) instanceof KindWithFields kind)) {
+    if (own.getClass() != copy.getClass()) {
       return false;
+    }
+    if (!(Kinds.of(own.getClass()) instanceof KindWithFields kind)) {
+      return isEmptyArray(own);
     }
     @Nullable Object[] ours = kind.finalContents(own);
     @Nullable Object[] theirs = kind.finalContents(copy);

@@ -8,6 +8,7 @@ import io.oneheap.HeapException;
 import io.oneheap.junit.TestNode;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An edit that moves a name throws, and the line that the error asks for settles it. */
 class EditedNamesIT extends TwoVersions {
@@ -111,6 +112,25 @@ class EditedNamesIT extends TwoVersions {
     String body = "{ " + student.replace("get", "student") + " }";
     deploy(bob, "Method", body, "~Method$1#student-Object-1of1 = get-Object-1of1");
     assertReads(bob, moved, "20");
+  }
+
+  @Test
+  @ExpectedToFail("Two classes of one method and one supertype are told apart only by their order")
+  void twoAnonymousClassesThatSwapPlaces() throws Exception {
+    String body = supplying("public Object get() { Object %s, %s; return student; }");
+    String student = "student = new Object() { " + showing("20") + " }";
+    String staff = "staff = new Object() { " + showing("0") + " }";
+    Root<Box> root = store("Swapped", body.formatted(student, staff));
+    deploy(bob, "Swapped", body.formatted(staff, student));
+    assertRefused(root, "Swapped$1");
+  }
+
+  @Test
+  @ExpectedToFail("A line whose class does not exist is ignored")
+  void aFieldsLineWithAMistypedClass() throws Exception {
+    Root<Box> root = store("Purse", "{ int sum = 250; }");
+    deploy(bob, "Purse", "{ int total; }", "~Pruse#total = sum");
+    assertRefused(root, "Pruse#total");
   }
 
   @Test

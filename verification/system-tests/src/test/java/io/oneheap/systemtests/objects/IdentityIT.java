@@ -15,6 +15,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a program attaches to an object's identity holds for each instance that a node makes. */
 class IdentityIT extends TwoNodes {
@@ -61,6 +62,15 @@ class IdentityIT extends TwoNodes {
           assertThat(objects.stream().map(System::identityHashCode).findFirst())
               .contains(before.get(1));
         });
+  }
+
+  @Test
+  @ExpectedToFail("The heap keeps no hash for an array or for the JDK's objects")
+  void anArrayHasOneHashOnEveryNode() {
+    int hash = alice.call(heap -> System.identityHashCode(heap.root("array", () -> new int[1])));
+    bob.run(
+        heap ->
+            assertThat(System.identityHashCode(heap.root("array", () -> null))).isEqualTo(hash));
   }
 
   static class Page implements Cloneable {

@@ -17,10 +17,13 @@ import java.util.function.UnaryOperator;
 import java.util.logging.Logger;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Statics, transient fields and lambdas, of which each node has its own. */
 class LocalStateIT extends TwoNodes {
   private static final Object UNSET = new Object();
+  private static final Object[] EMPTY = {};
+  private static final int[] WEIGHTS = {1, 2};
 
   interface State {
     State FREE = new State() {};
@@ -59,6 +62,27 @@ class LocalStateIT extends TwoNodes {
   }
 
   @Test
+  void anEmptyArrayIsEachNodesOwn() {
+    share(() -> new Box(EMPTY)).on(bob, box -> assertThat(box.value).isSameAs(EMPTY));
+  }
+
+  @Test
+  @ExpectedToFail("An array with elements is shared as any other, so each node has a second one")
+  void aConstantArrayWithElementsIsEachNodesOwn() {
+    share(() -> new Box(WEIGHTS)).on(bob, box -> assertThat(box.value).isSameAs(WEIGHTS));
+  }
+
+  record Money(long cents) {
+    static final Money ZERO = new Money(0);
+  }
+
+  @Test
+  @ExpectedToFail("A constant with an equals is shared as any other object")
+  void aConstantWithAnEqualsIsEachNodesOwn() {
+    share(() -> new Box(Money.ZERO)).on(bob, box -> assertThat(box.value).isSameAs(Money.ZERO));
+  }
+
+  @Test
   void aConstantThatDiffersBetweenNodesKeepsItsData() {
     Root<Box> root = share(() -> new Box(Customer.THIS_NODE));
     String alicesName = alice.call(heap -> Customer.THIS_NODE.name);
@@ -76,6 +100,10 @@ class LocalStateIT extends TwoNodes {
 
   static class Taxed {
     transient int percent = 100;
+  }
+
+  static class Guarded {
+    final transient Object lock = new Object();
   }
 
   static class Cart {
@@ -106,6 +134,7 @@ class LocalStateIT extends TwoNodes {
   @Test
   void aTransientFieldThatOtherNodesWouldNeedIsRefused() {
     assertRefused(() -> share(Taxed::new), "Taxed#percent = shared", "= local");
+    assertRefused(() -> share(Guarded::new), "Guarded#lock = shared");
     Root<Cart> root = share(Cart::new);
     assertRefused(() -> root.on(bob, cart -> cart.add(40)), "Cart#total = shared");
     assertRefused(() -> root.locked(bob, cart -> cart.visits++), "Cart#visits = shared");
