@@ -14,6 +14,7 @@ import io.oneheap.simulator.workload.TillWorker;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The promise {@code counted}. A thread of {@code a} reads a counter under one lock, and later adds
@@ -36,15 +37,28 @@ class ForgottenLockScenariosTest extends Story {
 
   @Test
   void theUpdateIsRefusedAfterARollingRestart() {
-    isRefusedAfter(
-        () -> {
-          fillASnapshot();
-          for (SimulatedServer server : sim.servers) {
-            sim.faults.kill(server).heal();
-            sim.awaitAllInStep();
-            sim.world.runFor(SECOND);
-          }
-        });
+    isRefusedAfter(this::restartAll);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void anUpdateUnderTheRightLockIsSavedAfterARollingRestart() {
+    Adder slow = new Adder(a).lock(OUTER).readCounter().finish();
+    new Adder(b).lock(INNER).readCounter().addOne().unlock(INNER).finish();
+    restartAll();
+
+    slow.lock(INNER).readCounter().addOne().unlock(INNER).unlock(OUTER).finish();
+
+    assertThat(slow.failures).isEmpty();
+  }
+
+  private void restartAll() {
+    fillASnapshot();
+    for (SimulatedServer server : sim.servers) {
+      sim.faults.kill(server).heal();
+      sim.awaitAllInStep();
+      sim.world.runFor(SECOND);
+    }
   }
 
   private void isRefusedAfter(Runnable meanwhile) {

@@ -12,6 +12,7 @@ import io.oneheap.protocol.Values;
 import java.util.List;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LockHistoryTest {
   private static final long SHOW = 7;
@@ -94,6 +95,16 @@ class LockHistoryTest {
 
     assertThat(isExcusedAfter(0)).isTrue();
     assertThat(isExcusedAfter(1)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void anOldChangeUnderTheRightLockDoesNotExcuseALaterOne() {
+    add(1, SHOW, 0, LOCK);
+    add(2, SHOW, 0, LOCK + 1);
+    addOthers(3);
+
+    assertThat(isExcusedAfter(0)).isFalse();
   }
 
   @Test

@@ -31,6 +31,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A service reads thread-safe state under its own monitor, and a rival acts before its write. */
 class LocalLockIT {
@@ -205,6 +206,18 @@ class LocalLockIT {
           show.locked(() -> show.seat.sold = sold + 1);
         };
     assertThat(stage(other, sale, show -> show.locked(() -> show.seat.sold++))).contains(REFUSED);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aWriteThatRestsOnACollectionsSizeIsRefused() {
+    Sale sale =
+        (show, between) -> {
+          int number = show.list.size();
+          between.run();
+          show.list.add(number);
+        };
+    assertThat(stage(other, sale, show -> show.list.add(show.list.size()))).contains(REFUSED);
   }
 
   /** Returns {@link #SAVED}, or the message that refused the sale. */

@@ -50,6 +50,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A seat is sold while a reader is between its read of the free seats and its read of the sold. */
@@ -295,6 +296,22 @@ class OneMomentIT {
               return free + " " + shop.stock.soldNow();
             });
     assertThat(whileSelling(other, later)).isEqualTo(SOLD_IS_NEW);
+  }
+
+  /** It would tear the rendering, which the tests above forbid. */
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aRenderingsLockShowsAChangeThatWasSavedWhileItRan() {
+    Read read = rendered(shop -> shop.stock.free.value + Gap.cross() + " " + shop.stock.soldNow());
+    assertThat(whileSelling(other, read)).isEqualTo(SOLD_IS_NEW);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void aCallThatReadsAnUnsharedConcurrentMapOnceSeesNewValues() {
+    Action look = shop -> assertThat(new ConcurrentHashMap<>(Map.of(1, 1)).get(1)).isOne();
+    Read read = shop -> shop.stock.during(() -> around(shop, look));
+    assertThat(whileSelling(other, read)).isEqualTo(SOLD_IS_NEW);
   }
 
   @Test
