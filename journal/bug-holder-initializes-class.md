@@ -1,4 +1,4 @@
-# holder-initializes-class: fixed
+# holder-initializes-class: fixed, but for what is left below
 
 **Showed:** a static initialiser that takes a hot lock hung its holder, and then every node, for good.
 

@@ -1,4 +1,4 @@
-# shipped-read-loses-update: fixed
+# shipped-read-loses-update: fixed, but for what is left below
 
 **Showed:** `n = show.sold(); show.sold = n + 1` under a cart's lock lost updates once the getter was shipped. In place it is refused.
 
@@ -10,7 +10,7 @@ has the stripe judge those changes. Up to the answer, the call's own lock excuse
 **Not chosen:** keeping a read-only section in place moves the hot lock, and misses a getter that also writes. Presuming that the call has
 read everything refuses correct hand-overs through a queue.
 
-**Left:** if a call wrote the object, and the caller's write to it then leaves with another offer, a change between that call's read and its save is not judged.
+**Left:** a shipped write that rests on its caller's read is not checked. And if a call wrote the object, and the caller's write to it then leaves with another offer, a change between that call's read and its save is not judged.
 Judging it would keep every second hot section of a request in place.
 
 **Test:** `ShippedReadsIT`. **Cost:** about 15 bytes in the answer for each object read. A call that reads over 4,000 objects under its caller's write lock runs in place.

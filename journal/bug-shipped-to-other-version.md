@@ -1,4 +1,4 @@
-# shipped-to-other-version: fixed
+# shipped-to-other-version: fixed, but for what is left below
 
 **Showed:** in a rolling deploy, a section ran the other version's code, if a jar had no entries for its directories, or both versions were on the class path.
 

@@ -8,12 +8,14 @@ import java.net.URL;
 import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Enumeration;
 import java.util.List;
 import java.util.Map;
 import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two nodes get the same listing only if they would load the same code. */
 class ClassFilesTest {
@@ -48,5 +50,26 @@ class ClassFilesTest {
   void theVersionThatComesFirstCounts() throws Exception {
     assertThat(listing(jar(1, false), jar(2, true))).isEqualTo(listing(jar(1, true)));
     assertThat(listing(jar(2, true), jar(1, true))).isEqualTo(listing(jar(2, true)));
+  }
+
+  @Test
+  @ExpectedToFail(
+      "Nothing leads to a jar with no directories or manifest, if its loader has no URLs")
+  void aLoaderNeedNotTellOfItsJars() throws Exception {
+    try (URLClassLoader inner = new URLClassLoader(new URL[] {jar(1, false)}, null)) {
+      ClassLoader secretive =
+          new ClassLoader(null) {
+            @Override
+            protected URL findResource(String name) {
+              return inner.findResource(name);
+            }
+
+            @Override
+            protected Enumeration<URL> findResources(String name) throws IOException {
+              return inner.findResources(name);
+            }
+          };
+      assertThat(ClassFiles.of(secretive, List.of("shop/"))).containsKey("shop/Prices");
+    }
   }
 }

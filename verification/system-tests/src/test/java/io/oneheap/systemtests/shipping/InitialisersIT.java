@@ -23,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The holder of a lock starts no static initialiser for another node's call, and awaits none. */
 public class InitialisersIT {
@@ -57,6 +58,12 @@ public class InitialisersIT {
     @Delegated
     synchronized void sellMarked() {
       sold += ProcessHandle.current().pid() > 0 ? ++InMarked.calls : 0;
+    }
+
+    @Delegated
+    synchronized long reflect() throws ClassNotFoundException {
+      Class.forName(Reflected.class.getName());
+      return where();
     }
 
     @Delegated
@@ -152,6 +159,12 @@ public class InitialisersIT {
 
     static Integer of(String item) {
       return item.length();
+    }
+  }
+
+  static final class Reflected {
+    static {
+      note("reflected");
     }
   }
 
@@ -300,18 +313,8 @@ public class InitialisersIT {
 
   @Test
   void aDelegatedCallThatNeedsANewClassRunsInPlace() {
-    long holderPid = holder.process().pid();
     for (int round = 0; round < ROUNDS; round++) {
-      assertThat(
-              Await.within(
-                  Duration.ofMinutes(1),
-                  () -> {
-                    for (int use = 0; use < 3; use++) {
-                      holder.run(heap -> heap.root("marked", Shop::new).fetchLock());
-                    }
-                    return caller.call(heap -> heap.root("marked", Shop::new).where() == holderPid);
-                  }))
-          .isTrue();
+      delegate("marked");
       caller.run(heap -> use(heap.root("marked", Shop::new), "marked"));
     }
     assertThat(caller.<Integer>call(heap -> InMarked.calls)).isEqualTo(ROUNDS);
@@ -321,5 +324,30 @@ public class InitialisersIT {
   @Test
   void anInitialiserInADelegatedBodyMayTakeAnotherLock() {
     assertThat(caller.<Integer>call(heap -> heap.root("fees", Shop::new).charge())).isEqualTo(3);
+  }
+
+  @Test
+  @ExpectedToFail("Nothing guards reflection, or a library's code, in a delegated body")
+  void aDelegatedCallInitialisesNoClassOnTheHolderThroughReflection() {
+    for (int round = 0; round < 5 * ROUNDS; round++) {
+      delegate("reflected");
+      caller.run(heap -> heap.root("reflected", Shop::new).reflect());
+    }
+    assertThat(initialisedOn(holder)).doesNotContain("reflected");
+  }
+
+  /** Returns once the caller's calls on that shop go to the holder. */
+  private static void delegate(String name) {
+    long holderPid = holder.process().pid();
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () -> {
+                  for (int use = 0; use < 3; use++) {
+                    holder.run(heap -> heap.root(name, Shop::new).fetchLock());
+                  }
+                  return caller.call(heap -> heap.root(name, Shop::new).where() == holderPid);
+                }))
+        .isTrue();
   }
 }

@@ -17,6 +17,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write that rests on what another node has read for its thread is checked as any other is. */
 class ShippedReadsIT {
@@ -59,6 +60,10 @@ class ShippedReadsIT {
     @Delegated
     synchronized int soldMarked() {
       return sold;
+    }
+
+    synchronized void setSold(int count) {
+      sold = count;
     }
 
     synchronized void reserve() {
@@ -152,6 +157,38 @@ class ShippedReadsIT {
         show.reserve();
       }
       return heap.statistics().sectionsShipped() - before;
+    }
+  }
+
+  @Test
+  @ExpectedToFail("The holder does not know what a section's caller has read")
+  void aShippedWriteThatRestsOnItsCallersReadIsChecked() {
+    for (int round = 0; round < 100; round++) { // The first offers find the lock cold.
+      moveLockToHolder("reverse");
+      Pending<Boolean> saved = caller.submit(heap -> readHereAndWriteThere(show(heap, "reverse")));
+      caller.run(heap -> HAS_READ.acquire());
+      holder.run(
+          heap -> {
+            synchronized (heap.root("other cart", Cart::new)) {
+              show(heap, "reverse").sold += 100;
+            }
+          });
+      caller.run(heap -> GO_ON.release());
+      assertThat(saved.get()).isFalse();
+    }
+  }
+
+  private static boolean readHereAndWriteThere(Show show) throws InterruptedException {
+    try {
+      synchronized (show.cart) {
+        int sold = show.sold;
+        HAS_READ.release();
+        GO_ON.acquire();
+        show.setSold(sold + 1);
+      }
+      return true;
+    } catch (BatchRefusedException e) {
+      return false;
     }
   }
 }
