@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import io.oneheap.HeapException;
 import io.oneheap.LeaseExpiredException;
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.Pending;
@@ -16,12 +17,14 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BiConsumer;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lock that a library, a wrapper or a helper leaves acts like one in the program's own block. */
 class HelperLocksIT {
@@ -131,6 +134,41 @@ class HelperLocksIT {
     public boolean add(Object element) {
       return transfer(ledger) > 0;
     }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The JDK catches the refusal, so the unlock does not know of it",
+      withExceptions = AssertionError.class)
+  void aRefusalThatAFutureCatchesSavesNothing() {
+    one.run(
+        heap -> {
+          Ledger ledger = heap.root("future", Ledger::new);
+          ledger.lock.lock();
+          CompletableFuture<Void> done =
+              CompletableFuture.completedFuture(ledger)
+                  .thenAccept(Ledger::refusedTransfer)
+                  .whenComplete((result, thrown) -> ledger.lock.unlock());
+          assertThat(done).isCompletedExceptionally();
+        });
+    assertBalances("future", "100+0");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a method with a finally clause or an unlock frees what it leaves locked",
+      withExceptions = AssertionError.class)
+  void aSkippedUnlockWithNoFinallyAroundItLeaksNoLock() {
+    one.run(
+        heap -> {
+          Ledger ledger = heap.root("no finally", Ledger::new);
+          ReentrantLock lock = (ReentrantLock) ledger.keeper.open().lock;
+          assertThatThrownBy(ledger::refusedTransferInMethod).isInstanceOf(HeapException.class);
+          assertThatThrownBy(() -> ledger.keeper.close()).isInstanceOf(HeapException.class);
+          int holds = lock.getHoldCount();
+          Throwable cleanup = catchThrowable(lock::unlock);
+          assertThat(holds).as("before an unlock that threw %s", cleanup).isZero();
+        });
   }
 
   private static int transfer(Ledger ledger) {

@@ -2,6 +2,7 @@ package io.oneheap.systemtests.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
@@ -12,8 +13,10 @@ import java.util.Queue;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.PriorityBlockingQueue;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sorted collection answers rightly or throws, once a release sorts its keys otherwise. */
 class EditedOrderIT extends TwoVersions {
@@ -42,14 +45,31 @@ class EditedOrderIT extends TwoVersions {
     deployOrder(alice, name, "id");
     deployOrder(bob, name, "id < 200 ? id : -id");
     Root<C> root = share(empty);
-    root.locked(
-        alice,
-        keys -> {
-          for (int id = 0; id < KEYS; id++) {
-            keys.add(key(id));
-          }
-        });
+    root.locked(alice, EditedOrderIT::fill);
     return root;
+  }
+
+  private static void fill(Collection<Object> keys) throws ReflectiveOperationException {
+    for (int id = 0; id < KEYS; id++) {
+      keys.add(key(id));
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Only a sample of the keys is compared",
+      withExceptions = AssertionError.class)
+  void aSetNoticesThatOneKeyOfManyHasMoved() throws Exception {
+    deployOrder(alice, "One", "id");
+    deployOrder(bob, "One", "id == 7 ? -1 : id");
+    Root<NavigableSet<Object>> root = share(() -> new TreeSet<>());
+    root.locked(alice, EditedOrderIT::fill);
+    root.locked(
+        bob,
+        keys -> {
+          Throwable told = catchThrowable(() -> assertThat(keys.contains(key(7))).isTrue());
+          assertThat(told == null || told instanceof UnshareableException).isTrue();
+        });
   }
 
   @ParameterizedTest

@@ -4,12 +4,17 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.concurrent.DelayQueue;
 import java.util.concurrent.Delayed;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.function.LongSupplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Locks and queues keep the order that they promise. */
 class FairnessAndClocksIT extends TwoNodes {
@@ -22,12 +27,7 @@ class FairnessAndClocksIT extends TwoNodes {
               List<Integer> served = new ArrayList<>();
               lock.lock();
               for (int place = 0; place < 4; place++) {
-                int asked = place;
-                Thread thread = new Thread(() -> serve(lock, served, asked));
-                thread.start();
-                while (!isQueued(thread)) {
-                  Thread.sleep(5);
-                }
+                queue(lock, served, place);
               }
               lock.unlock();
               serve(lock, served, 4);
@@ -35,12 +35,43 @@ class FairnessAndClocksIT extends TwoNodes {
             });
   }
 
-  private static boolean isQueued(Thread thread) {
-    return thread.getState() == Thread.State.TIMED_WAITING
-        || thread.getState() == Thread.State.WAITING;
+  @Test
+  @ExpectedToFail(
+      value = "A second writer waits at the gate, where readers do not see it",
+      withExceptions = AssertionError.class)
+  void aFairLocksReaderQueuesBehindAWaitingWriter() {
+    share(() -> new ReentrantReadWriteLock(true))
+        .on(
+            alice,
+            lock -> {
+              List<Integer> served = new ArrayList<>();
+              lock.writeLock().lock();
+              Thread writer = queue(lock.writeLock(), served, 0);
+              Thread reader = queue(lock.readLock(), served, 1);
+              lock.writeLock().unlock();
+              writer.join();
+              reader.join();
+              assertThat(served).containsExactly(0, 1);
+            });
   }
 
-  private static void serve(ReentrantLock lock, List<Integer> served, int place) {
+  private static Thread queue(Lock lock, List<Integer> served, int place)
+      throws InterruptedException {
+    Thread thread = new Thread(() -> serve(lock, served, place));
+    thread.start();
+    while (!isQueued(thread)) {
+      Thread.sleep(5);
+    }
+    return thread;
+  }
+
+  /** A thread's state would not tell this from a wait for the node's mutex. */
+  private static boolean isQueued(Thread thread) {
+    return Arrays.stream(thread.getStackTrace())
+        .anyMatch(frame -> frame.getMethodName().equals("sleepLong"));
+  }
+
+  private static void serve(Lock lock, List<Integer> served, int place) {
     lock.lock();
     try {
       served.add(place);
@@ -75,6 +106,28 @@ class FairnessAndClocksIT extends TwoNodes {
     public long getDelay(TimeUnit unit) {
       return unit.convert(due - Uptime.nanos(), TimeUnit.NANOSECONDS);
     }
+  }
+
+  record ByTicker(long due) implements Timer {
+    static final LongSupplier TICKER = System::nanoTime;
+
+    @Override
+    public long getDelay(TimeUnit unit) {
+      return unit.convert(due - TICKER.getAsLong(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A call through an interface is not followed",
+      withExceptions = AssertionError.class)
+  void aDelayQueueRefusesAClockBehindAnInterface() {
+    share(() -> new DelayQueue<Timer>())
+        .on(
+            bob,
+            timers ->
+                assertThatThrownBy(() -> timers.add(new ByTicker(0)))
+                    .hasMessageContaining("nanoTime"));
   }
 
   record ByDate(long due) implements Timer {

@@ -27,6 +27,7 @@ import jdk.dynalink.StandardNamespace;
 import jdk.dynalink.StandardOperation;
 import jdk.dynalink.support.SimpleRelinkableCallSite;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The JDK's own ways to a field, an element or a monitor work on shared state, or throw. */
 public class PastTheWeavingIT extends TwoNodes {
@@ -124,6 +125,44 @@ public class PastTheWeavingIT extends TwoNodes {
             });
   }
 
+  /** Shares the array that it is in as soon as it has been read. */
+  static class Seat implements Serializable {
+    private static final long serialVersionUID = 1;
+    static Map<String, Object[]> rows;
+
+    Object[] row;
+
+    private Object readResolve() {
+      rows.put("row", row);
+      return this;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The stream fills the real elements of the array",
+      withExceptions = AssertionError.class)
+  void anArrayThatIsSharedAsItIsDeserializedKeepsItsElements() {
+    Root<Map<String, Object[]>> root = share(() -> new ConcurrentHashMap<>());
+    root.on(
+        alice,
+        rows -> {
+          Seat.rows = rows;
+          Seat seat = new Seat();
+          seat.row = new Object[] {seat, "last"};
+          copyBySerialization(seat.row);
+        });
+    root.on(bob, rows -> assertThat(rows.get("row")[1]).isEqualTo("last"));
+  }
+
+  private static void copyBySerialization(Object original) throws Exception {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    try (ObjectOutputStream out = new ObjectOutputStream(bytes)) {
+      out.writeObject(original);
+    }
+    new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
+  }
+
   /** Keeps one instance for each id. */
   static class Card implements Serializable {
     private static final long serialVersionUID = 1;
@@ -155,11 +194,7 @@ public class PastTheWeavingIT extends TwoNodes {
         alice,
         registry -> {
           Card.registry = registry;
-          ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-          try (ObjectOutputStream out = new ObjectOutputStream(bytes)) {
-            out.writeObject(new Customer());
-          }
-          new ObjectInputStream(new ByteArrayInputStream(bytes.toByteArray())).readObject();
+          copyBySerialization(new Customer());
         });
     root.on(
         bob,

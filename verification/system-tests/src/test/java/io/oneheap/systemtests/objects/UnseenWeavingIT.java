@@ -13,16 +13,19 @@ import com.google.gson.JsonSerializer;
 import io.oneheap.UnshareableException;
 import java.beans.XMLEncoder;
 import java.io.ByteArrayOutputStream;
+import java.io.Serializable;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Field;
 import java.lang.reflect.Method;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.IntSupplier;
 import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Opcodes;
@@ -107,6 +110,26 @@ class UnseenWeavingIT extends TwoNodes {
         };
     alice.run(heap -> check.accept(new ArrayList<>(List.of("7A"))));
     UnseenWeavingIT.<List<String>>share(() -> new ArrayList<>(List.of("7A"))).on(bob, check);
+  }
+
+  @Test
+  @ExpectedToFail(value = "The wrapper is a dynamic proxy", withExceptions = AssertionError.class)
+  void aSynchronizedWrapperHasTheJdksName() {
+    alice.run(
+        heap ->
+            assertThat(Collections.synchronizedList(new ArrayList<>()).getClass().getName())
+                .startsWith("java.util."));
+  }
+
+  @SuppressWarnings("serial")
+  static class Stub implements Serializable {}
+
+  @Test
+  @ExpectedToFail(
+      value = "Serializers need the added writeReplace and serialVersionUID",
+      withExceptions = AssertionError.class)
+  void aSerializableClassListsNothingThatTheAgentAdded() {
+    alice.run(heap -> assertThat(Stub.class.getDeclaredFields()).isEmpty());
   }
 
   /** What a serializer generates beside a class. */
