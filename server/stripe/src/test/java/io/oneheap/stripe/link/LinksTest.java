@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each end of a link between stripes, with the test in place of the other. */
 class LinksTest {
@@ -64,6 +65,20 @@ class LinksTest {
     wires.get(2).answer(OTHER, 5, true);
     assertThat(takers()).isEmpty();
     assertThat(reached).containsExactly(1, 1);
+  }
+
+  @Test
+  @ExpectedToFail("A stripe that served from old directories and was put right has a lower view")
+  void aStripeWhoseViewHasFallenIsReachedInTheEnd() {
+    wires.get(2).answer(OTHER, 7, true);
+    wires.get(2).listener.closed(wires.get(2));
+
+    for (int second = 0; second < 60; second++) {
+      others.tick(1_000_000_000);
+      wires.get(3).answer(OTHER, 6, true);
+    }
+
+    assertThat(others.reaches(1)).isTrue();
   }
 
   @Test
