@@ -22,6 +22,7 @@ import java.util.function.IntBinaryOperator;
 import java.util.function.IntUnaryOperator;
 import java.util.function.LongBinaryOperator;
 import java.util.function.LongUnaryOperator;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
@@ -125,9 +126,9 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
   /** The function runs outside the guard, as it may use other locks, but within a turn. */
   private @Nullable Object update(
       Handle handle, Handle lock, UnaryOperator<@Nullable Object> function, boolean returnsNew) {
-    UpdateTurn turn = new UpdateTurn(handle, lock);
-    return Unwinding.<@Nullable Object>releasing(
-        turn::end,
+    UpdateTurn[] turn = new UpdateTurn[1];
+    Runnable end = () -> turn[0].end();
+    Supplier<@Nullable Object> work =
         () -> {
           while (true) {
             Object old;
@@ -139,12 +140,14 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
             try (Guard guard = new Guard(handle, lock, name())) {
               if (holds(seen(handle, guard.version()), old)) {
                 guard.set(VALUE, updated);
-                turn.passOn();
+                turn[0].passOn();
                 return returnsNew ? updated : old;
               }
             }
           }
-        });
+        };
+    turn[0] = new UpdateTurn(handle, lock);
+    return Unwinding.<@Nullable Object>releasing(end, work);
   }
 
   @SuppressWarnings("unchecked")

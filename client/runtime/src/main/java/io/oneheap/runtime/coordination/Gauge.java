@@ -122,15 +122,17 @@ final class Gauge implements Assembly {
   }
 
   private <T extends @Nullable Object> T underSharedLock(Mode mode, Supplier<T> body) {
-    Hold hold = new Hold(settle(), mode);
-    return Unwinding.releasing(
-        hold::close,
+    Hold[] hold = new Hold[1];
+    Runnable release = () -> hold[0].close();
+    Supplier<T> work =
         () -> {
-          hold.written(true); // A body may throw after its change.
+          hold[0].written(true); // A body may throw after its change.
           T result = Carriers.keeping(body::get);
-          hold.written(result != null);
+          hold[0].written(result != null);
           return result;
-        });
+        };
+    hold[0] = new Hold(settle(), mode);
+    return Unwinding.releasing(release, work);
   }
 
   /** Makes an attempt, and returns null if an interrupt or an outage cuts it short. */

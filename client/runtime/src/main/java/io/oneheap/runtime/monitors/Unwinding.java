@@ -48,12 +48,17 @@ public final class Unwinding {
       Node node, Strand strand, Handle lock, Mode mode, Supplier<T> work) {
     return DroppedFrames.watch(
         () -> {
+          Runnable release = () -> node.release(strand, lock);
+          Supplier<T> kept = () -> Carriers.keeping(work::get);
           node.acquire(strand, lock, mode);
-          return releasing(() -> node.release(strand, lock), () -> Carriers.keeping(work::get));
+          return releasing(release, kept);
         });
   }
 
-  /** Runs the program's code and then a release, as a woven {@code finally} clause would. */
+  /**
+   * Runs the program's code and then a release, as a woven {@code finally} clause would. Make both
+   * arguments before taking the lock, since a lack of memory in between would leave it held.
+   */
   public static <T extends @Nullable Object> T releasing(Runnable release, Supplier<T> work) {
     Exception thrown = null;
     try {
