@@ -164,7 +164,7 @@ class OneMomentIT {
     LATCH(shop -> new CountDownLatch(0).await()),
     INHERITED_LATCH(shop -> new CountDownLatch(0) {}.await()),
     INHERITED_SEMAPHORE(shop -> new Semaphore(1) {}.acquire()),
-    QUEUE_BEHIND_AN_INTERFACE(shop -> poll(new ConcurrentLinkedQueue<>())),
+    QUEUE_BEHIND_AN_INTERFACE(shop -> ((Queue<?>) new ConcurrentLinkedQueue<>()).poll()),
     POLLED_MAP(shop -> spinUntilFilled(new ConcurrentHashMap<>(Map.of(1, 1)))),
     QUEUE(shop -> new LinkedBlockingQueue<>().poll(1, TimeUnit.NANOSECONDS)),
     FUTURE(shop -> CompletableFuture.completedFuture(1).join()),
@@ -309,8 +309,7 @@ class OneMomentIT {
   @Test
   @ExpectedToFail(withExceptions = AssertionError.class)
   void aCallThatReadsAnUnsharedConcurrentMapOnceSeesNewValues() {
-    Action look = shop -> assertThat(new ConcurrentHashMap<>(Map.of(1, 1)).get(1)).isOne();
-    Read read = shop -> shop.stock.during(() -> around(shop, look));
+    Read read = shop -> shop.stock.during(() -> around(shop, same -> lookUpOnce()));
     assertThat(whileSelling(other, read)).isEqualTo(SOLD_IS_NEW);
   }
 
@@ -525,8 +524,8 @@ class OneMomentIT {
     };
   }
 
-  private static void poll(Queue<Object> queue) {
-    assertThat(queue.poll()).isNull();
+  private static void lookUpOnce() {
+    assertThat(new ConcurrentHashMap<>(Map.of(1, 1)).get(1)).isOne();
   }
 
   private static void spinUntilFilled(Map<Integer, Integer> results) {
