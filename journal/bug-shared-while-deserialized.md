@@ -4,5 +4,5 @@
 - **Cause:** the stream sets real fields last, with `Unsafe`, after the image was taken.
 - **Fix:** `ObjectStreamClass` reports each object whose fields it has set. If that is shared, the values go to its slots, under the thread's lock or else the object's guard.
 - **Not taken:** throwing, since the empty object is saved by then.
-- **Left:** an array that one of its own elements shares while the stream fills it.
+- The first fix missed an array that one of its own elements shares. `readArray` now reports those too.
 - **Test:** `PastTheWeavingIT`. **Cost:** a type test for each deserialized object.

@@ -36,6 +36,7 @@ enum Bridge {
   REQUIRE_PLAIN(BiConsumer.class),
   PRIMITIVES_SET(BiConsumer.class),
   REFERENCES_SET(BiConsumer.class),
+  ARRAY_FILLED(Consumer.class),
   ENTER_RENDERING(Supplier.class),
   ENTER_STREAM(Function.class),
   STREAM_SOURCE(BiFunction.class),

@@ -17,6 +17,7 @@ import io.oneheap.runtime.spi.Rewriter;
 import io.oneheap.runtime.types.EnumHashes;
 import java.io.IOException;
 import java.io.InputStream;
+import java.io.ObjectInputStream;
 import java.io.ObjectOutputStream;
 import java.io.ObjectStreamClass;
 import java.lang.instrument.ClassDefinition;
@@ -265,6 +266,11 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     Bridge.REFUSE.set(refuse);
     JdkCallWeaver.connect();
     DeserializationWeaver.connect();
+    change(
+        List.of(ObjectInputStream.class),
+        classFile ->
+            rewrite(
+                classFile, node -> DeserializationWeaver.weaveArrays(methodOf(node, "readArray"))));
     change(
         List.of(ObjectStreamClass.class),
         classFile ->

@@ -3,12 +3,16 @@ package io.oneheap.runtime.fields;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.arrays.ArrayCalls;
 import io.oneheap.runtime.monitors.Unwinding;
+import io.oneheap.runtime.sharing.ArrayMirror;
+import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.WovenFields;
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,12 +25,26 @@ public final class Deserialized {
   /** Follows the setting of one class's primitive fields, or of its others. */
   public static void fieldsSet(Object instance, @Nullable Class<?> declarer, boolean primitives) {
     Handle handle = instance instanceof Shareable woven ? woven.oneheapHandle() : null;
-    if (handle == null || declarer == null) {
-      return;
+    if (handle != null && declarer != null) {
+      underLock(handle, () -> moveToSlots(instance, handle, declarer, primitives));
     }
+  }
+
+  /** Follows the filling of an array, which one of its own elements may have shared. */
+  public static void arrayFilled(@Nullable Object array) {
+    if (array instanceof Object[] elements && Identities.findArray(array) != null) {
+      Object[] read = elements.clone();
+      ArrayMirror.forgetShown(array);
+      underLock(
+          Objects.requireNonNull(Shared.handleOf(array)),
+          () -> ArrayCalls.arraycopy(read, 0, elements, 0, read.length));
+    }
+  }
+
+  private static void underLock(Handle handle, Runnable write) {
     Node node = Shared.node();
     if (node.strand().holdsWriteLock()) {
-      moveToSlots(instance, handle, declarer, primitives);
+      write.run();
     } else {
       Unwinding.locked(
           node,
@@ -34,7 +52,7 @@ public final class Deserialized {
           node.guardOf(handle),
           Mode.WRITE,
           () -> {
-            moveToSlots(instance, handle, declarer, primitives);
+            write.run();
             return true;
           });
     }

@@ -168,6 +168,16 @@ public final class ArrayMirror {
             + " other threads use it.");
   }
 
+  /** Accepts that a shared array's real elements have changed. The next showing mends them. */
+  public static void forgetShown(Object array) {
+    Identities.Entry entry = Identities.lookUp(array);
+    if (entry != null) {
+      synchronized (entry) {
+        entry.shown = null;
+      }
+    }
+  }
+
   /** Returns a copy of what it has shown. */
   private static Object showVersion(Object array, Identities.Entry entry, Slots version) {
     Object contents = Elements.copy(array, version, 0, version.length());

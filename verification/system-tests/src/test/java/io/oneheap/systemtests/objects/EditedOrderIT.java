@@ -56,6 +56,16 @@ class EditedOrderIT extends TwoVersions {
   }
 
   @Test
+  void aSetNoticesThatNeighboursHaveSwapped() throws Exception {
+    deployOrder(alice, "Pairs", "id");
+    deployOrder(bob, "Pairs", "id ^ 1");
+    Root<NavigableSet<Object>> root = share(() -> new TreeSet<>());
+    root.locked(alice, EditedOrderIT::fill);
+    root.locked(
+        bob, keys -> assertThatThrownBy(keys::first).isInstanceOf(UnshareableException.class));
+  }
+
+  @Test
   @ExpectedToFail(
       value = "Only a sample of the keys is compared",
       withExceptions = AssertionError.class)

@@ -27,7 +27,6 @@ import jdk.dynalink.StandardNamespace;
 import jdk.dynalink.StandardOperation;
 import jdk.dynalink.support.SimpleRelinkableCallSite;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The JDK's own ways to a field, an element or a monitor work on shared state, or throw. */
 public class PastTheWeavingIT extends TwoNodes {
@@ -139,9 +138,6 @@ public class PastTheWeavingIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The stream fills the real elements of the array",
-      withExceptions = AssertionError.class)
   void anArrayThatIsSharedAsItIsDeserializedKeepsItsElements() {
     Root<Map<String, Object[]>> root = share(() -> new ConcurrentHashMap<>());
     root.on(

@@ -29,8 +29,10 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
   private static final int ENTRY_SLOTS = 2;
   private static final int OUT_OF_RANGE = Integer.MIN_VALUE;
 
-  /** A check of the order loads at most about this many keys. */
-  private static final int SAMPLE = 64;
+  /** A check of a large map's order loads about this many runs of neighbouring keys. */
+  private static final int RUNS = 32;
+
+  private static final int RUN_LENGTH = 3;
 
   /** The map's size when this node last checked its order. Its views share this. */
   private final AtomicInteger checkedAt;
@@ -74,7 +76,7 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
   private int above(Slots version, @Nullable Object key, boolean orEqual) {
     Comparator<@Nullable Object> order = order(version);
     if (key instanceof Enum && version != inOrder.get()) {
-      requireInOrder(version, order, 1);
+      requireInOrder(version, order, RUN_LENGTH);
       inOrder = new WeakReference<>(version);
     }
     sampleOrder(version);
@@ -95,17 +97,21 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
   private void sampleOrder(Slots version) {
     int size = super.size(version);
     if (size > 1 && size / 2 >= checkedAt.get()) {
-      requireInOrder(version, order(version), 1 + size / SAMPLE);
+      requireInOrder(version, order(version), Math.max(RUN_LENGTH, size / RUNS));
       checkedAt.set(size);
     }
   }
 
   /** Constants are stored by name, but sort by their places in this node's version of the enum. */
   private void requireInOrder(Slots version, Comparator<@Nullable Object> order, int stride) {
-    int step = stride * ENTRY_SLOTS;
-    for (int entry = HEADER_SLOTS + step; entry < version.length(); entry += step) {
-      Object before = contents.get(version, entry - step);
-      Object key = contents.get(version, entry);
+    int previous = 0;
+    for (int index = 1; index < super.size(version); index++) {
+      if (index % stride >= RUN_LENGTH) {
+        continue;
+      }
+      Object before = contents.get(version, HEADER_SLOTS + previous * ENTRY_SLOTS);
+      Object key = contents.get(version, HEADER_SLOTS + index * ENTRY_SLOTS);
+      previous = index;
       // An order that keeps ties may call each of two keys the greater.
       if (order.compare(before, key) >= 0 && order.compare(key, before) <= 0) {
         throw new UnshareableException(
