@@ -1,9 +1,11 @@
 package io.oneheap.node.threads;
 
+import io.oneheap.node.strand.Strand;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 
 /**
@@ -15,6 +17,9 @@ import java.util.concurrent.locks.LockSupport;
  */
 final class Bells {
   static final long FOREVER = Long.MAX_VALUE;
+
+  /** Half of those that the JDK allows. */
+  private static final int MANY_CARRIERS = 128;
 
   private static final class Bell {
     volatile boolean rung;
@@ -39,6 +44,9 @@ final class Bells {
 
   private final Map<Thread, Bell> hung = new ConcurrentHashMap<>();
 
+  /** How many virtual threads keep their carriers while they wait for a lock. */
+  private final AtomicInteger keepers = new AtomicInteger();
+
   /** Sleeps for about this long, or until an interrupt. */
   static void pause(long nanos) {
     new Bell().await(nanos);
@@ -58,6 +66,24 @@ final class Bells {
     Bell bell = own();
     bell.await(nanos);
     bell.rung = false;
+  }
+
+  /** Does {@link #sleep} for a strand that asks for a lock, and makes room for its holder. */
+  void sleepForLock(Strand strand, long nanos) {
+    if (!Carriers.mayPin()) {
+      sleep(nanos);
+    } else if (keepers.get() >= MANY_CARRIERS
+        && strand.holds.count() == 0
+        && LooseHolders.hasKeptLong(strand.waiter.awaited)) {
+      sleepLong(nanos);
+    } else {
+      keepers.incrementAndGet();
+      try {
+        sleep(Math.min(nanos, LooseHolders.LONG_NANOS));
+      } finally {
+        keepers.decrementAndGet();
+      }
+    }
   }
 
   /** Waits for the program, as for an explicit lock. Thousands may, so they give up carriers. */

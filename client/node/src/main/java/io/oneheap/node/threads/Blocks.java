@@ -43,7 +43,7 @@ public final class Blocks {
       }
       runner.run(() -> core.beginAtomic(strand));
       begun = true;
-      T result = Carriers.keeping(body::get);
+      T result = LooseHolders.run(sorted, body::get);
       completed = true;
       return result;
     } finally {

@@ -35,7 +35,9 @@ public final class Carriers {
     }
   }
 
-  /** Runs the program's code under a lock whose waiters keep their carriers. */
+  /**
+   * Runs a collection's function under its lock, as the JDK would. See also {@link LooseHolders}.
+   */
   public static <T extends @Nullable Object, E extends Throwable> T keeping(Work<T, E> work)
       throws E {
     if (!mayPin()) {
@@ -96,7 +98,7 @@ public final class Carriers {
   }
 
   /** {@code Thread.isVirtual} is newer than JDK 17. */
-  private static boolean mayPin() {
+  static boolean mayPin() {
     return MONITORS_PIN
         && Thread.currentThread().getClass().getName().equals("java.lang.VirtualThread");
   }

@@ -196,37 +196,37 @@ final class CoreRunner {
   /** Repeats a call, after each wake-up, until it gives a result. */
   <T> T block(Supplier<@Nullable T> attempt) {
     StackRoom.forCore();
-    return repeat(attempt, () -> false);
+    return repeat(attempt, null);
   }
 
   void blockUntil(BooleanSupplier attempt) {
     block(() -> attempt.getAsBoolean() ? attempt : null);
   }
 
-  /** Takes a lock. It sleeps only if {@code wokenSoon}, which may spin, saw no wake-up. */
-  void blockUntil(BooleanSupplier attempt, BooleanSupplier wokenSoon) {
+  /** Takes a lock. The strand may spin for a wake-up before it sleeps. */
+  void blockUntil(BooleanSupplier attempt, @Nullable Strand locker) {
     StackRoom.forLock();
-    repeat(() -> attempt.getAsBoolean() ? attempt : null, wokenSoon);
+    repeat(() -> attempt.getAsBoolean() ? attempt : null, locker);
   }
 
   /** Leaves a lock, in the room that taking it made sure of. */
   void leave(BooleanSupplier attempt) {
-    repeat(() -> attempt.getAsBoolean() ? attempt : null, () -> false);
+    repeat(() -> attempt.getAsBoolean() ? attempt : null, null);
   }
 
-  private <T> T repeat(Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon) {
-    return Objects.requireNonNull(repeat(attempt, wokenSoon, Bells.FOREVER));
+  private <T> T repeat(Supplier<@Nullable T> attempt, @Nullable Strand locker) {
+    return Objects.requireNonNull(repeat(attempt, locker, Bells.FOREVER));
   }
 
   /** Does {@link #block}, but returns null once the time has passed, with the call pending. */
   <T> @Nullable T blockFor(
-      Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon, long limitNanos) {
+      Supplier<@Nullable T> attempt, @Nullable Strand locker, long limitNanos) {
     StackRoom.forLock();
-    return repeat(attempt, wokenSoon, limitNanos);
+    return repeat(attempt, locker, limitNanos);
   }
 
   private <T> @Nullable T repeat(
-      Supplier<@Nullable T> attempt, BooleanSupplier wokenSoon, long limitNanos) {
+      Supplier<@Nullable T> attempt, @Nullable Strand locker, long limitNanos) {
     breakdown.refuseCall();
     boolean isTimed = limitNanos != Bells.FOREVER;
     long start = isTimed ? System.nanoTime() : 0;
@@ -239,8 +239,12 @@ final class CoreRunner {
         long leftNanos = isTimed ? limitNanos - (System.nanoTime() - start) : limitNanos;
         if (leftNanos <= 0) {
           break;
-        } else if (!wokenSoon.getAsBoolean() && !breakdown.hasHappened()) {
-          bells.sleep(leftNanos);
+        } else if ((locker == null || !locker.waiter.standBy()) && !breakdown.hasHappened()) {
+          if (locker == null) {
+            bells.sleep(leftNanos);
+          } else {
+            bells.sleepForLock(locker, leftNanos);
+          }
           wake();
           interrupted |= TimedCalls.takeInterrupt();
         }

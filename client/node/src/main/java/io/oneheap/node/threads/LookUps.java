@@ -99,7 +99,7 @@ public final class LookUps {
    */
   private boolean acquireUnlessKept(Strand strand, Handle lock) {
     Supplier<@Nullable Boolean> attempt = () -> core.acquire(strand, lock, Mode.READ) ? true : null;
-    while (runner.blockFor(attempt, strand.waiter::standBy, PATIENCE_NANOS) == null) {
+    while (runner.blockFor(attempt, strand, PATIENCE_NANOS) == null) {
       if (runner.call(() -> withdraw(strand, lock))) {
         return false;
       }

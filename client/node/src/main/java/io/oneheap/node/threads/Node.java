@@ -223,7 +223,7 @@ public final class Node implements AutoCloseable {
 
   /** Takes a lock, or re-enters it. */
   public void acquire(Strand strand, Handle handle, Mode mode) {
-    runner.blockUntil(() -> core.acquire(strand, handle, mode), strand.waiter::standBy);
+    runner.blockUntil(() -> core.acquire(strand, handle, mode), strand);
   }
 
   /** See {@link NodeCore#confirmHold}. */

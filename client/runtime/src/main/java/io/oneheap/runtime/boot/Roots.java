@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Carriers;
+import io.oneheap.node.threads.LooseHolders;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
@@ -16,6 +17,7 @@ import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.spi.Woven;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -141,7 +143,7 @@ final class Roots {
         making.watchLater();
         made =
             requireNonNull(
-                Carriers.keeping(initial::get),
+                LooseHolders.run(List.of(bucket), initial::get),
                 () -> "The supplier of " + describe(name) + " gave null");
       } finally {
         hasLock = making.hasLock.getAndSet(false);

@@ -5,7 +5,7 @@ import io.oneheap.HeapException;
 import io.oneheap.node.delegation.Run;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Carriers;
+import io.oneheap.node.threads.LooseHolders;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.HeldMonitors;
@@ -87,7 +87,7 @@ final class Delegation {
     node.acquireMonitor(strand, lock);
     try {
       body.begin();
-      Locals outputs = Carriers.keeping(() -> site.invoke(inputs.values));
+      Locals outputs = LooseHolders.run(List.of(lock), () -> site.invoke(inputs.values));
       packOutcome(new Parcel(site), site, outputs, null);
       return outputs;
     } catch (HeapException e) {

@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
@@ -95,6 +96,10 @@ class VirtualThreadsIT {
           Desk desk = heap.root("desk", Desk::new);
           runAll(QUEUE, thread -> () -> counts.merge("key", 1, (old, one) -> doze(old + one)));
           runAll(QUEUE, thread -> () -> heap.atomically(List.of(desk), () -> doze(++desk.arrived)));
+          Desk[] desks = desks(heap);
+          CountDownLatch inside = new CountDownLatch(QUEUE);
+          runAll(
+              QUEUE, thread -> () -> heap.atomically(List.of(desks[thread]), () -> gather(inside)));
           assertThat(counts.get("key")).isEqualTo(desk.arrived).isEqualTo(QUEUE);
         });
   }
@@ -136,6 +141,15 @@ class VirtualThreadsIT {
     synchronized (desk) {
       descend(desk);
     }
+  }
+
+  /** Ends only if all the bodies give up their carriers. */
+  private static int gather(CountDownLatch inside) {
+    inside.countDown();
+    while (inside.getCount() > 0) {
+      doze(0);
+    }
+    return 0;
   }
 
   private static int doze(int result) {
