@@ -13,6 +13,7 @@ import io.oneheap.simulator.faults.Faults;
 import java.util.List;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a node does between losing its link to the active and its next welcome. */
 class LostLinkScenariosTest extends Story {
@@ -27,6 +28,19 @@ class LostLinkScenariosTest extends Story {
     aWhile();
 
     assertThat(a.hasLease()).isTrue();
+    fails(reader.read(one.detail()), HeapUnavailableException.class);
+  }
+
+  @Test
+  @ExpectedToFail("stale-while-servers-are-gone: only time tells of a loss that closes nothing")
+  void norIsItServedIfTheServersVanishInSilence() {
+    begin(Setup.PLAIN.withTimeLimit(SECOND));
+    var reader = ran(a.thread().read(one.detail()));
+    holdMessagesTo(a);
+    succeeds(b.thread().increment(one.detail()));
+    sim.faults.killStripe(0);
+    aWhile();
+
     fails(reader.read(one.detail()), HeapUnavailableException.class);
   }
 

@@ -8,6 +8,7 @@ import io.oneheap.node.strand.Section;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.ArrayList;
@@ -27,6 +28,9 @@ public final class HeapLock {
   public interface Attempt<E extends Exception> {
     boolean take(Node node, Strand strand, Handle handle, Mode mode) throws E;
   }
+
+  /** A try waits this long for others, which wait only for messages. */
+  private static final long TURN_NANOS = 3_000_000_000L;
 
   private static final Attempt<RuntimeException> UNLESS_USED = Node::acquireUnlessUsed;
 
@@ -116,15 +120,42 @@ public final class HeapLock {
     } else if (isOnlyReading()) {
       throw cannotUpgrade();
     }
-    // A try that failed with the gate in hand would fail others too. It cannot deadlock.
-    boolean gateIsLast = UNLESS_USED.equals(attempt);
-    Handle first = gateIsLast ? handle : gate;
-    if (!attempt.take(node, strand, first, mode)) {
+    Handle turn = UNLESS_USED.equals(attempt) ? awaitTurnToTry(strand) : null;
+    try {
+      return takeBoth(strand, gate, attempt);
+    } finally {
+      if (turn != null) {
+        node.releaseUnchanged(strand, turn);
+      }
+    }
+  }
+
+  /**
+   * Tries take turns, or one that had the gate and was about to fail would make others fail too.
+   * Returns the lock to release, or null if the thread goes without.
+   */
+  private @Nullable Handle awaitTurnToTry(Strand strand) {
+    if (strand.shipped != null || holds(Mode.WRITE) > 0) {
+      return null;
+    }
+    // A wait set is guarded by its monitor, which leaves its own lock free for this.
+    Handle turn = node.handle(Ids.waits(handle.id()));
+    try {
+      return node.acquire(strand, turn, Mode.WRITE, TURN_NANOS) ? turn : null;
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return null;
+    }
+  }
+
+  private <E extends Exception> boolean takeBoth(Strand strand, Handle first, Attempt<E> attempt)
+      throws E {
+    if (!attempt.take(node, strand, first, Mode.WRITE)) {
       return false;
     }
     boolean taken = false;
     try {
-      taken = attempt.take(node, strand, gateIsLast ? gate : handle, mode);
+      taken = attempt.take(node, strand, handle, Mode.WRITE);
       return taken;
     } finally {
       if (!taken) {

@@ -8,6 +8,7 @@ import io.oneheap.cluster.Await;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.io.Serializable;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -16,6 +17,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -97,6 +99,53 @@ class NodeThreadsIT {
       node.run(heap -> STEP.set(0));
       assertThat(failedAt.get()).isGreaterThanOrEqualTo(lastTryAt.get());
     }
+  }
+
+  /** When a call on the lock began and ended, and whether it got the lock. */
+  private record Use(long fromNanos, long toNanos, boolean taken) implements Serializable {}
+
+  @Test
+  void aTryFailsOnlyBesideACallThatGetsTheLock() {
+    List<Use> uses =
+        Stream.of(node, cluster.node(), cluster.node())
+            .map(each -> each.<List<Use>>submit(heap -> lockAndTry(heap.root("uses", Box::new))))
+            .toList()
+            .stream()
+            .flatMap(pending -> pending.get().stream())
+            .toList();
+
+    for (Use use : uses) {
+      assertThat(
+              uses.stream()
+                  .anyMatch(
+                      other ->
+                          other.taken
+                              && other.fromNanos <= use.toNanos
+                              && other.toNanos >= use.fromNanos))
+          .as("%s has a cause", use)
+          .isTrue();
+    }
+  }
+
+  @SuppressWarnings("LockNotBeforeTry")
+  private static List<Use> lockAndTry(Box box) {
+    Lock lock = box.lock.writeLock();
+    List<Use> uses = new ArrayList<>();
+    box.add();
+    Await.within(PATIENCE, () -> box.count == 3);
+    for (int i = 0; i < 1500; i++) {
+      long fromNanos = System.nanoTime();
+      boolean taken = true;
+      if (i % 3 == 0) {
+        lock.lock();
+        lock.unlock();
+      } else {
+        taken = tryOnce(lock);
+      }
+      uses.add(new Use(fromNanos, System.nanoTime(), taken));
+      LockSupport.parkNanos(i % 7 * 50_000);
+    }
+    return uses;
   }
 
   private static void awaitStep(TestNode on) {
