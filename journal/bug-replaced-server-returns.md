@@ -10,3 +10,5 @@
 - **Cost:** one more write of `identity` when a peer restarts. A second process that is started by mistake puts the first out until that is restarted; the status says so.
 - **Options:** ids kept only in memory are lost when both peers restart. Refusing every unknown process in good standing shuts out a sound server after a peer's disk is rolled back.
   Having the replaced process exit, or rejoin as a new one, makes two of them take turns for ever.
+
+The first version wrote the peers to a directory that had no heap yet, and `init` and `restore` then refused it. They are now kept in memory until there is a heap (`IdentityWriterTest`).

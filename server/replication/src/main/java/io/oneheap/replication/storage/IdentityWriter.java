@@ -75,8 +75,9 @@ public final class IdentityWriter {
     this.log = log;
   }
 
+  /** A directory with no heap stays empty, so that {@code init} and {@code restore} accept it. */
   public void setPeers(PeerProcesses peers) {
-    changed |= !peers.equals(this.peers);
+    changed |= heap != 0 && !peers.equals(this.peers);
     this.peers = peers;
   }
 
