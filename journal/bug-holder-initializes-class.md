@@ -10,7 +10,7 @@ an enum constant or a lambda. Delegated calls have this one guard too. The call 
 A class with no initialiser is always ready, so a holder still serves code that it never runs itself. The weaver notes which those
 are, since reflection cannot tell.
 
-A second look found the interface of a lambda, `EnumSet::allOf`, and a method reference in a constant. That is made again under the guards.
+The test also covers the interface of a lambda, `EnumSet::allOf`, and a method reference in a constant. The last is made again under the guards.
 Giving it a guarded bridge would deadlock a parallel stream inside an initialiser.
 
 **Left:** a delegated body that initialises a class through reflection or library code, and a method reference inside a stored comparator whose target the holder has never called. That initialiser runs on a strand of

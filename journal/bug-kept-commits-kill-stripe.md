@@ -8,7 +8,7 @@
 Each round repeats all the ranges, so a lost message does no harm. The stripe logs those in which it keeps something.
 The record that forgets a commit has gained a last number, which older records lack.
 
-With that the case still died in three runs of four, of something else: the history of locks took 14 MB of its 32 MB of Java heap.
+With that, a server with 32 MB of Java heap still died in three runs of four, since the history of locks took 14 MB of it.
 That history now shrinks with a heap under 128 MB.
 
 **Test.** `KeptCommitsScenariosTest`.

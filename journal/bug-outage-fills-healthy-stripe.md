@@ -4,7 +4,7 @@
 
 **Cause.** No cycle runs without every stripe.
 
-**Done.** The refusal names the stripe that the node cannot reach. `OutageGarbageScenariosTest` shows that. The case now asks for the writes to be served, and still fails.
+**Done.** The refusal names the stripe that the node cannot reach. `OutageGarbageScenariosTest` shows that. The open case of this name asks for the writes to be served, and fails.
 
 **Why the garbage stays.** The plan was to free what was made after the other stripe went down. It was worked through, and not built, because it is unsafe.
 A stripe cannot tell one that is down from one that is only cut off from it, and a batch stores a reference to a saved foreign object without that object's stripe.

@@ -1,6 +1,6 @@
 # Updates under a service's own monitor were lost on two nodes
 
-Fixed, together with `early-read-of-old-version`.
+Fixed for monitors and `ReentrantLock`, together with `early-read-of-old-version`. What is not covered is open.
 
 **How it showed.** `synchronized void sell() { show.setSold(show.getSold() + 1); }` in a singleton is exact on one JVM. On two nodes, 400 calls returned and the heap had about 300.
 Volatile fields, atomics and concurrent maps did the same.

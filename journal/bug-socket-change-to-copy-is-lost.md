@@ -1,4 +1,4 @@
-# A WebSocket handler's change to a copy was lost (fixed by a refusal)
+# A WebSocket handler's change to a copy was lost (fixed by a refusal, for Spring's sockets)
 
 **How it showed.** A handler confirmed a seat in a booking from `HttpSessionHandshakeInterceptor`. The session never got
 it, and the socket never saw later ones.
