@@ -52,11 +52,12 @@ class TlsIT {
     cluster.servers().awaitServing();
 
     assertThat(traffic.stop()).isPositive();
-    assertThat(
-            cluster
-                .node("-Djsse.SSLEngine.acceptLargeFragments=true")
-                .<Integer>call(heap -> Arrays.hashCode(heap.root("large", () -> new byte[0]))))
-        .isEqualTo(Arrays.hashCode(noise()));
+    for (var reader :
+        List.of(cluster.node(), cluster.node("-Djsse.SSLEngine.acceptLargeFragments=true"))) {
+      assertThat(
+              reader.<Integer>call(heap -> Arrays.hashCode(heap.root("large", () -> new byte[0]))))
+          .isEqualTo(Arrays.hashCode(noise()));
+    }
   }
 
   @Test
