@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -14,6 +15,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A concurrent map finds its keys or throws, whatever a release has done to their class. */
 class EditedKeysIT extends TwoVersions {
@@ -113,6 +115,39 @@ class EditedKeysIT extends TwoVersions {
     root.on(alice, map -> map.put(List.of(key(1)), 1));
     root.on(bob, map -> assertRefused(() -> map.get(List.of(key(1))), "would not find"));
     root.on(bob, map -> assertThat(map.get("absent")).isNull());
+  }
+
+  record Unedited(int id) {}
+
+  @Test
+  @ExpectedToFail("The check looks only at the first keys of a map")
+  void anEditedKeyBehindManyOthersIsFoundOrThrows() throws Exception {
+    deployKey(alice, "Behind", RECORD);
+    deployKey(bob, "Behind", GROWN);
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    root.on(
+        alice,
+        map -> {
+          Map<Object, Integer> entries = new HashMap<>();
+          for (int id = 0; id < 100; id++) {
+            entries.put(new Unedited(id), id);
+            entries.put(key(id), id);
+          }
+          map.putAll(entries);
+          List<Object> edited =
+              map.keySet().stream().filter(key -> !(key instanceof Unedited)).toList();
+          map.keySet().removeAll(edited.subList(0, edited.size() - 1));
+        });
+    root.on(
+        bob,
+        map -> {
+          Object last =
+              map.keySet().stream()
+                  .filter(key -> !(key instanceof Unedited))
+                  .findAny()
+                  .orElseThrow();
+          assertRefused(() -> map.get(last), "would not find");
+        });
   }
 
   @Test

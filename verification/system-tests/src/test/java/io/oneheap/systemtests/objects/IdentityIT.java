@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
+import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
@@ -122,5 +126,30 @@ class IdentityIT extends TwoNodes {
           assertThat(Heap.connect().statistics().evictions()).isPositive();
           assertThat(HELD).allMatch(HELD::contains);
         });
+  }
+
+  @Test
+  @ExpectedToFail("Only a key that is hashed once it is shared keeps its array")
+  void aKeyThatWasHashedBeforeItWasSharedKeepsItsHash() {
+    share(Box::new)
+        .on(
+            CLUSTER.node("-Doneheap.cache.size=1m"),
+            box -> {
+              List<Ticket> tickets =
+                  Stream.generate(() -> new Ticket(null, new byte[20_000], null, null))
+                      .limit(300)
+                      .toList();
+              Set<Ticket> local = new HashSet<>(tickets);
+              List<WeakReference<byte[]>> codes =
+                  tickets.stream().map(ticket -> new WeakReference<>(ticket.code())).toList();
+              box.set(new ArrayList<>(tickets));
+              Await.within(
+                  Duration.ofSeconds(60),
+                  () -> {
+                    System.gc();
+                    return codes.stream().anyMatch(code -> code.refersTo(null));
+                  });
+              assertThat(tickets.stream().allMatch(local::contains)).isTrue();
+            });
   }
 }

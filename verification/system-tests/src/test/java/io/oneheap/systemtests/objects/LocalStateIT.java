@@ -3,6 +3,7 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -140,6 +141,18 @@ class LocalStateIT extends TwoNodes {
     assertRefused(() -> root.locked(bob, cart -> cart.visits++), "Cart#visits = shared");
     root.locked(alice, cart -> assertThat(cart.prices).isEmpty());
     assertRefused(() -> root.locked(bob, cart -> cart.isDirty = true), "Cart#isDirty = shared");
+  }
+
+  @Test
+  @ExpectedToFail("A write with no shared lock is taken to be meant for this node alone")
+  void anUnlockedWriteToATransientFieldIsSeenOrRefused() {
+    Root<Cart> root = share(Cart::new);
+    try {
+      root.on(alice, cart -> cart.visits++);
+    } catch (HeapException told) {
+      return;
+    }
+    root.locked(bob, cart -> assertThat(cart.visits).isOne());
   }
 
   static class Label {
