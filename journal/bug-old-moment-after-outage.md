@@ -10,7 +10,7 @@ Fixed, together with `absent-stripe-read-is-old`.
 If the version was replaced more than a lease before then, the moment is lost, and the read throws. A new active dates all that it inherits as old.
 So that a failover does not trip that, such a moment starts no lower than what the node last heard from the absent stripe.
 
-**Cost.** A node that has no lease during a failover, because it is just joining, may see such an exception. That breaks the promise `quiet`, and 3 of 2,500 seeds had one. The simulator's checker excuses it on any node that lacked the lease of a stripe with a fault.
+**Cost.** At first a node that joined during a failover could see such an exception, which broke the promise `quiet`, and the simulator's excuse was wide enough to hide that. See [joining-node-loses-moment](bug-joining-node-loses-moment.md).
 
 **Not chosen.** Throwing at every old version from such a stripe needs no message, but fails calls that are recent, in any failover that outlasts a lease.
 

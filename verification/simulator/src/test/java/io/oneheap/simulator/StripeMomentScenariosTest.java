@@ -12,6 +12,7 @@ import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.workload.TillWorker;
+import io.oneheap.simulator.world.FakeProcess;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -239,6 +240,45 @@ class StripeMomentScenariosTest extends StripesStory {
     sim.await("the call", reader.steps::isEmpty);
 
     assertThat(failures).singleElement().isInstanceOf(HeapUnavailableException.class);
+  }
+
+  @Test
+  void aNodeThatJoinsDuringAFailoverKeepsItsMoment() {
+    for (int i = 0; i < 20; i++) {
+      succeeds(a.thread().increment(two.detail()));
+    }
+    sim.faults.stop(stripe(1).active(), FakeProcess.Death.POWER_LOSS);
+    var reader = beginCall(sim.node("joining"), one.detail(), two.detail());
+
+    succeeds(b.thread().increment(one.detail()));
+
+    sees(reader, two.detail(), 20);
+  }
+
+  @Test
+  void aNodeThatJoinsWhileTheNewActiveAwaitsADeadNodeKeepsItsMoment() {
+    for (int i = 0; i < 20; i++) {
+      succeeds(a.thread().increment(two.detail()));
+    }
+    die(a);
+    sim.faults.stop(stripe(1).active(), FakeProcess.Death.POWER_LOSS);
+    var reader = beginCall(sim.node("joining"), one.detail(), two.detail());
+
+    succeeds(b.thread().increment(one.detail()));
+
+    sees(reader, two.detail(), 20);
+  }
+
+  @Test
+  void aNodeStartsThoughAStripeIsDown() {
+    SimulatedNode joining = sim.startNode("joining", SimulatedNode.ROOMY_CACHE_BYTES);
+    sim.await("the list of stripes", () -> joining.core.memberships().count() == 2);
+    sim.faults.killStripe(1);
+
+    sim.await("the start", joining.core::isReady);
+    SimulatedThread thread = joining.thread().increment(one.detail());
+
+    sees(thread.call(() -> thread.read(one.detail())), one.detail(), 1);
   }
 
   @Test

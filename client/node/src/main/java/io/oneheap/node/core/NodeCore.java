@@ -384,6 +384,14 @@ public final class NodeCore {
     return memberships.hasAnyLease();
   }
 
+  /**
+   * Returns whether a new node's threads should start. It waits out a failover, since a moment that
+   * opens before the node has heard from some stripe may be too old for that stripe.
+   */
+  public boolean isReady() {
+    return hasAnyLease() && memberships.areLeasedOrAway();
+  }
+
   /** Any thread may ask it about the stripes' ids and expiries. */
   public Memberships memberships() {
     return memberships;

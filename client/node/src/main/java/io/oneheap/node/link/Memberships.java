@@ -242,6 +242,11 @@ public final class Memberships {
     return leased() != 0;
   }
 
+  /** Returns whether each stripe has leased the node, or has not for longer than a failover. */
+  public boolean areLeasedOrAway() {
+    return all().stream().allMatch(member -> member.lease.isValid() || member.lease.isAway());
+  }
+
   /** Returns when the first of these stripes' leases lapsed or will lapse. */
   public long firstLeaseEndNanos(long stripes) {
     long end = get(Long.numberOfTrailingZeros(stripes)).lease.endNanos();

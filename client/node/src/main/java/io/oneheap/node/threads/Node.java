@@ -69,7 +69,8 @@ public final class Node implements AutoCloseable {
 
   private static Node join(Node node, NodeSettings settings) {
     node.runner.start();
-    if (!node.runner.await(NodeCore::hasAnyLease, settings.connectLimit())) {
+    if (!node.runner.await(NodeCore::isReady, settings.connectLimit())
+        && !node.runner.call(node.core::hasAnyLease)) {
       String servers = node.runner.call(node.core::describeServers);
       node.runner.close();
       throw new HeapSetupException(

@@ -34,6 +34,9 @@ public final class Excuses {
     long nanos;
     long untilNanos = Long.MIN_VALUE;
 
+    /** Whether a stripe has ever lacked two servers at once. */
+    boolean hasBeenDown;
+
     Runnable begin() {
       faults++;
       nanos += RECOVERY_NANOS;
@@ -146,7 +149,7 @@ public final class Excuses {
     Promise.NO_FAILURE_WITHOUT_CAUSE.check(justified, "a thread of %s got %s", node, failure);
   }
 
-  /** A moment that opens with no lease on a troubled stripe may turn out to be too old for it. */
+  /** A moment that opens with no lease on a stripe may turn out to be too old for it. */
   private boolean wasKeptFromAStripe(HeapException failure, SimulatedNode node, long readNanos) {
     long sinceNanos = readNanos - EXPIRY_NANOS; // The moment opened before the read that failed.
     return String.valueOf(failure.getMessage()).contains("while a stripe was away")
@@ -154,7 +157,14 @@ public final class Excuses {
             .anyMatch(
                 stripe ->
                     node.hasLackedLease(stripe.index, sinceNanos)
-                        && hasHadTrouble(node, stripe.index, sinceNanos));
+                        && hasHadTrouble(node, stripe.index, sinceNanos)
+                        && nanosKeptFrom(node, stripe.index) >= EXPIRY_NANOS);
+  }
+
+  /** Failovers alone keep no node from a stripe, however many there are. */
+  private long nanosKeptFrom(SimulatedNode node, int stripe) {
+    Trouble servers = stripes.get(stripe);
+    return troubleOf(node.host(), stripe).nanos + (servers.hasBeenDown ? servers.nanos : 0);
   }
 
   /** The lease may return after the node has given up on a batch, and before the thread hears. */
@@ -173,13 +183,16 @@ public final class Excuses {
     }
     for (SimulatedStripe stripe : cluster.stripes) {
       Trouble trouble = stripes.get(stripe.index);
+      boolean isDown =
+          trouble.faults > 1
+              || (trouble.faults == 1
+                  && stripe.servers.stream().anyMatch(SimulatedServer::isOutOfStep));
+      trouble.hasBeenDown |= isDown;
       // What is held back waits for another stripe, and so does all that its node sends next.
       if (stripes.size() > 1 && stripe.servers.stream().anyMatch(SimulatedServer::holdsBack)) {
         trouble.untilNanos = Math.max(trouble.untilNanos, cluster.world.nowNanos());
         trouble.nanos += SAMPLE_NANOS;
-      } else if (trouble.faults > 1
-          || (trouble.faults == 1
-              && stripe.servers.stream().anyMatch(SimulatedServer::isOutOfStep))) {
+      } else if (isDown) {
         trouble.nanos += SAMPLE_NANOS;
       }
     }

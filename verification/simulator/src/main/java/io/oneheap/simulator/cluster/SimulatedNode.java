@@ -179,9 +179,9 @@ public final class SimulatedNode {
     return process.isAlive();
   }
 
-  /** An application starts only once a stripe has answered, and so said how many there are. */
+  /** An application starts only once the node knows the stripes, and has tried to join each. */
   boolean mayBeUsed() {
-    return cluster.stripes.size() == 1 || core.hasAnyLease();
+    return cluster.stripes.size() == 1 || core.isReady();
   }
 
   public void whenUsable(Runnable action) {

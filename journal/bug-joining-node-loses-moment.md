@@ -1,0 +1,24 @@
+# A node that joined during a failover lost its moment
+
+Fixed. The fix for [old-moment-after-outage](bug-old-moment-after-outage.md) had caused it.
+
+**How it showed.** On several stripes, with one server lost, a call on a new node threw "opened while a stripe was away". The promise `quiet` forbids that.
+It happened in about one seed of a thousand. The simulator then excused it on any node that lacked a lease during any fault, which hid it.
+
+**Cause.** A node started its threads at its first lease. A moment could so open with a stamp that knew nothing of the stripe in failover.
+The new active dates all that it inherits as old, so it declared the moment lost.
+
+**Fix.** `Heap.connect()` waits until each stripe has given a lease or counts as away, which takes 3 s. No call waits longer than before, so `spared` holds.
+The simulator now excuses the exception only after 1.5 s of trouble on the node's route, or on a stripe that has lacked two servers. Failovers alone never add up to that.
+
+**Cost.** A node that starts while a stripe is down starts 3 s later.
+
+**Limits.** The wait also ends at `connect.timeout`. If that is shorter than the failover, the node starts with the leases that it has, and the exception is possible as before.
+So it is if a failover leaves a node without a lease for over 3 s.
+
+**Not chosen.** Having the first moment wait would stall calls that need only healthy stripes.
+
+**Tests.** In `StripeMomentScenariosTest`: `aNodeThatJoinsDuringAFailoverKeepsItsMoment`, the same with a dead node, and `aNodeStartsThoughAStripeIsDown`.
+A killed active did not show the bug, since its successor took over in 6 ms. It takes a silent loss.
+With the narrower excuse, 2 of 4,000 seeds on 2 to 4 stripes had the bug before the fix, and none after.
+`FalseAlarmScenariosTest` needs a thread that starts at the first lease, and now says so itself.
