@@ -2,10 +2,12 @@
 
 - **How it showed:** A release added, removed or reordered a record's component, made a class a record, or added an `equals`. The map listed 20 keys, found none, and stored them twice.
 - **Cause:** A key's bucket comes from its id, its components or its `hashCode`. Only the last way was recorded.
-- **Fix:** Before a miss, `StoredKeys` checks that a sample of the stored keys are where this node would put them, and throws if not. That covers heaps from before the fix too. One check is not enough in a rolling deploy, where each version may find the map empty. So `KeyPlacements` lists each class's ways in the type table, and a class with two is checked at every miss.
+- **Fix:** The type table lists each *way* in which some version has placed a class (`KeyPlacement`), with a digest of all that a `hashCode` reaches. If a class has two, or the map is older than that list, the first miss walks the whole map and throws at a key that is out of place. The map's own object records the ways that have passed (`CheckedWays`), so one walk serves all nodes, and the other version must walk again before it misses.
 - **Test:** `EditedKeysIT`.
-- **Cost:** A page of the map at the 1st, 4th, 16th... miss, for keys with a class of the program's. For an edited class, at each miss.
+- **Cost:** One walk for each such map, under its guard. For a class with two ways, a read lock at each miss. Other programs pay only for the sample.
 
-Refusing an edited class outright, as `HashRecipes` does, needs no sample. But it knows nothing of older heaps, and stops a program that has moved to a new map.
+The first fix was a sample of 32 keys alone, which missed an edited key behind many others. It stays, for a hash that differs though no code is seen to.
 
-The check is evidence and no proof. It is skipped while a stripe is away, reads at most 1,024 entries, and two versions can each put a first key at the same instant. Their next misses then throw.
+Refusing an edited class outright, as `HashRecipes` does, needs no walk. But it knows nothing of older heaps, and stops a program that has moved to a new map.
+
+Two versions can each put their first key of a class while the other's is still unsaved. The one that finds its way gone from the map afterwards drops all ways, so the next misses throw. Holding the guard across the write would close that, but a `compute` function that uses the map would then deadlock behind a walk.

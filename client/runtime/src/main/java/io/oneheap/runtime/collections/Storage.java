@@ -100,7 +100,7 @@ record Storage(
           BucketMap.class,
           BucketMap::new,
           collection -> BucketMap.requireKeys(PlainContents.pairs(collection)),
-          (map, pairs) -> new Object[0]);
+          (map, pairs) -> BucketMap.image());
 
   static final Storage HASHED_SET = HASHED.keys(SharedSet.class, map -> new SharedSet<>(cast(map)));
   static final Storage LINKED_SET = LINKED.keys(LinkedSet.class, map -> new LinkedSet<>(cast(map)));

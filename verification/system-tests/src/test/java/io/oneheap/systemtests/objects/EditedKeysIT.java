@@ -15,7 +15,6 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A concurrent map finds its keys or throws, whatever a release has done to their class. */
 class EditedKeysIT extends TwoVersions {
@@ -120,7 +119,6 @@ class EditedKeysIT extends TwoVersions {
   record Unedited(int id) {}
 
   @Test
-  @ExpectedToFail("The check looks only at the first keys of a map")
   void anEditedKeyBehindManyOthersIsFoundOrThrows() throws Exception {
     deployKey(alice, "Behind", RECORD);
     deployKey(bob, "Behind", GROWN);
@@ -148,6 +146,80 @@ class EditedKeysIT extends TwoVersions {
                   .orElseThrow();
           assertRefused(() -> map.get(last), "would not find");
         });
+  }
+
+  /** Fills a map, before it is shared, with so many keys that a sample would meet no other. */
+  private static Map<Object, Integer> crowded() {
+    Map<Object, Integer> map = new ConcurrentHashMap<>();
+    IntStream.range(0, 2000).forEach(id -> map.put(new Unedited(id), id));
+    return map;
+  }
+
+  @Test
+  void inARollingDeployTheOnlyEditedKeyOfALargeMapIsNotMissed() throws Exception {
+    deployKey(alice, "Crowded", RECORD);
+    deployKey(bob, "Crowded", GROWN);
+    Root<Map<Object, Integer>> root = share(() -> crowded());
+    for (List<TestNode> nodes : List.of(List.of(alice, bob), List.of(bob, alice))) {
+      root.on(nodes.get(1), map -> assertThat(map.get(key(1))).isNull());
+      root.on(nodes.get(0), map -> map.put(key(1), 1));
+      root.on(nodes.get(1), map -> assertRefused(() -> map.put(key(1), 2), "would not find"));
+      root.on(nodes.get(0), map -> assertThat(map.remove(key(1))).isOne());
+    }
+  }
+
+  @Test
+  void aKeyFromBeforeTheSharingIsNotMissed() throws Exception {
+    deployKey(alice, "Early", RECORD);
+    deployKey(bob, "Early", GROWN);
+    Root<Box> root = share(Box::new);
+    root.locked(
+        alice,
+        box -> {
+          Map<Object, Integer> map = crowded();
+          map.put(key(1), 1);
+          box.value = map;
+        });
+    root.locked(
+        bob, box -> assertRefused(() -> box.<Map<?, ?>>get().get(key(1)), "would not find"));
+  }
+
+  private static String helped(String hash) {
+    return "static class Mix { static int of(int id) { return %s; } }".formatted(hash)
+        + hashing("Mix.of(id)");
+  }
+
+  @Test
+  void anEditedHelperIsRefusedOnlyIfItMovesAStoredKey() throws Exception {
+    deployKey(alice, "Helped", helped("id"));
+    deployKey(bob, "Helped", helped("Math.abs(id)"));
+    for (int odd : List.of(1000, -1000)) {
+      Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+      root.on(
+          alice,
+          map -> {
+            Map<Object, Integer> entries = new HashMap<>(Map.of(key(odd), 0));
+            for (int id = 0; id < 999; id++) {
+              entries.put(key(id), id);
+            }
+            map.putAll(entries);
+          });
+      if (odd > 0) {
+        root.on(bob, map -> assertThat(map.put(key(2000), 0)).isNull());
+        root.on(alice, map -> assertThat(map.get(key(3000))).isNull());
+      } else {
+        root.on(bob, map -> assertRefused(() -> map.put(key(odd), 1), "would not find"));
+      }
+    }
+  }
+
+  @Test
+  void aKeyWhoseNewClassHasNoStableHashIsNotMissed() throws Exception {
+    deployKey(alice, "Unstable", RECORD);
+    deployKey(bob, "Unstable", hashing("id + getClass().hashCode()"));
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    root.on(alice, map -> map.put(key(1), 1));
+    root.on(bob, map -> assertRefused(() -> map.get(key(1)), "would not find"));
   }
 
   @Test

@@ -6,18 +6,14 @@ import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.node.moments.Page;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.calls.CallMoments;
-import io.oneheap.runtime.collections.buckets.Removals.Removal;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.LateSpliterators;
-import io.oneheap.runtime.collections.contents.PlainContents;
-import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.maps.SharedMap;
 import io.oneheap.runtime.sharing.Places;
@@ -25,25 +21,17 @@ import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.shipping.Locals;
 import io.oneheap.runtime.shipping.Offers;
 import io.oneheap.runtime.shipping.Operations;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Enumeration;
-import java.util.HashSet;
-import java.util.Iterator;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.Set;
 import java.util.Spliterator;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -52,20 +40,22 @@ import org.jspecify.annotations.Nullable;
  * under the read lock first, so that one which changes nothing publishes nothing.
  */
 public final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMap<K, V> {
-  private static final int CHUNK_ENTRIES = 8192;
-
   final BucketTable table;
+  final StoredKeys storedKeys;
   private final Node node;
-  private final StoredKeys storedKeys;
-
-  /** The calls of {@link #removeWhere} that are under way. */
-  private final Map<Thread, Removals> removing = new ConcurrentHashMap<>();
+  private final BulkWrites<K, V> bulk;
 
   public BucketMap(Contents contents) {
     super(contents);
     node = contents.node();
     table = new BucketTable(node, contents.handle());
     storedKeys = new StoredKeys(this);
+    bulk = new BulkWrites<>(this);
+  }
+
+  /** Returns the slots of a new map. Its entries are in their buckets. */
+  public static Object[] image() {
+    return CheckedWays.image();
   }
 
   /** Returns alternating keys and values, once sure that a shared map can have those keys. */
@@ -77,30 +67,18 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     return pairs;
   }
 
-  /** Writes on a strand of its own, so the caller's writes stay private. */
-  @Override
-  public void savePendingEntries(Shell shell) {
-    Strand strand = node.newStrand();
-    for (Iterator<?> plain = shell.oneheapIteratePlain(); plain.hasNext(); ) {
-      store(strand, PlainContents.pairs(shell, plain, CHUNK_ENTRIES));
-    }
-  }
-
   /**
    * Returns the thread's strand, once the entries from before the sharing are in their buckets. A
    * filter that uses the map must also find that the entries it has chosen are gone.
    */
   private Strand reader() {
     Shared.finishSharing(contents.handle());
-    Removals chosen = removing.isEmpty() ? null : removing.get(Thread.currentThread());
-    if (chosen != null) {
-      chosen.save();
-    }
+    bulk.saveChosen();
     return node.strand();
   }
 
   /** In a snapshot, throws before a function is called or a value shared. */
-  private Strand writer() {
+  Strand writer() {
     Strand strand = reader();
     return strand.isInSnapshot() ? Shared.writer(contents.name()) : strand;
   }
@@ -123,6 +101,9 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     Strand strand = reader();
     long hash = KeyHash.of(key);
     if (hash == KeyHash.NONE) {
+      if (!Equality.of(key.getClass()).isIdentity()) {
+        storedKeys.beforeMiss(key); // An earlier version of its class may have had a hash.
+      }
       return null;
     }
     Slots version = table.read(strand, hash);
@@ -137,7 +118,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     }
   }
 
-  private void overwrite(
+  void overwrite(
       Strand strand, Handle bucket, Slots version, Object key, int entry, Runnable writes) {
     Places.overwrite(bucket.id(), null, version, valueSlot(entry), writes);
     if (Places.areNoted()) {
@@ -153,6 +134,8 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     int entry = find(version, key);
     if (entry == ABSENT) {
       storedKeys.beforeMiss(key);
+    } else {
+      storedKeys.afterHit(key);
     }
     return entry;
   }
@@ -161,7 +144,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     return find(version, key) != ABSENT;
   }
 
-  private int find(Slots version, Object key) {
+  int find(Slots version, Object key) {
     return table.find(version, entry -> key.equals(contents.get(version, entry + KEY)));
   }
 
@@ -285,31 +268,41 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
       UnaryOperator<@Nullable V> change,
       boolean isBlind) {
     Strand strand = node.strand();
-    return table.write(
-        strand,
-        bucket,
-        version -> {
-          V before = valueIn(version, key);
-          if (before == null) {
-            storedKeys.beforeMiss(key);
-          }
-          if (!condition.test(before)) {
-            return new Update<>(before, before, false);
-          }
-          V after = change.apply(before);
-          // The function may have written to this very bucket.
-          Slots latest = node.read(strand, bucket);
-          if (latest != version && !Objects.equals(before, valueIn(latest, key))) {
-            throw new IllegalStateException("Recursive update");
-          }
-          int entry = find(latest, key);
-          if (!isBlind) {
-            saw(bucket.id(), latest, key);
-          }
-          overwrite(
-              strand, bucket, latest, key, entry, () -> save(strand, bucket, entry, key, after));
-          return new Update<>(before, after, true);
-        });
+    Update<V> done =
+        table.write(
+            strand,
+            bucket,
+            version -> {
+              V before = valueIn(version, key);
+              if (before == null) {
+                storedKeys.beforeMiss(key);
+              }
+              if (!condition.test(before)) {
+                return new Update<>(before, before, false);
+              }
+              V after = change.apply(before);
+              // The function may have written to this very bucket.
+              Slots latest = node.read(strand, bucket);
+              if (latest != version && !Objects.equals(before, valueIn(latest, key))) {
+                throw new IllegalStateException("Recursive update");
+              }
+              int entry = find(latest, key);
+              if (!isBlind) {
+                saw(bucket.id(), latest, key);
+              }
+              overwrite(
+                  strand,
+                  bucket,
+                  latest,
+                  key,
+                  entry,
+                  () -> save(strand, bucket, entry, key, after));
+              return new Update<>(before, after, true);
+            });
+    if (done.before == null && done.after != null) {
+      storedKeys.afterStore(key);
+    }
+    return done;
   }
 
   private @Nullable V valueIn(Slots version, Object key) {
@@ -331,7 +324,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   }
 
   /** A key that is compared by identity hashes by its id, so it has to be shared first. */
-  private long bucketToWrite(Object key) {
+  long bucketToWrite(Object key) {
     KeyHash.requireStable(key);
     long hash = KeyHash.of(key);
     if (hash == KeyHash.NONE) {
@@ -349,101 +342,22 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
 
   @Override
   public boolean putPairs(@Nullable Object[] pairs) {
-    Strand strand = writer();
-    requireKeys(pairs);
-    beforeMisses(IntStream.range(0, pairs.length / 2).mapToObj(i -> requireNonNull(pairs[2 * i])));
-    return store(strand, pairs);
+    return bulk.putPairs(pairs);
   }
 
-  /** Precedes one change to many keys, any of which may be absent. */
-  private void beforeMisses(Stream<Object> keys) {
-    Set<List<Class<?>>> met = new HashSet<>();
-    keys.filter(key -> met.add(KeyHash.editableClassesIn(key))).forEach(storedKeys::beforeMiss);
-  }
-
-  /** Shares every key and value before it writes any. Returns whether a key was new. */
-  private boolean store(Strand strand, @Nullable Object[] pairs) {
-    long[] buckets = new long[pairs.length / 2];
-    List<@Nullable Object[]> stored = new ArrayList<>();
-    for (int i = 0; i < pairs.length; i += 2) {
-      buckets[i / 2] = bucketToWrite(requireNonNull(pairs[i]));
-      @Nullable Object[] pair = {pairs[i], pairs[i + 1]};
-      stored.add(Shared.encodeAll(pair, Ids.partition(buckets[i / 2]), contents.name()));
-    }
-    boolean[] added = {false};
-    table.writeAll(
-        strand,
-        buckets,
-        (i, bucket, version) -> {
-          Object key = requireNonNull(pairs[2 * i]);
-          int entry = find(version, key);
-          added[0] |= entry == ABSENT;
-          Runnable writes =
-              entry == ABSENT
-                  ? () -> table.append(strand, bucket, stored.get(i)[0], stored.get(i)[1])
-                  : () -> table.replace(strand, bucket, entry, stored.get(i)[1]);
-          overwrite(strand, bucket, version, key, entry, writes);
-        });
-    return added[0];
+  @Override
+  public void savePendingEntries(Shell shell) {
+    bulk.savePendingEntries(shell);
   }
 
   @Override
   public void clear() {
-    Strand strand = writer();
-    long afterBucket = 0;
-    for (boolean more = true; more; ) {
-      Page page = table.scan(strand, afterBucket, ReadAhead.maxWindow(node));
-      table.writeAll(
-          strand,
-          page.buckets().stream().mapToLong(Handle::id).toArray(),
-          (i, bucket, version) -> {
-            int[] entries = table.entries(version);
-            for (int last = entries.length - 1; last >= 0; last--) {
-              table.remove(strand, bucket, entries[last]);
-            }
-          });
-      more = page.more();
-      afterBucket = more ? page.buckets().get(page.buckets().size() - 1).id() : 0;
-    }
+    bulk.clear();
   }
 
   @Override
   public boolean removeWhere(Predicate<Cursor<K, V>> unwanted, boolean byValue) {
-    Cursor<K, V> cursor = cursor();
-    Removals removals = new Removals(this);
-    Removals outer = removing.put(Thread.currentThread(), removals);
-    try {
-      while (cursor.hasNext()) {
-        cursor.advance();
-        if (unwanted.test(cursor)) {
-          removals.add(cursor.key(), byValue ? cursor.value() : null);
-        }
-      }
-      return removals.save();
-    } finally {
-      removing.compute(Thread.currentThread(), (thread, ours) -> outer);
-      removals.save(); // A filter that throws leaves removed what it chose before.
-    }
-  }
-
-  /** Returns whether it found any of them. */
-  boolean removeAll(List<Removal> removals) {
-    Strand strand = writer();
-    beforeMisses(removals.stream().map(Removal::key));
-    boolean[] found = {false};
-    table.writeAll(
-        strand,
-        removals.stream().mapToLong(removal -> bucketToWrite(removal.key())).toArray(),
-        (i, bucket, version) -> {
-          Object value = removals.get(i).value();
-          int entry = find(version, removals.get(i).key());
-          if (entry != ABSENT
-              && (value == null || value.equals(contents.get(version, entry + VALUE)))) {
-            table.remove(strand, bucket, entry);
-            found[0] = true;
-          }
-        });
-    return found[0];
+    return bulk.removeWhere(unwanted, byValue);
   }
 
   public long mappingCount() {

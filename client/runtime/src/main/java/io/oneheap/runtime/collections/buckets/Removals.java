@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.buckets;
 
+import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import java.util.ArrayList;
 import java.util.List;
@@ -10,13 +11,15 @@ final class Removals {
   /** With a value, the entry goes only if it still has that value. */
   record Removal(Object key, @Nullable Object value) {}
 
-  private final BucketMap<?, ?> map;
+  private final BulkWrites<?, ?> writes;
+  private final Node node;
   private List<Removal> waiting = new ArrayList<>();
   private int window = 1;
   private boolean anyRemoved;
 
-  Removals(BucketMap<?, ?> map) {
-    this.map = map;
+  Removals(BulkWrites<?, ?> writes, Node node) {
+    this.writes = writes;
+    this.node = node;
   }
 
   void add(Object key, @Nullable Object value) {
@@ -31,8 +34,8 @@ final class Removals {
     if (!waiting.isEmpty()) {
       List<Removal> due = waiting;
       waiting = new ArrayList<>();
-      window = ReadAhead.maxWindow(map.contents.node());
-      anyRemoved |= map.removeAll(due);
+      window = ReadAhead.maxWindow(node);
+      anyRemoved |= writes.removeAll(due);
     }
     return anyRemoved;
   }

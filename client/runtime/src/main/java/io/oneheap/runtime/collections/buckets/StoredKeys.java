@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.buckets;
 
+import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.strand.Patience;
 import io.oneheap.node.threads.Node;
@@ -7,13 +8,20 @@ import io.oneheap.node.threads.TimedCalls;
 import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Makes sure that a key which a concurrent map seems to lack is not just in another bucket. Where a
  * key goes can rest on the program's code, and the JVM that stored it may have had other code. The
  * stored keys are the evidence: this node must put each of them where it is.
+ *
+ * <p>All of them are checked, once, if their class {@linkplain KeyPlacement is disputed} or the map
+ * is too old to tell. A few are checked now and then in any case, for a hash that differs though no
+ * code is seen to.
  */
 final class StoredKeys {
   private static final int KEYS_SAMPLED = 32;
@@ -21,60 +29,129 @@ final class StoredKeys {
   /** Bounds the search for those among keys that need no check, such as strings. */
   private static final int MOST_ENTRIES = 1024;
 
-  /** Other nodes go on storing keys, so the check is repeated at ever longer intervals. */
+  /** Other nodes go on storing keys, so the sample is repeated at ever longer intervals. */
   private static final int INTERVAL_GROWTH = 4;
+
+  private record Stray(long bucket, Object key) {}
+
+  /** Whether the map is older than the list of ways and, if so, which are known to be checked. */
+  private record Age(boolean isOld, Set<KeyPlacement> checked) {}
 
   private final BucketMap<?, ?> map;
   private final Node node;
+  private final CheckedWays checked;
 
-  /** Threads may race for these. That only moves a repeated check. */
+  private volatile @Nullable Age age;
+
+  /** The last key that was found out of place. While it stays, no other check is needed. */
+  private volatile @Nullable Stray stray;
+
+  /** Threads may race for these. That only moves a repeated sample. */
   private volatile long misses;
 
-  private volatile long nextCheck;
+  private volatile long nextSample;
 
   StoredKeys(BucketMap<?, ?> map) {
     this.map = map;
     node = map.contents.node();
+    checked = new CheckedWays(node, map.contents.handle());
+  }
+
+  /** Follows a hit. The first learns what a miss needs, since an outage may have begun by then. */
+  void afterHit(Object key) {
+    List<KeyPlacement> ways = age == null ? KeyPlacement.allIn(key) : List.of();
+    if (!ways.isEmpty() && !node.lookUps.isAnyStripeAway()) {
+      age();
+      isAnyDisputed(ways, false);
+    }
+  }
+
+  /** Precedes the store of a key from before the map was shared. No other version has had it. */
+  void beforeFirstStore(Object key) {
+    isAnyDisputed(KeyPlacement.allIn(key), true);
   }
 
   /** Precedes taking a key for absent. Throws if this node would not find the stored ones. */
   @SuppressWarnings("NonAtomicVolatileUpdate")
   void beforeMiss(Object key) {
-    List<Class<?>> classes = KeyHash.editableClassesIn(key);
-    // The check needs every stripe, and a look-up must not wait for one that is not its own.
-    if (classes.isEmpty() || node.lookUps.isAnyStripeAway()) {
+    List<KeyPlacement> ways = KeyPlacement.allIn(key);
+    if (ways.isEmpty()) {
       return;
-    } else if (nextCheck > 0 && ExecutorThread.guarded() != null) {
-      return; // A repeated check would send a shipped section back to its caller.
     }
-    boolean isDisputed = KeyPlacements.isAnyDisputed(classes);
-    if ((++misses >= nextCheck || isDisputed) && sampleUnlessOutage()) {
-      nextCheck = INTERVAL_GROWTH * misses;
+    requireNoStray();
+    boolean isOutage = node.lookUps.isAnyStripeAway();
+    Age known = age();
+    if (isAnyDisputed(ways, isOutage) || (known.isOld && !known.checked.containsAll(ways))) {
+      if (!checked.include(ways)) {
+        checked.add(ways, () -> check(Long.MAX_VALUE, Long.MAX_VALUE));
+      }
+      known.checked.addAll(ways);
     }
+    // A sample needs every stripe, and a repeated one would send a shipped section back.
+    boolean maySample = !isOutage && (nextSample == 0 || ExecutorThread.guarded() == null);
+    if (maySample && ++misses >= nextSample && sampleUnlessOutage()) {
+      nextSample = INTERVAL_GROWTH * misses;
+    }
+  }
+
+  /** Follows the store of a new key, which another version's walk may have passed meanwhile. */
+  void afterStore(Object key) {
+    List<KeyPlacement> ways = KeyPlacement.allIn(key);
+    try {
+      if (!ways.isEmpty()
+          && isAnyDisputed(ways, node.lookUps.isAnyStripeAway())
+          && !checked.include(ways)) {
+        checked.dropAllBeside(ways);
+      }
+    } catch (HeapException e) {
+      // The key is saved, so the call must not seem to have failed. The samples remain.
+    }
+  }
+
+  private Age age() {
+    Age known = age;
+    if (known == null) {
+      known = new Age(checked.isOlderThanWays(), ConcurrentHashMap.newKeySet(1));
+      age = known;
+    }
+    return known;
+  }
+
+  private static boolean isAnyDisputed(List<KeyPlacement> ways, boolean isOutage) {
+    boolean isDisputed = false;
+    for (KeyPlacement way : ways) {
+      isDisputed |= way.isDisputed(isOutage);
+    }
+    return isDisputed;
   }
 
   private boolean sampleUnlessOutage() {
     int stripe = node.stripeOf(map.contents.handle().id());
     Patience patience = new Patience(node.strand(), stripe, System.nanoTime(), 0, false);
     try {
-      return TimedCalls.run(node.strand(), patience, this::sample) != null;
+      return TimedCalls.run(node.strand(), patience, () -> check(MOST_ENTRIES, KEYS_SAMPLED))
+          != null;
     } finally {
       CallMoments.renew(); // A page fixes the moment, which the look-up had only just started.
     }
   }
 
-  private Boolean sample() {
+  /** Throws unless the first keys are in place, and returns the ways that placed them. */
+  private Set<KeyPlacement> check(long mostEntries, long mostKeys) {
+    Set<KeyPlacement> used = new HashSet<>();
     BucketCursor<?, ?> cursor = new BucketCursor<>(map);
-    int sampled = 0;
-    for (int met = 0; met < MOST_ENTRIES && sampled < KEYS_SAMPLED && cursor.hasNext(); met++) {
+    long keys = 0;
+    for (long met = 0; met < mostEntries && keys < mostKeys && cursor.hasNext(); met++) {
       cursor.advance();
       Object key = readableKey(cursor);
-      if (key != null && !KeyHash.editableClassesIn(key).isEmpty()) {
+      List<KeyPlacement> ways = key == null ? List.of() : KeyPlacement.allIn(key);
+      if (key != null && !ways.isEmpty()) {
         requireInPlace(cursor, key);
-        sampled++;
+        used.addAll(ways);
+        keys++;
       }
     }
-    return true;
+    return used;
   }
 
   /** A key that this node cannot read is equal to none that it has. */
@@ -87,19 +164,36 @@ final class StoredKeys {
   }
 
   private void requireInPlace(BucketCursor<?, ?> cursor, Object key) {
-    long hash = KeyHash.of(key);
-    if (hash == KeyHash.NONE || map.table.bucketId(hash) == cursor.bucket().id()) {
+    long bucket = cursor.bucket().id();
+    if (map.table.bucketId(KeyHash.of(key)) == bucket) {
       return;
     }
     // Another thread may have taken the key out since the page was read, and then changed it.
     if (map.holds(Shared.read(cursor.bucket()), key)) {
-      nextCheck = 0;
-      throw new UnshareableException(
-          ("This shared ConcurrentHashMap has a key of %s that this node would not find, since it"
-                  + " hashes otherwise than the JVM that stored it. The key's class, its hashCode"
-                  + " or the JDK has changed, or the key itself has. Undo that change, or copy the"
-                  + " entries to a new map: iteration and clear still work.")
-              .formatted(key.getClass().getName()));
+      stray = new Stray(bucket, key);
+      throw refusal(key);
     }
+  }
+
+  private void requireNoStray() {
+    Stray last = stray;
+    if (last != null) {
+      if (map.table.bucketId(KeyHash.of(last.key)) != last.bucket
+          && map.holds(
+              node.lookUps.lookUp(node.strand(), map.contents.handle(), last.bucket), last.key)) {
+        throw refusal(last.key);
+      }
+      stray = null;
+      nextSample = 0;
+    }
+  }
+
+  private static UnshareableException refusal(Object key) {
+    return new UnshareableException(
+        ("This shared ConcurrentHashMap has a key of %s that this node would not find, since it"
+                + " hashes otherwise than the JVM that stored it. The key's class, its hashCode"
+                + " or the JDK has changed, or the key itself has. Undo that change, or copy the"
+                + " entries to a new map: iteration and clear still work.")
+            .formatted(key.getClass().getName()));
   }
 }

@@ -1,0 +1,169 @@
+package io.oneheap.runtime.collections.buckets;
+
+import static io.oneheap.protocol.BucketLayout.VALUE;
+import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.node.moments.Page;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.collections.buckets.Removals.Removal;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.PlainContents;
+import io.oneheap.runtime.collections.contents.ReadAhead;
+import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.maps.SharedMap.Cursor;
+import io.oneheap.runtime.sharing.Shared;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link BucketMap}'s changes to many keys. They go many to a batch, but are not atomic. */
+final class BulkWrites<K, V> {
+  private static final int CHUNK_ENTRIES = 8192;
+
+  private final BucketMap<K, V> map;
+  private final BucketTable table;
+  private final Contents contents;
+  private final Node node;
+
+  /** The calls of {@link #removeWhere} that are under way. */
+  private final Map<Thread, Removals> removing = new ConcurrentHashMap<>();
+
+  BulkWrites(BucketMap<K, V> map) {
+    this.map = map;
+    table = map.table;
+    contents = map.contents;
+    node = contents.node();
+  }
+
+  /** Writes on a strand of its own, so the caller's writes stay private. */
+  void savePendingEntries(Shell shell) {
+    Strand strand = node.newStrand();
+    for (Iterator<?> plain = shell.oneheapIteratePlain(); plain.hasNext(); ) {
+      @Nullable Object[] pairs = PlainContents.pairs(shell, plain, CHUNK_ENTRIES);
+      oneOfEachSort(keysIn(pairs)).forEach(map.storedKeys::beforeFirstStore);
+      store(strand, pairs);
+    }
+  }
+
+  boolean putPairs(@Nullable Object[] pairs) {
+    Strand strand = map.writer();
+    List<Object> sorts = oneOfEachSort(keysIn(BucketMap.requireKeys(pairs)));
+    sorts.forEach(map.storedKeys::beforeMiss);
+    boolean added = store(strand, pairs);
+    sorts.forEach(map.storedKeys::afterStore);
+    return added;
+  }
+
+  private static Stream<Object> keysIn(@Nullable Object[] pairs) {
+    return IntStream.range(0, pairs.length / 2).mapToObj(i -> requireNonNull(pairs[2 * i]));
+  }
+
+  /** To {@link StoredKeys}, a key stands for all that have the same classes in them. */
+  private static List<Object> oneOfEachSort(Stream<Object> keys) {
+    Set<List<Class<?>>> met = new HashSet<>();
+    return keys.filter(key -> met.add(KeyHash.editableClassesIn(key))).toList();
+  }
+
+  /** Shares every key and value before it writes any. Returns whether a key was new. */
+  private boolean store(Strand strand, @Nullable Object[] pairs) {
+    long[] buckets = new long[pairs.length / 2];
+    List<@Nullable Object[]> stored = new ArrayList<>();
+    for (int i = 0; i < pairs.length; i += 2) {
+      buckets[i / 2] = map.bucketToWrite(requireNonNull(pairs[i]));
+      @Nullable Object[] pair = {pairs[i], pairs[i + 1]};
+      stored.add(Shared.encodeAll(pair, Ids.partition(buckets[i / 2]), contents.name()));
+    }
+    boolean[] added = {false};
+    table.writeAll(
+        strand,
+        buckets,
+        (i, bucket, version) -> {
+          Object key = requireNonNull(pairs[2 * i]);
+          int entry = map.find(version, key);
+          added[0] |= entry == ABSENT;
+          Runnable writes =
+              entry == ABSENT
+                  ? () -> table.append(strand, bucket, stored.get(i)[0], stored.get(i)[1])
+                  : () -> table.replace(strand, bucket, entry, stored.get(i)[1]);
+          map.overwrite(strand, bucket, version, key, entry, writes);
+        });
+    return added[0];
+  }
+
+  void clear() {
+    Strand strand = map.writer();
+    long afterBucket = 0;
+    for (boolean more = true; more; ) {
+      Page page = table.scan(strand, afterBucket, ReadAhead.maxWindow(node));
+      table.writeAll(
+          strand,
+          page.buckets().stream().mapToLong(Handle::id).toArray(),
+          (i, bucket, version) -> {
+            int[] entries = table.entries(version);
+            for (int last = entries.length - 1; last >= 0; last--) {
+              table.remove(strand, bucket, entries[last]);
+            }
+          });
+      more = page.more();
+      afterBucket = more ? page.buckets().get(page.buckets().size() - 1).id() : 0;
+    }
+  }
+
+  boolean removeWhere(Predicate<Cursor<K, V>> unwanted, boolean byValue) {
+    Cursor<K, V> cursor = map.cursor();
+    Removals removals = new Removals(this, node);
+    Removals outer = removing.put(Thread.currentThread(), removals);
+    try {
+      while (cursor.hasNext()) {
+        cursor.advance();
+        if (unwanted.test(cursor)) {
+          removals.add(cursor.key(), byValue ? cursor.value() : null);
+        }
+      }
+      return removals.save();
+    } finally {
+      removing.compute(Thread.currentThread(), (thread, ours) -> outer);
+      removals.save(); // A filter that throws leaves removed what it chose before.
+    }
+  }
+
+  /** Removes what a filter on this thread has chosen so far. */
+  void saveChosen() {
+    Removals chosen = removing.isEmpty() ? null : removing.get(Thread.currentThread());
+    if (chosen != null) {
+      chosen.save();
+    }
+  }
+
+  /** Returns whether it found any of them. */
+  boolean removeAll(List<Removal> removals) {
+    Strand strand = map.writer();
+    oneOfEachSort(removals.stream().map(Removal::key)).forEach(map.storedKeys::beforeMiss);
+    boolean[] found = {false};
+    table.writeAll(
+        strand,
+        removals.stream().mapToLong(removal -> map.bucketToWrite(removal.key())).toArray(),
+        (i, bucket, version) -> {
+          Object value = removals.get(i).value();
+          int entry = map.find(version, removals.get(i).key());
+          if (entry != ABSENT
+              && (value == null || value.equals(contents.get(version, entry + VALUE)))) {
+            table.remove(strand, bucket, entry);
+            found[0] = true;
+          }
+        });
+    return found[0];
+  }
+}

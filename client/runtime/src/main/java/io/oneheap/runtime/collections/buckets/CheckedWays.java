@@ -1,0 +1,126 @@
+package io.oneheap.runtime.collections.buckets;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.monitors.Unwinding;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The {@linkplain KeyPlacement ways} that are known to find every key of their class in one map.
+ * They are kept in the map's own object, under its guard, so one walk of the map serves all nodes.
+ *
+ * <p>Each call runs on a strand of its own, so it sees what is saved now, and publishes nothing of
+ * the caller's.
+ */
+final class CheckedWays {
+  /** The slot that is true unless the map is from a release that listed no ways. */
+  private static final int HAS_LISTED_WAYS = 0;
+
+  private static final int LABELS = 1;
+
+  /** A full store takes no new key either, so a walk that it would not record holds for a while. */
+  private static final long UNSAVED_NANOS = Duration.ofMinutes(1).toNanos();
+
+  private record Unsaved(List<KeyPlacement> ways, long atNanos) {}
+
+  private final Node node;
+  private final Handle map;
+  private volatile @Nullable Unsaved unsaved;
+
+  CheckedWays(Node node, Handle map) {
+    this.node = node;
+    this.map = map;
+  }
+
+  /** Returns the slots of a new map. */
+  static Object[] image() {
+    return new Object[] {true};
+  }
+
+  /** Tells whether the map may have keys that were placed in a way that the type table lacks. */
+  boolean isOlderThanWays() {
+    return node.read(node.newStrand(), map).get(HAS_LISTED_WAYS) == null;
+  }
+
+  boolean include(List<KeyPlacement> ways) {
+    Unsaved last = unsaved;
+    return (last != null
+            && last.ways.containsAll(ways)
+            && System.nanoTime() - last.atNanos < UNSAVED_NANOS)
+        || locked(Mode.READ, () -> labels().containsAll(labelsOf(ways)));
+  }
+
+  /**
+   * Adds some ways, in the place of their classes' others.
+   *
+   * @param walk throws unless this node finds every key, and returns the ways that it has used
+   */
+  void add(List<KeyPlacement> ways, Supplier<Set<KeyPlacement>> walk) {
+    try {
+      locked(
+          Mode.WRITE,
+          () -> {
+            List<String> labels = labels();
+            if (!labels.containsAll(labelsOf(ways))) {
+              Set<KeyPlacement> used = walk.get();
+              for (KeyPlacement way : ways) {
+                if (!labels.contains(way.label())) {
+                  labels.removeIf(
+                      other ->
+                          way.isOfSameClass(other)
+                              && !(used.contains(way) && way.mayAgreeWith(other)));
+                  labels.add(way.label());
+                }
+              }
+              save(labels);
+            }
+            return true;
+          });
+    } catch (BatchRefusedException full) {
+      unsaved = new Unsaved(ways, System.nanoTime()); // It must still be read and emptied.
+    }
+  }
+
+  /** Drops every way of some classes, so that each version walks the map again. */
+  void dropAllBeside(List<KeyPlacement> ways) {
+    locked(
+        Mode.WRITE,
+        () -> {
+          List<String> labels = labels();
+          ways.forEach(way -> labels.removeIf(way::isOfSameClass));
+          save(labels);
+          return true;
+        });
+  }
+
+  private static List<String> labelsOf(List<KeyPlacement> ways) {
+    return ways.stream().map(KeyPlacement::label).toList();
+  }
+
+  private List<String> labels() {
+    String text = (String) node.read(node.strand(), map).get(LABELS);
+    return new ArrayList<>(text == null ? List.of() : text.lines().toList());
+  }
+
+  private void save(List<String> labels) {
+    node.set(node.strand(), map, LABELS, String.join("\n", labels));
+  }
+
+  private boolean locked(Mode mode, Supplier<Boolean> work) {
+    Strand strand = node.newStrand();
+    Strand callers = node.swapStrand(strand);
+    try {
+      return Unwinding.locked(node, strand, node.guardOf(map), mode, work);
+    } finally {
+      node.swapStrand(callers);
+    }
+  }
+}
