@@ -4,9 +4,12 @@ import static org.objectweb.asm.Opcodes.ACC_FINAL;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.V17;
 
 import io.oneheap.runtime.jvm.JdkInternals;
+import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -17,6 +20,7 @@ import java.util.function.ToIntFunction;
 import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 
 /**
  * The static fields of a class in {@code java.lang}, which every loader sees. Code that cannot see
@@ -53,6 +57,11 @@ enum Bridge {
   INVOKED(Runnable.class),
   BEGIN_TASK(Function.class),
   RUN_IN_POOL(Consumer.class),
+  MARK_HOLDS(Supplier.class),
+  TASK_ENDED(Consumer.class),
+  TASK_THREW(BiConsumer.class),
+  SWALLOWED(Consumer.class),
+  HANDLED(Consumer.class),
   HOOKS(Function.class);
 
   private static final String CLASS = "java/lang/OneHeapBridge";
@@ -79,5 +88,19 @@ enum Bridge {
 
   FieldInsnNode load() {
     return new FieldInsnNode(GETSTATIC, CLASS, name(), Type.getDescriptor(type));
+  }
+
+  /** Returns the call of the function, which takes what {@link #load} has pushed. */
+  MethodInsnNode call() {
+    for (Method method : type.getMethods()) {
+      if (Modifier.isAbstract(method.getModifiers())) {
+        return new MethodInsnNode(
+            INVOKEINTERFACE,
+            Type.getInternalName(type),
+            method.getName(),
+            Type.getMethodDescriptor(method));
+      }
+    }
+    throw new IllegalStateException(type + " is no function");
   }
 }

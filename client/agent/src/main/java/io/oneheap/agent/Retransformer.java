@@ -75,6 +75,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     Bridge.FIND_CLASS.set(finder);
     Bridge.WEAVE_HIDDEN.set(new HiddenClasses(transformer));
     TaskWeaver.connect();
+    FutureWeaver.connect();
     instrumentation.addTransformer(transformer);
     instrumentation.setNativeMethodPrefix(transformer, NativeWeaver.PREFIX);
     List<Class<?>> early = transformer.findEarlyClasses();

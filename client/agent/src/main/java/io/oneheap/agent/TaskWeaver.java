@@ -99,6 +99,7 @@ final class TaskWeaver {
     for (String name : names) {
       classes.add(Class.forName(Object.class.getModule(), name.replace('/', '.')));
     }
+    classes.add(CompletableFuture.class);
     for (Class<?> inner : CompletableFuture.class.getDeclaredClasses()) {
       if (ForkJoinTask.class.isAssignableFrom(inner)) {
         classes.add(inner);
@@ -111,6 +112,7 @@ final class TaskWeaver {
     ClassNode node = new ClassNode();
     new ClassReader(classFile).accept(node, ClassReader.EXPAND_FRAMES);
     for (MethodNode method : node.methods) {
+      FutureWeaver.weave(node.name, method);
       if ((method.access & ACC_STATIC) == 0 && method.instructions.size() > 0) {
         weave(node.name, method);
       } else if (node.name.equals(COROUTINE + "Kt") && method.name.equals("dispatch")) {

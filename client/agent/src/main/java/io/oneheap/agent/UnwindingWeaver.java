@@ -45,8 +45,10 @@ import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Tells {@link Unwinding} of the exceptions that pass through a method which may unlock: one with a
- * call in a {@code finally} clause, a try-with-resources, or a call of {@code unlock}. Libraries'
- * methods are woven like the program's own.
+ * call in a {@code finally} clause, a try-with-resources, or a call of {@code unlock}. A method
+ * that may catch OneHeap's exception tells when it ends, and when each pass of its loops does,
+ * since the exception may have skipped an unlock in another method. Libraries' methods are woven
+ * like the program's own.
  *
  * <p>No hook runs at the start of a handler for an {@code Error}, since on a full stack that call
  * would skip the program's own cleanup.
@@ -54,6 +56,8 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class UnwindingWeaver {
   static final Type THROWABLE = Type.getType(Throwable.class);
   private static final String EXCEPTION = Type.getInternalName(Exception.class);
+  private static final Set<String> BROAD =
+      Set.of(THROWABLE.getInternalName(), EXCEPTION, Type.getInternalName(RuntimeException.class));
   private static final Set<String> LOCKING = Set.of("lock", "lockInterruptibly", "tryLock");
 
   private final MethodNode method;
@@ -101,13 +105,47 @@ final class UnwindingWeaver {
   }
 
   private void weave() {
+    List<TryCatchBlockNode> swallowing =
+        method.tryCatchBlocks.stream().filter(this::maySwallow).toList();
+    if (!swallowing.isEmpty()) {
+      weaveLoops(swallowing);
+    }
     catchesAroundUnlocking().forEach(this::weaveCatch);
     cleanups.forEach(this::weaveCleanup);
     rethrows.forEach(this::weaveRethrow);
     boolean mayUnlock = !cleanups.isEmpty() || !unlocks.isEmpty();
     if (mayUnlock && !method.name.equals("<init>")) { // No handler may span the call of `super`.
       weaveBody();
+    } else if (!swallowing.isEmpty()) {
+      weaveReturns(new LabelNode());
     }
+  }
+
+  private boolean maySwallow(TryCatchBlockNode range) {
+    return range.type != null
+        && (BROAD.contains(range.type) || range.type.matches("io/oneheap/[^/]*"))
+        && !cleanups.containsKey(range.handler);
+  }
+
+  /** Ends a stretch with each pass of a loop around such a catch clause, as a worker's loop is. */
+  private void weaveLoops(List<TryCatchBlockNode> swallowing) {
+    Map<LabelNode, List<JumpInsnNode>> backJumps = new LinkedHashMap<>();
+    for (AbstractInsnNode instruction : code) {
+      if (instruction instanceof JumpInsnNode jump
+          && jump.getOpcode() != JSR
+          && isBefore(jump.label, jump)) {
+        backJumps.computeIfAbsent(jump.label, head -> new ArrayList<>()).add(jump);
+      }
+    }
+    backJumps.forEach(
+        (head, jumps) -> {
+          JumpInsnNode last = jumps.get(jumps.size() - 1);
+          if (swallowing.stream()
+              .anyMatch(range -> !isBefore(range.start, head) && isBefore(range.handler, last))) {
+            Temporary mark = markAt(head);
+            jumps.forEach(jump -> code.insertBefore(jump, ended(mark)));
+          }
+        });
   }
 
   private void noteIfCleanup(TryCatchBlockNode range) {
@@ -196,14 +234,19 @@ final class UnwindingWeaver {
   }
 
   private void weaveCatch(LabelNode handler, LabelNode tryStart) {
+    Temporary mark = markAt(tryStart);
+    ifException(method, handler, Code.listOf(new InsnNode(DUP), mark.load(), leftHook()));
+  }
+
+  private Temporary markAt(LabelNode start) {
     Temporary mark = Temporary.everywhereIn(method);
-    AbstractInsnNode first = firstReal(tryStart);
+    AbstractInsnNode first = firstReal(start);
     if (first.getOpcode() == NEW) { // Frames name a new object by the label just before it.
       code.insert(first, marking(mark));
     } else {
       code.insertBefore(first, marking(mark));
     }
-    ifException(handler, Code.listOf(new InsnNode(DUP), mark.load(), leftHook()));
+    return mark;
   }
 
   private MethodInsnNode leftHook() {
@@ -212,7 +255,7 @@ final class UnwindingWeaver {
   }
 
   private void weaveRethrow(LabelNode handler, Rethrow rethrow) {
-    ifException(handler, Code.listOf(new InsnNode(DUP), hook("beginCleanup")));
+    ifException(method, handler, Code.listOf(new InsnNode(DUP), hook("beginCleanup")));
     code.insertBefore(
         rethrow.instruction,
         Code.listOf(new VarInsnNode(ALOAD, rethrow.caughtIn), hook("endCleanup")));
@@ -228,24 +271,32 @@ final class UnwindingWeaver {
       }
     }
     method.tryCatchBlocks.removeIf(range -> range.start == range.end);
-    ifException(handler, Code.listOf(new InsnNode(DUP), hook("beginCleanup")));
+    ifException(method, handler, Code.listOf(new InsnNode(DUP), hook("beginCleanup")));
     code.insert(lastLoad, Code.listOf(new InsnNode(DUP), hook("endCleanup")));
   }
 
-  private void weaveBody() {
+  /** Makes the whole method a stretch, puts {@code start} at its start, and returns its mark. */
+  private Temporary weaveReturns(LabelNode start) {
     Temporary mark = Temporary.everywhereIn(method);
-    LabelNode start = new LabelNode();
-    LabelNode handler = new LabelNode();
     InsnList opening = marking(mark);
     opening.add(start);
     code.insert(code.getFirst().getNext(), opening); // After the variable's first store.
     for (AbstractInsnNode exit : code.toArray()) {
       if (exit.getOpcode() >= IRETURN && exit.getOpcode() <= RETURN) {
-        code.insertBefore(
-            exit, Code.listOf(mark.load(), Code.hook(Unwinding.class, "ended", VOID_TYPE, OBJECT)));
+        code.insertBefore(exit, ended(mark));
       }
     }
+    return mark;
+  }
 
+  private static InsnList ended(Temporary mark) {
+    return Code.listOf(mark.load(), Code.hook(Unwinding.class, "ended", VOID_TYPE, OBJECT));
+  }
+
+  private void weaveBody() {
+    LabelNode start = new LabelNode();
+    LabelNode handler = new LabelNode();
+    Temporary mark = weaveReturns(start);
     List<Object> locals = new ArrayList<>(Collections.nCopies(mark.index(), TOP));
     locals.add(OBJECT.getInternalName());
     code.add(
@@ -260,7 +311,7 @@ final class UnwindingWeaver {
   }
 
   /** Starts a handler with a call, which is made unless the handler has caught an error. */
-  private void ifException(LabelNode handler, InsnList call) {
+  static void ifException(MethodNode method, LabelNode handler, InsnList call) {
     FrameNode frame = frameAt(handler);
     LabelNode after = new LabelNode();
     call.insert(
@@ -275,7 +326,7 @@ final class UnwindingWeaver {
               F_NEW, frame.local.size(), frame.local.toArray(), 1, frame.stack.toArray()));
     }
     call.add(new InsnNode(NOP));
-    code.insert(frame != null ? frame : handler, call);
+    method.instructions.insert(frame != null ? frame : handler, call);
   }
 
   /** Returns null for a class file with no frames. */

@@ -143,6 +143,7 @@ public final class Run {
 
   private boolean isStopped() {
     return strand.section.failure != null
+        || strand.writes().refusal() != null
         || strand.askedAboutOtherLock
         || (strand.shipped != null && strand.shipped.trap != null);
   }

@@ -77,7 +77,7 @@ public final class RunBatches {
   /** Drops the present call's writes and its failure. Returns false if the whole run is void. */
   boolean undoCall(Strand strand) {
     strand.section.failure = null;
-    strand.writes().refusal(null);
+    strand.writes().forgetRefusals();
     if (isVoid(strand)) {
       strand.drafts.keepUndoable(); // They hide what it must not read.
       return false;

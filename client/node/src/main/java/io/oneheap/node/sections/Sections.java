@@ -233,7 +233,7 @@ public final class Sections {
       strand.dependencies = Dependencies.NONE;
       strand.section.failure = null;
       strand.section.hasSaved = false;
-      strand.writes().refusal(null);
+      strand.writes().forgetRefusals();
     }
   }
 }

@@ -16,6 +16,7 @@ public final class Writes {
   private final LongArrayList marks = new LongArrayList();
 
   private @Nullable HeapException refusal;
+  private @Nullable HeapException swallowed;
 
   /** Counts a write, or something that orders other threads as one does, such as a signal. */
   public void add() {
@@ -36,13 +37,25 @@ public final class Writes {
     count = keep ? count : marked;
   }
 
-  /** Returns the refusal that has cut the drafts short, while cleanup code runs for it. */
+  /** Returns the refusal that has cut the drafts short, unless the program has dealt with it. */
   public @Nullable HeapException refusal() {
-    return refusal;
+    return refusal != null ? refusal : swallowed;
   }
 
-  public void refusal(@Nullable HeapException unwinding) {
+  /** Notes the refusal for which cleanup code is about to run. */
+  public void refusal(HeapException unwinding) {
     refusal = unwinding;
+  }
+
+  /** Notes the refusal that a future keeps from the program, or that there is none any more. */
+  public void swallowed(@Nullable HeapException kept) {
+    swallowed = kept;
+  }
+
+  /** The drafts that any refusal has cut short are gone. */
+  public void forgetRefusals() {
+    refusal = null;
+    swallowed = null;
   }
 
   /** Ends the cleanup for one refusal, unless another has taken its place. */

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.fields;
 
+import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Boxes;
 import io.oneheap.node.state.Handle;
@@ -8,6 +9,7 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.NotedReads;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
+import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
@@ -150,7 +152,24 @@ public final class FieldAccess {
     if (handle.fieldSlots().length == 0) {
       handle.fieldSlots(layoutOf(handle).slots());
     }
-    return Shared.node().readSlot(Shared.node().strand(), handle, handle.fieldSlots()[number]);
+    Strand strand = Shared.node().strand();
+    int slot = handle.fieldSlots()[number];
+    try {
+      return Shared.node().readSlot(strand, handle, slot);
+    } catch (HeapException e) {
+      // A failed section must still find the lock that it is to leave. A final field is never
+      // stale.
+      Slots anyVersion = handle.shape();
+      if (strand.section.failure != null
+          && ExplicitHolds.latest() != null
+          && layoutOf(handle).isFinal(number)
+          && anyVersion != null
+          && anyVersion.get(slot) instanceof Handle target
+          && target.instance() != null) {
+        return target;
+      }
+      throw e;
+    }
   }
 
   /** Finishes the read of a number for which {@link #box} found no box. */

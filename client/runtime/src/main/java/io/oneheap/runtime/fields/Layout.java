@@ -183,6 +183,10 @@ public final class Layout implements KindWithFields {
     return part == String.class || part == List.class;
   }
 
+  boolean isFinal(int number) {
+    return number < fields.length && Modifier.isFinal(fields[number].getModifiers());
+  }
+
   boolean isVolatile(int number) {
     return Modifier.isVolatile(fields[number].getModifiers());
   }

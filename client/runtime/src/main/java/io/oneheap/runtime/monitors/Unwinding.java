@@ -43,6 +43,24 @@ public final class Unwinding {
     }
   }
 
+  /**
+   * A future or a pool has caught this exception for the program, which has not seen it. So the
+   * writes that it cut short stay unfit to publish, until {@link #handled}.
+   */
+  public static void swallowed(Throwable thrown) {
+    HeapException refusal = refusalIn(thrown);
+    if (refusal != null && Shared.node().strand().hasDrafts()) {
+      Shared.node().strand().writes().swallowed(refusal);
+    }
+  }
+
+  /** The future has thrown it at the program, or the program's function has recovered from it. */
+  public static void handled(@Nullable Object outcome) {
+    if (outcome instanceof Throwable thrown && refusalIn(thrown) != null) {
+      Shared.node().strand().writes().swallowed(null);
+    }
+  }
+
   /** Runs the program's code under one of the runtime's locks. */
   public static <T extends @Nullable Object> T locked(
       Node node, Strand strand, Handle lock, Mode mode, Supplier<T> work) {

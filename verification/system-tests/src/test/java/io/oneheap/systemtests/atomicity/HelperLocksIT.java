@@ -24,7 +24,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A lock that a library, a wrapper or a helper leaves acts like one in the program's own block. */
 class HelperLocksIT {
@@ -137,9 +136,6 @@ class HelperLocksIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "The JDK catches the refusal, so the unlock does not know of it",
-      withExceptions = AssertionError.class)
   void aRefusalThatAFutureCatchesSavesNothing() {
     one.run(
         heap -> {
@@ -155,9 +151,6 @@ class HelperLocksIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a method with a finally clause or an unlock frees what it leaves locked",
-      withExceptions = AssertionError.class)
   void aSkippedUnlockWithNoFinallyAroundItLeaksNoLock() {
     one.run(
         heap -> {
@@ -169,6 +162,38 @@ class HelperLocksIT {
           Throwable cleanup = catchThrowable(lock::unlock);
           assertThat(holds).as("before an unlock that threw %s", cleanup).isZero();
         });
+  }
+
+  @Test
+  void aLoopThatCatchesTheFailureLeaksNoLock() {
+    one.run(
+        heap -> {
+          Ledger ledger = heap.root("loop", Ledger::new);
+          List<Runnable> jobs = List.of(ledger::refusedTransferInMethod, () -> ledger.to++);
+          List<Exception> logged = new ArrayList<>();
+          for (Runnable job : jobs) {
+            try {
+              ledger.keeper.open();
+              job.run();
+              ledger.keeper.close();
+            } catch (RuntimeException e) {
+              logged.add(e);
+            }
+          }
+          jobs.forEach(job -> runAndLog(ledger, job, logged));
+          assertThat(logged).hasSize(2);
+        });
+    assertBalances("loop", "100+2");
+  }
+
+  private static void runAndLog(Ledger ledger, Runnable job, List<Exception> logged) {
+    try {
+      ledger.keeper.open();
+      job.run();
+      ledger.keeper.close();
+    } catch (HeapException e) {
+      logged.add(e);
+    }
   }
 
   private static int transfer(Ledger ledger) {

@@ -1,0 +1,120 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.RETURN;
+import static org.objectweb.asm.Opcodes.SWAP;
+
+import io.oneheap.agent.classfile.Bracket;
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
+import io.oneheap.runtime.monitors.Unwinding;
+import java.util.LinkedHashSet;
+import java.util.Set;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LabelNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+
+/**
+ * Does for the JDK's futures and pools what {@link UnwindingWeaver} does for other code. They catch
+ * whatever a task throws, and the program learns of it later or never.
+ */
+final class FutureWeaver {
+  private static final String CONCURRENT = "java/util/concurrent/";
+  private static final Set<String> CLASSES =
+      Set.of("CompletableFuture", "FutureTask", "ForkJoinTask", "ThreadPoolExecutor");
+
+  /** Each runs a whole task, unlike a stage, which may take a lock for a later stage to leave. */
+  private static final Set<String> RUNNING = Set.of("run", "runAndReset", "doExec", "runWorker");
+
+  private FutureWeaver() {}
+
+  static void connect() throws ReflectiveOperationException {
+    Bridge.MARK_HOLDS.set((Supplier<@Nullable Object>) Unwinding::mark);
+    Bridge.TASK_ENDED.set((Consumer<@Nullable Object>) Unwinding::ended);
+    Bridge.TASK_THREW.set((BiConsumer<Throwable, @Nullable Object>) Unwinding::left);
+    Bridge.SWALLOWED.set((Consumer<Throwable>) Unwinding::swallowed);
+    Bridge.HANDLED.set((Consumer<@Nullable Object>) Unwinding::handled);
+  }
+
+  static void weave(String owner, MethodNode method) {
+    int inner = owner.indexOf('$');
+    if (!owner.startsWith(CONCURRENT)
+        || !CLASSES.contains(
+            owner.substring(CONCURRENT.length(), inner < 0 ? owner.length() : inner))) {
+      return;
+    } else if (method.name.startsWith("report") || method.name.equals("rethrow")) {
+      weaveReport(method);
+      return;
+    }
+    Set<LabelNode> handlers = new LinkedHashSet<>();
+    for (TryCatchBlockNode range : method.tryCatchBlocks) {
+      if (range.type != null && UnwindingWeaver.catchesAll(range.type)) {
+        handlers.add(range.handler);
+      }
+    }
+    Temporary mark = !handlers.isEmpty() && RUNNING.contains(method.name) ? markTask(method) : null;
+    for (LabelNode handler : handlers) {
+      InsnList hooks = tell(Bridge.SWALLOWED, new InsnNode(DUP));
+      if (mark != null) {
+        hooks.add(Code.listOf(new InsnNode(DUP), Bridge.TASK_THREW.load(), new InsnNode(SWAP)));
+        hooks.add(Code.listOf(mark.load(), Bridge.TASK_THREW.call()));
+      }
+      UnwindingWeaver.ifException(method, handler, hooks);
+    }
+    String where = owner + "." + method.name;
+    if (where.contains("Handle") || where.contains("Exceptionally")) {
+      weaveRecovery(method);
+    }
+  }
+
+  /** Such a method throws a task's exception at the thread that has waited for it. */
+  private static void weaveReport(MethodNode method) {
+    Bracket.weave(
+        method,
+        Code.OBJECT,
+        Code.listOf(new InsnNode(ACONST_NULL)),
+        unused -> new InsnList(),
+        unused -> tell(Bridge.HANDLED, new InsnNode(DUP)));
+  }
+
+  /** The function of {@code handle} or {@code exceptionally} takes the exception last. */
+  private static void weaveRecovery(MethodNode method) {
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction instanceof MethodInsnNode call && call.name.equals("apply")) {
+        Temporary thrown = Temporary.in(method, Code.OBJECT);
+        method.instructions.insertBefore(call, Code.listOf(new InsnNode(DUP), thrown.store()));
+        method.instructions.insert(call, tell(Bridge.HANDLED, thrown.load()));
+      }
+    }
+  }
+
+  /** A task ends where the method returns, or where a pool's thread looks for its next. */
+  private static Temporary markTask(MethodNode method) {
+    Temporary mark = Temporary.everywhereIn(method);
+    InsnList code = method.instructions;
+    code.insert(
+        code.getFirst().getNext(), // After the variable's first store.
+        Code.listOf(Bridge.MARK_HOLDS.load(), Bridge.MARK_HOLDS.call(), mark.store()));
+    for (AbstractInsnNode exit : code.toArray()) {
+      if ((exit.getOpcode() >= IRETURN && exit.getOpcode() <= RETURN)
+          || (exit instanceof MethodInsnNode call && call.name.equals("getTask"))) {
+        code.insertBefore(exit, tell(Bridge.TASK_ENDED, mark.load()));
+      }
+    }
+    return mark;
+  }
+
+  private static InsnList tell(Bridge consumer, AbstractInsnNode argument) {
+    return Code.listOf(argument, consumer.load(), new InsnNode(SWAP), consumer.call());
+  }
+}
