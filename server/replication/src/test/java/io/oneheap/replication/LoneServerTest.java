@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.replication.base.ReplicaSettings;
+import io.oneheap.replication.block.Block;
 import io.oneheap.replication.block.Bytes;
 import io.oneheap.replication.block.FileNames;
 import io.oneheap.replication.block.Preamble;
@@ -24,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The files, as one server with no other copy meets them. */
 class LoneServerTest {
@@ -165,17 +165,43 @@ class LoneServerTest {
   }
 
   @Test
-  @ExpectedToFail("An earlier release recorded nothing of how far its log reached")
-  void aDirectoryWithNoNotesThatLacksItsLastFilesStopsTheServer() throws IOException {
-    fill(path, ReplicaFixture.SMALL, 10);
-    dropNotes(path);
-    for (Path file :
-        files(path).stream().filter(f -> FileNames.isSegment(name(f))).skip(1).toList()) {
-      Files.delete(file);
+  void aDirectoryWithNoNotesThatLacksItsLastFilesOpensOnlyIfTheyWereUnused() throws IOException {
+    Path original = path.resolve("original");
+    List<byte[]> saved = fill(original, ReplicaFixture.SMALL, 40);
+    dropNotes(original);
+    List<Path> logs = files(original).stream().filter(f -> FileNames.isSegment(name(f))).toList();
+    int refused = 0;
+    for (int kept = 1; kept <= logs.size(); kept++) {
+      Path copy = Files.createDirectory(path.resolve("copy" + kept));
+      Files.copy(original.resolve("identity"), copy.resolve("identity"));
+      for (Path log : logs.subList(0, kept)) {
+        Files.copy(log, copy.resolve(name(log)));
+      }
+      try (ReplicaFixture rig = ReplicaFixture.alone(copy, ReplicaFixture.SMALL).settle()) {
+        assertThat(rig.records).containsExactlyElementsOf(saved);
+      } catch (IOException e) {
+        assertThat(e).hasMessageContaining("files are missing");
+        refused++;
+      }
     }
+    assertThat(refused).isBetween(2, logs.size() - 1);
+  }
 
-    assertThatThrownBy(() -> ReplicaFixture.alone(path, ReplicaFixture.SMALL).close())
-        .hasMessageContaining("files are missing");
+  @Test
+  void aDirectoryWithNoNotesOpensIfAFullDiskKeptItFromMakingItsNextFile() throws IOException {
+    fill(path, ReplicaFixture.SMALL, 0);
+    dropNotes(path);
+    List<Path> logs = files(path).stream().filter(f -> FileNames.isSegment(name(f))).toList();
+    byte[] first = Files.readAllBytes(logs.get(0));
+    for (Path log : logs) {
+      Files.delete(log);
+    }
+    Files.write(logs.get(0), Arrays.copyOf(first, Block.claimedLength(first, 0, 0)));
+    Files.createFile(path.resolve(FileNames.SEGMENT_DRAFT));
+
+    try (ReplicaFixture rig = ReplicaFixture.alone(path, ReplicaFixture.SMALL).settle()) {
+      assertThat(rig.records).isEmpty();
+    }
   }
 
   /** Leaves the identity as an earlier release wrote it. */

@@ -25,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param saved how much of that log its own blocks prove to be saved
  * @param savedBeyond how much was saved, by the intact blocks that lie beyond a torn or damaged one
+ * @param endsWithItsFiles whether the log runs right up to the end of its files, as if one is
+ *     missing
  * @param damage why the files cannot be used, in which case the snapshot and the log are empty
  */
 public record DirectoryContents(
@@ -34,12 +36,20 @@ public record DirectoryContents(
     ViewHistory history,
     long saved,
     long savedBeyond,
+    boolean endsWithItsFiles,
     @Nullable String damage) {
   private static final int SCAN_BYTES = 2 * Block.MAX_BYTES;
 
   public static DirectoryContents damaged(Identity identity, String damage) {
     return new DirectoryContents(
-        identity, SnapshotFile.NONE, SegmentMap.EMPTY, new ViewHistory(Point.ORIGIN), 0, 0, damage);
+        identity,
+        SnapshotFile.NONE,
+        SegmentMap.EMPTY,
+        new ViewHistory(Point.ORIGIN),
+        0,
+        0,
+        false,
+        damage);
   }
 
   /** Returns whether a file holds part of a heap's log or state. */
@@ -80,13 +90,19 @@ public record DirectoryContents(
         }
       }
     }
-    DirectoryContents contents = scan(directory, identity, snapshot, new SegmentMap(segments));
+    boolean wasMakingFile = files.containsKey(FileNames.SEGMENT_DRAFT);
+    DirectoryContents contents =
+        scan(directory, identity, snapshot, new SegmentMap(segments), wasMakingFile);
     contents.settle(directory, files.keySet());
     return contents;
   }
 
   private static DirectoryContents scan(
-      Directory directory, Identity identity, SnapshotFile snapshot, SegmentMap segments)
+      Directory directory,
+      Identity identity,
+      SnapshotFile snapshot,
+      SegmentMap segments,
+      boolean wasMakingFile)
       throws IOException {
     ViewHistory history = new ViewHistory(snapshot.point());
     long saved = snapshot.point().position();
@@ -102,8 +118,16 @@ public record DirectoryContents(
         saved = Math.max(saved, block.saved());
       }
     } while (history.end().position() > from);
-    long beyond = savedBeyond(directory, segments, history.end().position());
-    return new DirectoryContents(identity, snapshot, segments, history, saved, beyond, null);
+    long end = history.end().position();
+    long beyond = savedBeyond(directory, segments, end);
+    // A server keeps a file ready ahead of its log, and writes only the blocks that fit its files.
+    boolean endsWithFiles =
+        limit - end < Block.MIN_BYTES
+            ? !wasMakingFile
+            : Block.claimedLength(segments.read(directory, end, Block.MIN_BYTES), 0, end)
+                > limit - end;
+    return new DirectoryContents(
+        identity, snapshot, segments, history, saved, beyond, endsWithFiles, null);
   }
 
   private static long savedBeyond(Directory directory, SegmentMap segments, long end)
@@ -157,7 +181,7 @@ public record DirectoryContents(
     LogExtent noted = identity.notes().log();
     if (noted.equals(LogExtent.UNKNOWN)) {
       // A server makes a log file as it starts, so one that has been in a view had one.
-      return identity.servers() != 0 && segments.list().isEmpty();
+      return identity.servers() != 0 && (segments.list().isEmpty() || endsWithItsFiles);
     }
     long end = history.end().position();
     return segments.end(end) < noted.filesEnd() || end < noted.saved();
