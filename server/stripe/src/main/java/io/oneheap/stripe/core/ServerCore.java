@@ -209,6 +209,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     long elapsedNanos = Math.min(nowNanos - tickedAtNanos, MAX_TICK_NANOS);
     tickedAtNanos = nowNanos;
     tickCallers(elapsedNanos);
+    links.tick(elapsedNanos);
     replica.workload().count(counters.batches, counters.nodeBytesSent + counters.nodeBytesReceived);
     replica.tick();
     if (active != null) {

@@ -8,8 +8,8 @@ import io.oneheap.protocol.message.ToPeerCodec;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.protocol.net.StripeId;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import java.util.function.IntFunction;
@@ -19,7 +19,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * The connections that other stripes' actives have opened to this server. It tells them its role,
  * and passes on what each stripe says on its newest link. What comes late on an older link, or from
- * a deposed active, is dropped.
+ * a deposed active, is dropped. A stripe that has long been silent starts afresh, since it may come
+ * back from other directories, with a lower view.
  */
 public final class AcceptedLinks {
   private static final Comparator<Hello> AGE =
@@ -30,7 +31,16 @@ public final class AcceptedLinks {
   private final Supplier<OptionalLong> inUse;
   private final IntFunction<@Nullable ToPeer> receiver;
   private final Map<Connection, Hello> callers = new LinkedHashMap<>();
-  private final Map<Long, Hello> newestById = new HashMap<>();
+  private final Map<Long, Newest> newestById = new LinkedHashMap<>();
+
+  private static final class Newest {
+    Hello link;
+    long silentNanos;
+
+    Newest(Hello link) {
+      this.link = link;
+    }
+  }
 
   /**
    * {@code receiver} gives what takes a stripe's messages, or null unless this server is active.
@@ -47,7 +57,12 @@ public final class AcceptedLinks {
   public void received(Connection connection, byte[] frame) {
     Input in = new Input(frame);
     if (ToPeerCodec.isHello(in)) {
-      callers.put(connection, ToPeerCodec.readHello(in));
+      Hello hello = ToPeerCodec.readHello(in);
+      callers.put(connection, hello);
+      Newest newest = newestById.get(hello.stripeId());
+      if (newest != null && AGE.compare(hello, newest.link) >= 0) {
+        newest.silentNanos = 0;
+      }
       answer(connection);
       return;
     }
@@ -55,11 +70,36 @@ public final class AcceptedLinks {
     if (caller == null || !isSibling(caller)) {
       return;
     }
-    Hello newest = newestById.merge(caller.stripeId(), caller, AcceptedLinks::newer);
-    ToPeer to = receiver.apply(StripeId.stripe(caller.stripeId()));
-    while (to != null && newest.equals(caller) && in.hasRemaining()) {
-      ToPeerCodec.read(in, to);
+    Newest newest = newestById.computeIfAbsent(caller.stripeId(), first -> new Newest(caller));
+    if (AGE.compare(caller, newest.link) >= 0) {
+      newest.link = caller;
+      newest.silentNanos = 0;
+      ToPeer to = receiver.apply(StripeId.stripe(caller.stripeId()));
+      while (to != null && in.hasRemaining()) {
+        ToPeerCodec.read(in, to);
+      }
     }
+  }
+
+  public void tick(long elapsedNanos) {
+    for (Newest newest : List.copyOf(newestById.values())) {
+      newest.silentNanos += elapsedNanos;
+      if (newest.silentNanos >= OtherStripes.GONE_AFTER_NANOS) {
+        forget(newest.link.stripeId());
+      }
+    }
+  }
+
+  /** Its open links may still bring late messages, so only one that is dialled later is heard. */
+  private void forget(long stripeId) {
+    newestById.remove(stripeId);
+    List<Connection> open =
+        callers.entrySet().stream()
+            .filter(caller -> caller.getValue().stripeId() == stripeId)
+            .map(Map.Entry::getKey)
+            .toList();
+    open.forEach(callers::remove);
+    open.forEach(Connection::close);
   }
 
   public void roleChanged() {
@@ -75,10 +115,6 @@ public final class AcceptedLinks {
     return caller.stripeId() != own
         && StripeId.heap(caller.stripeId()) == StripeId.heap(own)
         && StripeId.stripe(caller.stripeId()) < StripeId.count(own);
-  }
-
-  private static Hello newer(Hello one, Hello other) {
-    return AGE.compare(one, other) >= 0 ? one : other;
   }
 
   private void answer(Connection connection) {

@@ -26,8 +26,8 @@ public final class OtherStripes {
   /** Above this, the link is dropped with all that it has queued. */
   private static final long MAX_QUEUED_BYTES = 16 << 20;
 
-  /** Longer than a failover takes. */
-  private static final long WARN_AFTER_NANOS = 10_000_000_000L;
+  /** Longer than a failover takes, and than a deposed active takes to step down. */
+  static final long GONE_AFTER_NANOS = 10_000_000_000L;
 
   final Network network;
   private final long stripeId;
@@ -100,6 +100,9 @@ public final class OtherStripes {
     for (int stripe = 0; stripe < actives.length; stripe++) {
       boolean missed = stripe != StripeId.stripe(stripeId) && !reaches(stripe);
       unreachedNanos[stripe] = missed ? unreachedNanos[stripe] + elapsedNanos : 0;
+      if (unreachedNanos[stripe] >= GONE_AFTER_NANOS) {
+        views[stripe] = 0; // It may come back from other directories, with a lower view.
+      }
     }
   }
 
@@ -118,7 +121,7 @@ public final class OtherStripes {
       }
     }
     for (int stripe = 0; stripe < actives.length; stripe++) {
-      if (unreachedNanos[stripe] >= WARN_AFTER_NANOS) {
+      if (unreachedNanos[stripe] >= GONE_AFTER_NANOS) {
         warnings.add(
             "It reaches no active of stripe "
                 + stripe

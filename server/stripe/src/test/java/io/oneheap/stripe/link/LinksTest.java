@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Each end of a link between stripes, with the test in place of the other. */
 class LinksTest {
@@ -68,7 +67,6 @@ class LinksTest {
   }
 
   @Test
-  @ExpectedToFail("A stripe that served from old directories and was put right has a lower view")
   void aStripeWhoseViewHasFallenIsReachedInTheEnd() {
     wires.get(2).answer(OTHER, 7, true);
     wires.get(2).listener.closed(wires.get(2));
@@ -108,6 +106,24 @@ class LinksTest {
     assertThat(isHeard(caller(new Hello(StripeId.of(8, 1, 2), 9, true, 1)))).isFalse();
     assertThat(isHeard(caller(new Hello(OWN, 9, true, 1)))).isFalse();
     assertThat(heardFrom).containsOnly(1);
+  }
+
+  @Test
+  void aLowerViewIsHeardOnlyOnANewLinkAndOnceTheHigherHasLongBeenSilent() {
+    Hello higher = new Hello(OTHER, 7, true, 1);
+    Connection live = caller(higher);
+    Wire late = (Wire) caller(new Hello(OTHER, 6, true, 1));
+    assertThat(isHeard(live)).isTrue();
+    for (int second = 0; second < 60; second++) {
+      accepted.tick(1_000_000_000);
+      accepted.received(live, ToPeerCodec.frame(higher));
+    }
+    assertThat(isHeard(caller(new Hello(OTHER, 6, true, 2)))).isFalse();
+
+    accepted.tick(OtherStripes.GONE_AFTER_NANOS);
+    assertThat(late.closed).isTrue();
+    assertThat(isHeard(late)).isFalse();
+    assertThat(isHeard(caller(new Hello(OTHER, 6, true, 3)))).isTrue();
   }
 
   /** Sends a message, and returns the ports that it went to. */
