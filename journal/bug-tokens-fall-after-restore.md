@@ -1,8 +1,11 @@
-# Fencing tokens fell after a restore if a clock had been ahead (fixed, up to three days)
+# Fencing tokens fell after a restore if a clock had been ahead (fixed for servers' clocks; no fix is possible for those of restores)
 
 - **Showed:** one start with the clock a day ahead, then a backup, two restarts and a restore gave out old tokens again.
 - **Cause:** an era that is ahead of the clock only counts views, and a restore forgot those since the backup.
-- **Fix:** `restore` and `recover` go on three days ahead of the clock. If the saved era leads by more than that, its lead is added.
-- **Test:** `LostNumbersTest`.
-- **What is left:** a clock that was more than three days ahead only in the lost time leaves no trace in the backup, and no fixed margin covers every such clock.
+- **Fix:** a server's clock counts as 2100 at most, and `restore` and `recover` go on 80 years ahead of theirs. So no server's clock in the lost time matters. If the saved era leads by more, its lead is added.
+  A restored heap's eras then only count views, so an old copy of its directories would open the same era twice. Each era therefore has a name with some bits of the time, by which a node's check-in shows that.
+- **Test:** `LostNumbersTest`, and `SavedStateTest.anOldCopyThatCountsToTheEraWhichANodeSawDoesNotIncludeIt`.
+- **Cost:** on a heap that was once restored, tokens can fall if all three directories are then put back from old copies, which is outside the assumptions. `restore` is the way back.
+- **What is left, and why no fix is possible:** restore one file with the clock ahead, and then again with it right. The file and the clock are all that a restore is given, and its result must rise with the clock, or two restores at right times would give the same tokens.
+- **Tried first:** a margin of three days. It covered a wrong time zone, but not a wrong year.
 - **Wrong guess:** always adding the margin to the saved era. Margins then pile up, and restoring an older backup after a newer one lowers the tokens.

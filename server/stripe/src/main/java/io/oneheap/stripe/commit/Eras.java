@@ -3,15 +3,19 @@ package io.oneheap.stripe.commit;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
+import java.time.Instant;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Where each of the latest eras ended. Every view opens an era by the calendar, so a stripe that
- * runs on from an old copy of its data cuts one era short and skips the rest. That stays on record,
- * however far its stamps then rise.
+ * Where each of the latest eras ended. Every view opens an era with a new <i>name</i>, so a stripe
+ * that runs on from an old copy of its data cuts one era short and skips the rest. That stays on
+ * record, however far its stamps then rise.
  */
-final class Eras {
+public final class Eras {
   static final int KEPT = 4096;
+
+  /** A name is the era's number, below some bits of the time at which it was opened. */
+  private static final int NUMBER_BITS = 33;
 
   /** {@link SavedState#lastStamp} and {@link SavedState#stampBound}, as an era left them. */
   record End(long lastStamp, long stampBound) {
@@ -21,6 +25,16 @@ final class Eras {
   }
 
   private final Long2ObjectLinkedOpenHashMap<End> ended = new Long2ObjectLinkedOpenHashMap<>();
+
+  /** Names an era. Its number is not enough, since an old copy of the data may count to it too. */
+  public static long name(long number, Instant now) {
+    long millis = now.getEpochSecond() * 1000 + now.getNano() / 1_000_000;
+    return (millis << NUMBER_BITS | number) & Long.MAX_VALUE;
+  }
+
+  public static long numberOf(long name) {
+    return name & ((1L << NUMBER_BITS) - 1);
+  }
 
   void add(long era, End end) {
     ended.put(era, end);
@@ -35,7 +49,7 @@ final class Eras {
 
   /** Returns whether an era is older than all on record. */
   boolean isForgotten(long era) {
-    return !ended.isEmpty() && era < ended.firstLongKey();
+    return !ended.isEmpty() && numberOf(era) < numberOf(ended.firstLongKey());
   }
 
   void write(Output out) {

@@ -15,6 +15,7 @@ import io.oneheap.protocol.Values;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.locks.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -25,8 +26,8 @@ import org.jspecify.annotations.Nullable;
  * they must not change.
  */
 public final class LostNumbers {
-  /** Three days: more than a clock is ahead in the wrong time zone, or on the wrong day. */
-  private static final long ERAS = 1 << 18;
+  /** Allows for the views that a heap has had since its era was last by the calendar. */
+  private static final long VIEWS = 1 << 18;
 
   /** A counter skips this part of what is left of its range, so it never leaves the range. */
   private static final int SERIALS_DIVISOR = 16;
@@ -34,15 +35,17 @@ public final class LostNumbers {
   private LostNumbers() {}
 
   /**
-   * Returns an era above all that followed a saved one.
+   * Returns an era above all that followed a saved one. It lies beyond every era that a server's
+   * clock can give, so only the clocks of restores count.
    *
    * @param then the calendar's era when that state was saved
    * @param now the calendar's era
    */
   public static long eraAfter(long saved, long then, long now) {
-    // Adding to an era that an earlier margin explains would outrun a later, older restore.
-    long lead = saved < then + ERAS ? 0 : saved - then;
-    return Math.max(then, now) + lead + ERAS;
+    long beyondClocks = Tokens.LATEST_ERA - Tokens.EARLIEST_ERA + VIEWS;
+    // Adding to an era that an earlier restore explains would outrun a later, older restore.
+    long lead = saved - then - beyondClocks;
+    return Math.max(then, now) + beyondClocks + (lead < 0 ? 0 : lead + VIEWS);
   }
 
   /** Moves a stripe's counter for ids, and the type table if it has that, past what is lost. */

@@ -54,7 +54,7 @@ public final class SavedState implements Records.Visitor {
 
     void expired(Incarnation incarnation);
 
-    void tokenEra(long era);
+    void tokenEra(long name);
 
     void freed(LongList ids);
 
@@ -79,7 +79,7 @@ public final class SavedState implements Records.Visitor {
   /** Whether an earlier release's promise stands, under which its active checked fewer bases. */
   private boolean skipsDoubtedBases;
 
-  private long tokenEra;
+  private long eraName;
   private long graceNanos;
   private long stripesInUse;
   private long leaseNanos = ServerSettings.LEASE_NANOS;
@@ -135,13 +135,18 @@ public final class SavedState implements Records.Visitor {
   }
 
   public long tokenEra() {
-    return tokenEra;
+    return Eras.numberOf(eraName);
+  }
+
+  /** See {@link Eras#name}. */
+  public long eraName() {
+    return eraName;
   }
 
   /** Returns whether all that a node has seen, by its check-in, is part of this history. */
   public boolean includes(CheckIn seen) {
     boolean byStampsAlone =
-        seen.era() == 0 || seen.era() == tokenEra || eras.isForgotten(seen.era());
+        seen.era() == 0 || seen.era() == eraName || eras.isForgotten(seen.era());
     Eras.End end = byStampsAlone ? new Eras.End(lastStamp, stampBound()) : eras.endOf(seen.era());
     return end != null && end.covers(seen.lastChange(), seen.highestStamp());
   }
@@ -349,19 +354,19 @@ public final class SavedState implements Records.Visitor {
   }
 
   @Override
-  public void tokenEra(long era) {
-    Invariants.check(era > tokenEra, "tokens rise");
-    eras.add(tokenEra, new Eras.End(lastStamp, stampBound()));
-    tokenEra = era;
+  public void tokenEra(long name) {
+    Invariants.check(Eras.numberOf(name) > tokenEra(), "tokens rise");
+    eras.add(eraName, new Eras.End(lastStamp, stampBound()));
+    eraName = name;
     if (observer != null) {
-      observer.tokenEra(era);
+      observer.tokenEra(name);
     }
   }
 
   @Override
   public void recovered(long stripeId, long clockEra) {
     stripesInUse = 0; // The operator has accepted that a stripe may have lost everything.
-    tokenEra(LostNumbers.eraAfter(tokenEra, clockEra, clockEra));
+    tokenEra(LostNumbers.eraAfter(tokenEra(), clockEra, clockEra));
     if (StripeId.count(stripeId) > 1) {
       lastStamp = stampBound() + 1;
       LostNumbers.skip(store, stripeId, lastStamp);
@@ -419,7 +424,7 @@ public final class SavedState implements Records.Visitor {
   /** Copies all but the objects at once, which is little. The store keeps its own part exact. */
   public StateMachine.Snapshot snapshot() {
     SnapshotChunks chunks = new SnapshotChunks(store);
-    Output clocks = chunks.begin(SnapshotChunks.CLOCKS).writeVar(lastStamp).writeVar(tokenEra);
+    Output clocks = chunks.begin(SnapshotChunks.CLOCKS).writeVar(lastStamp).writeVar(eraName);
     clocks.writeVar(graceNanos).writeVar(leaseNanos).writeVar(ceiling);
     clocks.writeVar(cycle).writeVar(firstMoment).writeBoolean(skipsDoubtedBases);
     clocks.writeFixed(stripesInUse);
@@ -445,7 +450,7 @@ public final class SavedState implements Records.Visitor {
     firstMoment = 0;
     skipsDoubtedBases = false;
     startPastAfter(0);
-    tokenEra = 0;
+    eraName = 0;
     eras = new Eras();
     graceNanos = 0;
     stripesInUse = 0;
@@ -463,7 +468,7 @@ public final class SavedState implements Records.Visitor {
       case SnapshotChunks.CLOCKS -> {
         lastStamp = chunk.readVar();
         startPastAfter(lastStamp);
-        tokenEra = chunk.readVar();
+        eraName = chunk.readVar();
         graceNanos = chunk.hasRemaining() ? chunk.readVar() : 0;
         leaseNanos = chunk.hasRemaining() ? chunk.readVar() : ServerSettings.LEASE_NANOS;
         ceiling = chunk.hasRemaining() ? chunk.readVar() : 0;

@@ -8,16 +8,16 @@ import java.util.function.LongConsumer;
  * Numbers grants. A token's high bits are a saved <i>era</i> and its low bits count within it. Each
  * view opens an era above all saved ones, so tokens rise for as long as the heap lives.
  *
- * <p>A restored heap has forgotten its latest eras. So a view's era is also at least the time in
- * seconds since 1970, and a restore moves on by a margin over that, for clocks that were ahead.
+ * <p>A view's era is also at least the time in seconds since 1970. A restored heap has forgotten
+ * its latest eras, and goes on beyond all that a clock can give.
  */
 public final class Tokens {
   static final int COUNT_BITS = 26;
 
   /** A wrong clock counts as one of these. The first is above all tokens with a 32-bit count. */
-  private static final long EARLIEST_ERA = Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
+  public static final long EARLIEST_ERA = Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
 
-  private static final long LATEST_ERA = Instant.parse("2200-01-01T00:00:00Z").getEpochSecond();
+  public static final long LATEST_ERA = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
 
   private final LongConsumer logEra;
   private long era;

@@ -107,7 +107,7 @@ public final class Records {
 
     void expiry(long incarnation);
 
-    void tokenEra(long era);
+    void tokenEra(long name);
 
     void doubt(boolean doubted, long[] ids);
 
@@ -175,8 +175,8 @@ public final class Records {
     begin(out, EXPIRY).writeFixed(incarnation);
   }
 
-  public static void tokenEra(Output out, long era) {
-    begin(out, TOKEN_ERA).writeVar(era);
+  public static void tokenEra(Output out, long name) {
+    begin(out, TOKEN_ERA).writeVar(name);
   }
 
   public static void doubt(Output out, boolean doubted, long[] ids) {

@@ -7,6 +7,7 @@ import io.oneheap.protocol.Refusal;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.commit.BatchLogger;
 import io.oneheap.stripe.commit.Clock;
+import io.oneheap.stripe.commit.Eras;
 import io.oneheap.stripe.commit.Incarnation;
 import io.oneheap.stripe.commit.PreparedPart;
 import io.oneheap.stripe.commit.SavedState;
@@ -94,7 +95,7 @@ public final class ActiveView implements SavedState.Observer {
     Long2ObjectMap<MemberNode> members = new Long2ObjectLinkedOpenHashMap<>();
     this.tokens =
         new Tokens(
-            era -> log.append(out -> Records.tokenEra(out, era)),
+            era -> log.append(out -> Records.tokenEra(out, Eras.name(era, calendar.instant()))),
             calendar.instant(),
             saved.tokenEra());
     LeaseLength lease = new LeaseLength(log, settings.leaseNanos(), saved.leaseNanos());
@@ -292,9 +293,9 @@ public final class ActiveView implements SavedState.Observer {
   }
 
   @Override
-  public void tokenEra(long era) {
-    tokens.eraSaved(era);
-    admissions.tellEra(era);
+  public void tokenEra(long name) {
+    tokens.eraSaved(Eras.numberOf(name));
+    admissions.tellEra(name);
   }
 
   @Override

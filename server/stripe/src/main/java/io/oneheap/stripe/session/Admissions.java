@@ -170,7 +170,7 @@ final class Admissions {
   private void welcome(NodeSession session, AdmittedNode node) {
     Incarnation incarnation = saved.roster().live(node.member.incarnation);
     ToNode to = session.outbox().now();
-    to.era(saved.tokenEra());
+    to.era(saved.eraName());
     incarnation.tellRefusals(to);
     saved.parts().retell(incarnation.id, to);
     to.welcome(incarnation.lastBatch(), lease.nanos, active.clock.through());
@@ -307,7 +307,7 @@ final class Admissions {
    * Tells a node that was never welcomed on this connection what became of its batches and calls.
    */
   private void tellExpired(ToNode to, long id) {
-    to.era(saved.tokenEra());
+    to.era(saved.eraName());
     Incarnation incarnation = saved.roster().expired(id);
     if (incarnation == null) {
       to.expired(ToNode.FORGOTTEN, active.clock.through());

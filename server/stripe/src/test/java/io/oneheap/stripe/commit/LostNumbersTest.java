@@ -2,6 +2,8 @@ package io.oneheap.stripe.commit;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.oneheap.stripe.locks.Tokens;
+import java.time.Instant;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -23,15 +25,29 @@ class LostNumbersTest {
     assertThat(second).isGreaterThan(first);
   }
 
-  @Test
-  void aClockThatWasADayAheadAfterTheBackupIsOutrun() {
-    assertThat(LostNumbers.eraAfter(BACKUP, BACKUP, BACKUP + 10)).isGreaterThan(BACKUP + 10 + DAY);
+  @ParameterizedTest
+  @ValueSource(longs = {DAY, 30 * DAY, 400 * DAY, 400_000 * DAY})
+  void aServersClockThatWasAheadAfterTheBackupIsOutrun(long lead) {
+    long lost = Tokens.eraAt(Instant.ofEpochSecond(BACKUP + lead)) + LOST_VIEWS;
+
+    assertThat(LostNumbers.eraAfter(BACKUP, BACKUP, BACKUP + 10)).isGreaterThan(lost);
   }
 
   @Test
-  @ExpectedToFail("The backup holds no trace of that clock")
-  void aClockThatWasAMonthAheadAfterTheBackupIsOutrun() {
-    assertThat(LostNumbers.eraAfter(BACKUP, BACKUP, BACKUP + 10)).isGreaterThan(BACKUP + 30 * DAY);
+  void theLatestEraOfAnEarlierReleaseLeavesRoomForTokens() {
+    long saved = Instant.parse("2200-01-01T00:00:00Z").getEpochSecond();
+
+    long era = LostNumbers.eraAfter(saved, BACKUP, BACKUP + 10);
+
+    assertThat(Eras.numberOf(era)).isEqualTo(era).isGreaterThan(saved + LOST_VIEWS);
+  }
+
+  @Test
+  @ExpectedToFail("tokens-fall-after-restore: two restores of one file share only the clock")
+  void aRestoreRisesAboveOneWhoseClockWasAhead() {
+    long first = LostNumbers.eraAfter(BACKUP, BACKUP, BACKUP + DAY);
+
+    assertThat(LostNumbers.eraAfter(BACKUP, BACKUP, BACKUP + 10)).isGreaterThan(first);
   }
 
   @Test

@@ -10,6 +10,7 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Participant;
 import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
@@ -17,6 +18,7 @@ import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.metrics.Counters;
 import java.nio.ByteBuffer;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
@@ -71,6 +73,19 @@ class SavedStateTest {
     assertThat(copy.stampBound()).isEqualTo(40);
     assertThat(copy.store().stamp(id(1))).isEqualTo(10);
     assertThat(copy.roster().live(7).lastBatch()).isEqualTo(1);
+  }
+
+  @Test
+  void anOldCopyThatCountsToTheEraWhichANodeSawDoesNotIncludeIt() {
+    long number = LostNumbers.eraAfter(0, 1_800_000_000, 1_800_000_000);
+    Instant first = Instant.parse("2027-02-01T00:00:00Z");
+    long lost = Eras.name(number, first);
+    long reopened = Eras.name(number, first.plusSeconds(60));
+    apply(state, out -> Records.tokenEra(out, reopened));
+
+    assertThat(state.tokenEra()).isEqualTo(number);
+    assertThat(state.includes(new CheckIn(1, 7, false, 1, 0, 0, reopened, "n"))).isTrue();
+    assertThat(state.includes(new CheckIn(1, 7, false, 1, 0, 0, lost, "n"))).isFalse();
   }
 
   @Test
