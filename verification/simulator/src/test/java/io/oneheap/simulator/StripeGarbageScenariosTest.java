@@ -14,11 +14,14 @@ import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.workload.TillWorker;
+import io.oneheap.simulator.world.FakeProcess;
 import io.oneheap.stripe.settings.GarbageSettings;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** An entry on stripe 0 refers to an object, which a node comes to hold. */
 class StripeGarbageScenariosTest extends StripesStory {
@@ -71,6 +74,36 @@ class StripeGarbageScenariosTest extends StripesStory {
     writer.put(null);
 
     sim.poll("the object to go", () -> sim.active().store().stamp(local) == 0);
+  }
+
+  @ParameterizedTest(name = "the nodes come back: {0}")
+  @ValueSource(booleans = {false, true})
+  void garbageGoesThoughNodesKeepExpiringAndActivesKeepFailing(boolean comeBack) {
+    begin(TWO_STRIPES.withGarbage(new GarbageSettings(32, SECOND, 0, 20 * SECOND, 0)));
+    Keeper writer = new Keeper(a);
+    writer.put(a.core.create(OBJECT, 1, Slots.of(0)));
+    sim.faults.kill(b, FakeProcess.Death.KILL);
+    sim.world.runFor(4 * SECOND);
+    writer.put(null);
+    sim.dismiss(a);
+
+    for (int round = 0; round < 10; round++) {
+      SimulatedNode victim = join("victim" + round);
+      ran(victim.thread().readLocked(one.field()).readLocked(two.field()));
+      Faults.Fault pause = sim.faults.pause(victim);
+      Faults.Fault death = sim.faults.kill(stripe(round % 2).active());
+      sim.world.runFor(6 * SECOND);
+      death.heal();
+      if (comeBack) {
+        pause.heal();
+      } else {
+        sim.faults.kill(victim, FakeProcess.Death.KILL);
+      }
+      sim.awaitAllInStep();
+      sim.world.runFor(2 * SECOND);
+    }
+
+    assertThat(stripe(1).active().store().stamp(OBJECT)).as("the object's stamp").isZero();
   }
 
   private final class Keeper extends TillWorker {

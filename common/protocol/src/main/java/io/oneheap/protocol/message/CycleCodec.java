@@ -30,8 +30,14 @@ public final class CycleCodec {
     }
 
     @Override
-    default void polled(long cycle, long marks, boolean hasDoubts) {
-      begin(POLLED).writeVar(cycle).writeVar(marks).writeBoolean(hasDoubts);
+    default void polled(
+        long cycle, long marks, boolean hasDoubts, boolean isHeldUp, boolean doubtsStand) {
+      begin(POLLED)
+          .writeVar(cycle)
+          .writeVar(marks)
+          .writeBoolean(hasDoubts)
+          .writeBoolean(isHeldUp)
+          .writeBoolean(doubtsStand);
     }
 
     @Override
@@ -69,7 +75,9 @@ public final class CycleCodec {
     switch (tag) {
       case WANT_CYCLE -> to.wantCycle();
       case POLL -> to.poll(in.readVar(), in.readChoice(CycleMessages.Step.values()));
-      case POLLED -> to.polled(in.readVar(), in.readVar(), in.readBoolean());
+      case POLLED ->
+          to.polled(
+              in.readVar(), in.readVar(), in.readBoolean(), in.readBoolean(), in.readBoolean());
       case ABANDON -> to.abandon(in.readVar());
       case KEEP -> to.keep(in.readVar(), in.readBoolean(), Ids.readAll(in));
       case ASK_MAPS -> to.askMaps(in.readVar(), Ids.readAll(in));

@@ -11,6 +11,8 @@ public interface CycleMessages {
     READY,
     /** Begun to mark what batches change and what nodes are sent. */
     BEGIN,
+    /** The same, for a cycle that goes on with an earlier one's doubts and adds none. */
+    RESUME,
     /** Marked all that it knows the roots to reach, and told the owners of what that refers to. */
     ROOTED,
     /** The same for what nodes hold. */
@@ -19,6 +21,8 @@ public interface CycleMessages {
     DOUBT,
     /** Given the moments from before the cycle time to end, and then ended them. */
     WAIT,
+    /** Saved that its doubts stand, and given expired nodes up to a second more to rejoin. */
+    GRACE,
     /** Saved its promise to hide what it doubts until it hears the verdict. */
     PROMISE,
     /** Only the leader takes this step: it logs the verdict. */
@@ -34,8 +38,10 @@ public interface CycleMessages {
    * Answers a poll.
    *
    * @param marks a count that rises whenever the stripe finds something to be live
+   * @param isHeldUp whether an expired node may yet come back for something that is doubted
+   * @param doubtsStand whether no member can hold anything that is doubted
    */
-  void polled(long cycle, long marks, boolean hasDoubts);
+  void polled(long cycle, long marks, boolean hasDoubts, boolean isHeldUp, boolean doubtsStand);
 
   /** Gives a cycle up, because a message may have been lost. */
   void abandon(long cycle);

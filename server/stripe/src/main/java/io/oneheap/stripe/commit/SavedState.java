@@ -11,6 +11,7 @@ import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.log.Grace;
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.metrics.Counters;
@@ -80,7 +81,7 @@ public final class SavedState implements Records.Visitor {
   private boolean skipsDoubtedBases;
 
   private long eraName;
-  private long graceNanos;
+  private Grace grace = new Grace(0);
   private long stripesInUse;
   private long leaseNanos = ServerSettings.LEASE_NANOS;
   private @Nullable Observer observer;
@@ -152,8 +153,8 @@ public final class SavedState implements Records.Visitor {
   }
 
   /** Returns what is left of the {@code RejoinGrace}, or up to a second more. */
-  public long graceNanos() {
-    return graceNanos;
+  public Grace grace() {
+    return grace;
   }
 
   /**
@@ -366,6 +367,7 @@ public final class SavedState implements Records.Visitor {
   @Override
   public void recovered(long stripeId, long clockEra) {
     stripesInUse = 0; // The operator has accepted that a stripe may have lost everything.
+    grace = new Grace(grace.leftNanos());
     tokenEra(LostNumbers.eraAfter(tokenEra(), clockEra, clockEra));
     if (StripeId.count(stripeId) > 1) {
       lastStamp = stampBound() + 1;
@@ -402,8 +404,8 @@ public final class SavedState implements Records.Visitor {
   }
 
   @Override
-  public void grace(long leftNanos) {
-    graceNanos = leftNanos;
+  public void grace(Grace now) {
+    grace = now;
   }
 
   @Override
@@ -425,9 +427,10 @@ public final class SavedState implements Records.Visitor {
   public StateMachine.Snapshot snapshot() {
     SnapshotChunks chunks = new SnapshotChunks(store);
     Output clocks = chunks.begin(SnapshotChunks.CLOCKS).writeVar(lastStamp).writeVar(eraName);
-    clocks.writeVar(graceNanos).writeVar(leaseNanos).writeVar(ceiling);
+    clocks.writeVar(grace.leftNanos()).writeVar(leaseNanos).writeVar(ceiling);
     clocks.writeVar(cycle).writeVar(firstMoment).writeBoolean(skipsDoubtedBases);
     clocks.writeFixed(stripesInUse);
+    grace.writeRest(clocks);
     eras.write(clocks);
     roster.write(chunks.beginMany(SnapshotChunks.ROSTER));
     answers.write(chunks.beginMany(SnapshotChunks.ANSWERS));
@@ -452,7 +455,7 @@ public final class SavedState implements Records.Visitor {
     startPastAfter(0);
     eraName = 0;
     eras = new Eras();
-    graceNanos = 0;
+    grace = new Grace(0);
     stripesInUse = 0;
     leaseNanos = ServerSettings.LEASE_NANOS;
   }
@@ -469,7 +472,7 @@ public final class SavedState implements Records.Visitor {
         lastStamp = chunk.readVar();
         startPastAfter(lastStamp);
         eraName = chunk.readVar();
-        graceNanos = chunk.hasRemaining() ? chunk.readVar() : 0;
+        long graceNanos = chunk.hasRemaining() ? chunk.readVar() : 0;
         leaseNanos = chunk.hasRemaining() ? chunk.readVar() : ServerSettings.LEASE_NANOS;
         ceiling = chunk.hasRemaining() ? chunk.readVar() : 0;
         cycle = chunk.hasRemaining() ? chunk.readVar() : 0;
@@ -477,6 +480,7 @@ public final class SavedState implements Records.Visitor {
         skipsDoubtedBases =
             chunk.hasRemaining() ? chunk.readBoolean() : cycle != 0 && !isFirstStripe;
         stripesInUse = chunk.hasRemaining() ? chunk.readFixed() : 0;
+        grace = Grace.readRest(graceNanos, chunk);
         eras.restore(chunk);
       }
       case SnapshotChunks.ROSTER -> roster.restore(chunk);

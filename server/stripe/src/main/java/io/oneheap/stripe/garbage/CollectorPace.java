@@ -109,6 +109,12 @@ final class CollectorPace {
     heldUpNanos = 0;
   }
 
+  /** The cycle that has just begun goes on from one that ended the moments before this stamp. */
+  void resumed(long firstMoment) {
+    stampAtStart = firstMoment;
+    waitLeftNanos = 0;
+  }
+
   /**
    * Counts a tick in which the cycle waits only for expired nodes, and returns whether to begin
    * another instead. This one could not free what the live nodes have just been told to let go of,

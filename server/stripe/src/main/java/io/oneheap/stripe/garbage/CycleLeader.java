@@ -22,6 +22,8 @@ final class CycleLeader {
   private long marks;
   private long marksBefore;
   private boolean anyDoubts;
+  private boolean anyHeldUp;
+  private boolean allStand;
 
   /** {@code send} also reaches this stripe, which may answer within the call. */
   CycleLeader(long view, int stripes, BiConsumer<Integer, Consumer<CycleMessages>> send) {
@@ -55,10 +57,13 @@ final class CycleLeader {
     tellAll(stripe -> stripe.abandon(cycle));
   }
 
-  void polled(long number, long stripeMarks, boolean hasDoubts) {
+  void polled(
+      long number, long stripeMarks, boolean hasDoubts, boolean isHeldUp, boolean doubtsStand) {
     if (isRunning(number)) {
       marks += stripeMarks;
       anyDoubts |= hasDoubts;
+      anyHeldUp |= isHeldUp;
+      allStand &= doubtsStand;
       if (--awaited == 0) {
         endRound();
       }
@@ -69,9 +74,11 @@ final class CycleLeader {
     boolean same = marks == marksBefore;
     boolean complete = same || stripes == 1;
     marksBefore = marks;
-    if (step == Step.READY || step == Step.BEGIN) {
+    if (step == Step.READY) {
+      poll(anyDoubts && allStand ? Step.RESUME : Step.BEGIN);
+    } else if (step == Step.BEGIN || step == Step.RESUME) {
       marksBefore = UNCOUNTED;
-      poll(step == Step.READY ? Step.BEGIN : Step.ROOTED);
+      poll(Step.ROOTED);
     } else if (step == Step.ROOTED) {
       marksBefore = complete ? UNCOUNTED : marks;
       poll(complete ? Step.HELD : Step.ROOTED);
@@ -90,7 +97,9 @@ final class CycleLeader {
     if (!anyDoubts) {
       running = false;
       tellAll(stripe -> stripe.verdict(cycle, false));
-    } else if (step == Step.DOUBT) {
+    } else if (anyHeldUp && (step == Step.WAIT || step == Step.GRACE)) {
+      poll(Step.GRACE);
+    } else if (step == Step.DOUBT || step == Step.GRACE) {
       poll(Step.WAIT);
     } else {
       poll(step == Step.WAIT && stripes > 1 ? Step.PROMISE : Step.CONDEMN);
@@ -101,6 +110,8 @@ final class CycleLeader {
     step = next;
     marks = 0;
     anyDoubts = false;
+    anyHeldUp = false;
+    allStand = true;
     awaited = next == Step.CONDEMN ? 1 : stripes;
     for (int stripe = awaited - 1; stripe >= 0; stripe--) {
       send.accept(stripe, to -> to.poll(cycle, next));

@@ -146,8 +146,9 @@ public final class Cycles {
     }
 
     @Override
-    public void polled(long cycle, long marks, boolean hasDoubts) {
-      leader().polled(cycle, marks, hasDoubts);
+    public void polled(
+        long cycle, long marks, boolean hasDoubts, boolean isHeldUp, boolean doubtsStand) {
+      leader().polled(cycle, marks, hasDoubts, isHeldUp, doubtsStand);
     }
 
     @Override

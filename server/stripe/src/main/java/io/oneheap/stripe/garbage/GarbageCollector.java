@@ -34,6 +34,9 @@ public final class GarbageCollector {
   /** The collector waits while this much is unsaved. */
   private static final long MAX_UNSAVED_BYTES = 8 << 20;
 
+  /** While a grace runs, the leader hears this often whether anything is live again. */
+  private static final long GRACE_POLL_NANOS = 1_000_000_000;
+
   private final Cycles cycles;
   private final SavedState saved;
   private final ObjectStore store;
@@ -55,6 +58,11 @@ public final class GarbageCollector {
 
   /** The step of the poll that it has yet to answer. */
   private @Nullable Step step;
+
+  private long stepNanos;
+
+  /** Whether the cycle only decides on the doubts that an earlier one left standing. */
+  private boolean isResumed;
 
   /** Null unless it is marking. */
   private @Nullable ForeignMarks foreign;
@@ -94,7 +102,7 @@ public final class GarbageCollector {
     this.counters = counters;
     this.steps = settings.garbage().stepsPerSlice();
     this.pace = new CollectorPace(settings.garbage(), settings.capacityBytes(), store.usedBytes());
-    this.grace = new RejoinGrace(log, settings.garbage().graceNanos(), saved.graceNanos());
+    this.grace = new RejoinGrace(log, settings.garbage().graceNanos(), saved.grace());
     this.reports = new HeldIdReports(members, marking, grace, steps);
     // An earlier view's verdict or promise is kept first. Its marks are lost, and other doubts
     // void.
@@ -117,13 +125,16 @@ public final class GarbageCollector {
 
   /** Returns whether a cycle is due. */
   boolean tick(long elapsedNanos) {
+    stepNanos += elapsedNanos;
     grace.tick(elapsedNanos);
     pace.tick(elapsedNanos, saved.lastStamp());
     noteOldReads();
     while (proceed()) {} // What a quiet stripe has left of the last tick's slices.
-    if (reports.awaitsOnlyGrace()
+    if (!isResumed
+        && reports.awaitsOnlyGrace()
         && pace.startsOverAfter(elapsedNanos, store.usedBytes(), marking.heldBytes())) {
       pace.ended(store.usedBytes(), 0, marking.heldBytes());
+      grace.setDoubtsStand(false);
       cycles.giveUp();
     }
     slicesLeft = pace.slices(store.usedBytes(), counters.batches);
@@ -189,6 +200,11 @@ public final class GarbageCollector {
     }
   }
 
+  /** A node that may hold anything is about to join. */
+  public void rejoining() {
+    grace.setDoubtsStand(false);
+  }
+
   /** The member is about to expire without having left, so it may come back. */
   public void lapsing(MemberNode member) {
     reports.lapsing(member);
@@ -206,9 +222,13 @@ public final class GarbageCollector {
       cycle = ofCycle;
     }
     step = next;
+    stepNanos = 0;
     if (next == Step.READY) {
       answerIfReady();
-    } else if (next == Step.BEGIN) {
+    } else if (next == Step.RESUME && !grace.doubtsStand()) {
+      cycles.giveUp();
+    } else if (next == Step.BEGIN || next == Step.RESUME) {
+      isResumed = next == Step.RESUME;
       begin();
       answer();
     } else if (foreign != null) {
@@ -282,6 +302,14 @@ public final class GarbageCollector {
   private void begin() {
     foreign = new ForeignMarks(cycle, marking, others, settings);
     pace.began(store.usedBytes(), saved.lastStamp());
+    if (isResumed) {
+      pace.resumed(saved.firstMoment());
+    } else {
+      grace.beginAfresh();
+      if (saved.grace().doubtsStand()) {
+        afterLog(() -> {}); // Or its old doubts might be resumed with the others' new ones.
+      }
+    }
     marking.begin(foreign);
     furtherRoots.accept(marking);
     saved.answers().forEachReference(marking::keep);
@@ -305,18 +333,35 @@ public final class GarbageCollector {
     if (step == null || !reported || (step == Step.WAIT && pace.awaitsMoments(store.usedBytes()))) {
       marks.restartPass();
       return false;
-    } else if (step == Step.WAIT && !isAlone() && saved.firstMoment() < pace.stampAtStart()) {
-      // Older moments may reach another stripe's garbage, so they end before any stripe hides it.
+    } else if ((step == Step.GRACE || (step == Step.WAIT && !isAlone()))
+        && saved.firstMoment() < pace.stampAtStart()) {
+      // Older moments may reach garbage, so they end before a stripe hides it or its doubts stand.
       log.append(out -> Records.promise(out, 0, pace.stampAtStart()));
       afterLog(marks::restartPass);
       return true;
+    } else if (step == Step.GRACE) {
+      return awaitGrace();
     } else if (!marks.isSettled()) {
       return marks.advancePass();
     }
     if (step == Step.DOUBT && !hasDoubted) {
-      doubting = Sweep.doubting(store, log);
-    } else if (step == Step.CONDEMN) {
+      doubting = Sweep.doubting(store, log, !isResumed);
+    } else if (step == Step.CONDEMN && !grace.holdsUpCycle()) {
       decide();
+    } else {
+      answer();
+    }
+    return true;
+  }
+
+  /** Every member has reported. Returns false if it must wait. */
+  private boolean awaitGrace() {
+    boolean isUnchanged = marking.marked() == marksAnswered;
+    if (isUnchanged && !grace.doubtsStand()) {
+      grace.setDoubtsStand(true);
+      afterLog(() -> {});
+    } else if (isUnchanged && grace.holdsUpCycle() && stepNanos < GRACE_POLL_NANOS) {
+      return false;
     } else {
       answer();
     }
@@ -340,7 +385,15 @@ public final class GarbageCollector {
     noteOldReads();
     step = null;
     marksAnswered = marking.marked();
-    cycles.send(Cycles.LEADER, to -> to.polled(cycle, marksAnswered, verdict.hasDoubts()));
+    cycles.send(
+        Cycles.LEADER,
+        to ->
+            to.polled(
+                cycle,
+                marksAnswered,
+                verdict.hasDoubts(),
+                grace.holdsUpCycle(),
+                grace.doubtsStand()));
   }
 
   private void doubt(Sweep sweep) {

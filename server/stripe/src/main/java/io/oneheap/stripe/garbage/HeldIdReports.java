@@ -67,7 +67,7 @@ final class HeldIdReports {
         }
       }
     }
-    return allReported && !grace.holdsUpCycle();
+    return allReported;
   }
 
   /** Returns whether the cycle waits only for nodes that have expired. */
@@ -126,6 +126,5 @@ final class HeldIdReports {
     asked.clear();
     complete.clear();
     joinedEmpty.clear();
-    grace.nextCycle();
   }
 }

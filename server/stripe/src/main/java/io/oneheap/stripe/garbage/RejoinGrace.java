@@ -1,6 +1,7 @@
 package io.oneheap.stripe.garbage;
 
 import io.oneheap.stripe.log.Appender;
+import io.oneheap.stripe.log.Grace;
 import io.oneheap.stripe.log.Records;
 
 /**
@@ -9,6 +10,10 @@ import io.oneheap.stripe.log.Records;
  *
  * <p>What is left of it is saved about once a second, so a new view neither cuts it short nor
  * starts it again.
+ *
+ * <p>A cycle that waits for it saves that its doubts <i>stand</i>: every member has reported, and
+ * holds none of them. Only a node that rejoins can change that. So a later view resumes the wait,
+ * however many members expire meanwhile.
  */
 final class RejoinGrace {
   private static final long SAVE_EVERY_NANOS = 1_000_000_000;
@@ -16,17 +21,20 @@ final class RejoinGrace {
   private final Appender log;
   private final long wholeNanos;
   private long leftNanos;
-  private long loggedNanos;
 
-  /** The part of {@link #leftNanos} that holds up the present cycle. */
+  /** The part of {@link #leftNanos} that holds up the verdict on the present doubts. */
   private long holdNanos;
 
-  RejoinGrace(Appender log, long wholeNanos, long savedNanos) {
+  private boolean doubtsStand;
+  private Grace logged;
+
+  RejoinGrace(Appender log, long wholeNanos, Grace saved) {
     this.log = log;
     this.wholeNanos = wholeNanos;
-    this.leftNanos = savedNanos;
-    this.loggedNanos = savedNanos;
-    this.holdNanos = savedNanos;
+    this.leftNanos = saved.leftNanos();
+    this.holdNanos = saved.holdNanos();
+    this.doubtsStand = saved.doubtsStand();
+    this.logged = saved;
   }
 
   /**
@@ -35,7 +43,7 @@ final class RejoinGrace {
    */
   void restart(boolean hasReported) {
     leftNanos = wholeNanos;
-    holdNanos = hasReported ? holdNanos : wholeNanos;
+    holdNanos = hasReported || doubtsStand ? holdNanos : wholeNanos;
     save();
   }
 
@@ -43,7 +51,8 @@ final class RejoinGrace {
   void tick(long renewableNanos) {
     leftNanos = Math.max(0, leftNanos - renewableNanos);
     holdNanos = Math.max(0, holdNanos - renewableNanos);
-    if (leftNanos == 0 || loggedNanos - leftNanos >= SAVE_EVERY_NANOS) {
+    if (logged.leftNanos() - leftNanos >= SAVE_EVERY_NANOS
+        || (leftNanos == 0 && logged.leftNanos() > 0)) {
       save();
     }
   }
@@ -52,15 +61,28 @@ final class RejoinGrace {
     return holdNanos > 0;
   }
 
-  /** The reports are forgotten, and those of expired nodes cannot be had again. */
-  void nextCycle() {
+  boolean doubtsStand() {
+    return doubtsStand;
+  }
+
+  void setDoubtsStand(boolean stand) {
+    if (doubtsStand != stand) {
+      doubtsStand = stand;
+      save();
+    }
+  }
+
+  /** A cycle will add doubts, and expired nodes cannot report for it. */
+  void beginAfresh() {
     holdNanos = leftNanos;
+    setDoubtsStand(false);
   }
 
   private void save() {
-    if (loggedNanos != leftNanos) {
-      loggedNanos = leftNanos;
-      log.append(out -> Records.grace(out, leftNanos));
+    Grace now = new Grace(leftNanos, holdNanos, doubtsStand);
+    if (!now.equals(logged)) {
+      logged = now;
+      log.append(out -> Records.grace(out, now));
     }
   }
 }

@@ -17,22 +17,22 @@ final class Sweep {
   private final BiConsumer<Output, long[]> record;
   private boolean hasLogged;
 
-  private Sweep(ObjectStore store, Appender log, boolean frees) {
+  private Sweep(ObjectStore store, Appender log, boolean frees, boolean addsDoubts) {
     this.log = log;
     this.walk =
         frees
             ? store.verdict().findCondemned(found::add)
-            : store.marking().compareDoubts(found::add, cleared::add);
+            : store.marking().compareDoubts(addsDoubts ? found::add : id -> {}, cleared::add);
     this.record = frees ? Records::free : (out, ids) -> Records.doubt(out, true, ids);
   }
 
-  /** Doubts what is unmarked, and clears the doubt of the rest. */
-  static Sweep doubting(ObjectStore store, Appender log) {
-    return new Sweep(store, log, false);
+  /** Clears the doubt of what is marked. With {@code addsDoubts}, it doubts all the rest. */
+  static Sweep doubting(ObjectStore store, Appender log, boolean addsDoubts) {
+    return new Sweep(store, log, false, addsDoubts);
   }
 
   static Sweep freeing(ObjectStore store, Appender log) {
-    return new Sweep(store, log, true);
+    return new Sweep(store, log, true, false);
   }
 
   /** Returns whether the walk has ended. */

@@ -17,7 +17,7 @@ public final class Records {
   /**
    * Later formats only added to it. Format 2 added the grace and the answers to delegated calls,
    * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches. Format
-   * 4 added past eras, the stripes in use and the mark of a recovery.
+   * 4 added past eras, the stripes in use, standing doubts and the mark of a recovery.
    */
   private static final int OLDEST_VERSION = 1;
 
@@ -124,7 +124,7 @@ public final class Records {
 
     void free(long[] ids);
 
-    void grace(long leftNanos);
+    void grace(Grace grace);
 
     void lease(long nanos);
 
@@ -201,8 +201,8 @@ public final class Records {
     Ids.writeAll(begin(out, FREE), ids);
   }
 
-  public static void grace(Output out, long leftNanos) {
-    begin(out, GRACE).writeVar(leftNanos);
+  public static void grace(Output out, Grace grace) {
+    grace.writeRest(begin(out, GRACE).writeVar(grace.leftNanos()));
   }
 
   public static void lease(Output out, long nanos) {
@@ -250,7 +250,7 @@ public final class Records {
       case VERDICT -> to.verdict(in.hasRemaining() ? in.readVar() : 0);
       case PROMISE -> to.promise(in.readVar(), in.readVar(), in.hasRemaining() && in.readBoolean());
       case FREE -> to.free(Ids.readAll(in));
-      case GRACE -> to.grace(in.readVar());
+      case GRACE -> to.grace(Grace.readRest(in.readVar(), in));
       case LEASE -> to.lease(in.readVar());
       case CEILING -> to.ceiling(in.readVar());
       case IN_USE -> to.inUse(in.readFixed());

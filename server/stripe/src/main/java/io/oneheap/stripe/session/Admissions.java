@@ -132,10 +132,12 @@ final class Admissions {
   private AdmittedNode join(CheckIn checkIn) {
     String name = printableName(checkIn);
     AdmittedNode node = add(checkIn.incarnation(), name, 0);
-    active.log.append(out -> Records.join(out, checkIn.incarnation(), name));
     if (checkIn.highestStamp() == 0) {
       active.collector.joinedEmpty(node.member);
+    } else {
+      active.collector.rejoining();
     }
+    active.log.append(out -> Records.join(out, checkIn.incarnation(), name));
     active.notices.info("Node {} joined", node.member);
     return node;
   }

@@ -14,6 +14,7 @@ import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.replication.base.StateMachine;
 import io.oneheap.store.ObjectStore;
+import io.oneheap.stripe.log.Grace;
 import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.metrics.Counters;
@@ -55,7 +56,7 @@ class SavedStateTest {
   void aSnapshotShowsNothingThatWasAppliedAfterItBegan() {
     apply(state, out -> Records.join(out, 7, "n"));
     apply(state, out -> Records.tokenEra(out, 3));
-    apply(state, out -> Records.grace(out, 5));
+    apply(state, out -> Records.grace(out, new Grace(5, 2, true)));
     apply(state, out -> Records.ceiling(out, 40));
     var first = new Records.Batch(7, 1, 0, Premises.NONE, 10, false, edits().create(1, 0).build());
     apply(state, out -> Records.batch(out, first));
@@ -69,7 +70,7 @@ class SavedStateTest {
     SavedState copy = restored(snapshot);
     assertThat(copy.lastStamp()).isEqualTo(10);
     assertThat(copy.tokenEra()).isEqualTo(3);
-    assertThat(copy.graceNanos()).isEqualTo(5);
+    assertThat(copy.grace()).isEqualTo(new Grace(5, 2, true));
     assertThat(copy.stampBound()).isEqualTo(40);
     assertThat(copy.store().stamp(id(1))).isEqualTo(10);
     assertThat(copy.roster().live(7).lastBatch()).isEqualTo(1);
@@ -159,7 +160,7 @@ class SavedStateTest {
 
     assertThat(state.lastStamp()).isEqualTo(10);
     assertThat(state.tokenEra()).isEqualTo(5);
-    assertThat(state.graceNanos()).isZero();
+    assertThat(state.grace()).isEqualTo(new Grace(0));
   }
 
   @Test

@@ -181,6 +181,47 @@ class GarbageTest {
   }
 
   @Test
+  void norDoFailoversAndDeathsTogether() {
+    expireAHolder(3);
+    for (int i = 0; i < 4; i++) {
+      failOverAsANodeDies();
+    }
+    assertThat(stripe.status().contents().objects()).isEqualTo(ONLY_THE_ROOT);
+  }
+
+  @Test
+  void aResumedCycleLeavesWhatWasUnlinkedSince() {
+    startWithGrace(3);
+    node.save(edits().create(VALUE + 1, "doubted at once"));
+    stripe.node().frozen = true;
+    node.withholdsReport = true;
+    stripe.pass(TestStripe.LEASE_MILLIS + 50);
+    node.withholdsReport = false;
+    stripe.pass(GRACE_MILLIS / 2);
+    unlink();
+
+    failOverAsANodeDies();
+    stripe.pass(GRACE_MILLIS / 4);
+    assertThat(stripe.status().contents().objects()).isEqualTo(WHOLE);
+    assertRejoinsInTime();
+  }
+
+  @Test
+  void aNodeThatRejoinsAndExpiresAgainAcrossAFailoverHasAWholeNewGrace() {
+    expireAHolder(3);
+    stripe.pass(GRACE_MILLIS / 2);
+    TestNode brief = stripe.stranger();
+    brief.highestStamp = node.highestStamp;
+    brief.withholdsReport = true;
+    brief.checkIn(s -> {});
+    brief.frozen = true;
+
+    failOver();
+    stripe.pass(TestStripe.LEASE_MILLIS + GRACE_MILLIS - 1000);
+    assertRejoinsInTime();
+  }
+
+  @Test
   void aFailoverAloneStartsNoGrace() {
     startWithGrace(3);
     failOver();
@@ -332,6 +373,13 @@ class GarbageTest {
     rejoined.checkIn(s -> {});
     stripe.pass(2 * GRACE_MILLIS);
     assertThat(objectsAfterCycles()).isEqualTo(WHOLE);
+  }
+
+  /** The node has reported to no cycle of the new view. */
+  private void failOverAsANodeDies() {
+    stripe.node().frozen = true;
+    failOver();
+    stripe.pass(TestStripe.LEASE_MILLIS + GRACE_MILLIS / 10);
   }
 
   private void failOver() {
