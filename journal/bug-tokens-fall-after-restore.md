@@ -7,5 +7,5 @@
 - **Test:** `LostNumbersTest`, and `SavedStateTest.anOldCopyThatCountsToTheEraWhichANodeSawDoesNotIncludeIt`.
 - **Cost:** on a heap that was once restored, tokens can fall if all three directories are then put back from old copies, which is outside the assumptions. `restore` is the way back.
 - **What is left, and why no fix is possible:** restore one file with the clock ahead, and then again with it right. The file and the clock are all that a restore is given, and its result must rise with the clock, or two restores at right times would give the same tokens.
-- **Tried first:** a margin of three days. It covered a wrong time zone, but not a wrong year.
+- **Tried first:** a margin of three days. It covered a wrong time zone, but not a wrong year. It had no names either, so `rolled-back-under-node` came back for three days after each restore.
 - **Wrong guess:** always adding the margin to the saved era. Margins then pile up, and restoring an older backup after a newer one lowers the tokens.

@@ -14,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 public final class Eras {
   static final int KEPT = 4096;
 
+  /** A wrong clock counts as one of these. The first is above all tokens with a 32-bit count. */
+  public static final long EARLIEST = Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
+
+  public static final long LATEST = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
+
   /** A name is the era's number, below some bits of the time at which it was opened. */
   private static final int NUMBER_BITS = 33;
 

@@ -15,7 +15,6 @@ import io.oneheap.protocol.Values;
 import io.oneheap.protocol.net.StripeId;
 import io.oneheap.protocol.net.Topology;
 import io.oneheap.store.ObjectStore;
-import io.oneheap.stripe.locks.Tokens;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -42,7 +41,7 @@ public final class LostNumbers {
    * @param now the calendar's era
    */
   public static long eraAfter(long saved, long then, long now) {
-    long beyondClocks = Tokens.LATEST_ERA - Tokens.EARLIEST_ERA + VIEWS;
+    long beyondClocks = Eras.LATEST - Eras.EARLIEST + VIEWS;
     // Adding to an era that an earlier restore explains would outrun a later, older restore.
     long lead = saved - then - beyondClocks;
     return Math.max(then, now) + beyondClocks + (lead < 0 ? 0 : lead + VIEWS);

@@ -1,6 +1,7 @@
 package io.oneheap.stripe.locks;
 
 import io.oneheap.protocol.Invariants;
+import io.oneheap.stripe.commit.Eras;
 import java.time.Instant;
 import java.util.function.LongConsumer;
 
@@ -14,11 +15,6 @@ import java.util.function.LongConsumer;
 public final class Tokens {
   static final int COUNT_BITS = 26;
 
-  /** A wrong clock counts as one of these. The first is above all tokens with a 32-bit count. */
-  public static final long EARLIEST_ERA = Instant.parse("2020-01-01T00:00:00Z").getEpochSecond();
-
-  public static final long LATEST_ERA = Instant.parse("2100-01-01T00:00:00Z").getEpochSecond();
-
   private final LongConsumer logEra;
   private long era;
   private long count;
@@ -31,7 +27,7 @@ public final class Tokens {
 
   /** Returns the era that the calendar gives. */
   public static long eraAt(Instant time) {
-    return Math.max(EARLIEST_ERA, Math.min(time.getEpochSecond(), LATEST_ERA));
+    return Math.max(Eras.EARLIEST, Math.min(time.getEpochSecond(), Eras.LATEST));
   }
 
   public void eraSaved(long saved) {
