@@ -1,4 +1,4 @@
-# A WebSocket handler's change to a copy was lost (fixed by a refusal, for Spring's sockets)
+# A WebSocket handler's change to a copy was lost (partly fixed)
 
 **How it showed.** A handler confirmed a seat in a booking from `HttpSessionHandshakeInterceptor`. The session never got
 it, and the socket never saw later ones.
@@ -12,5 +12,6 @@ changeable object of a copy. Spring's own attributes and immutable copies pass.
 
 **Cost.** A socket that only ignores or reads such an attribute is refused too.
 
-**Also.** Polling the socket's objects was not built, since the handler has answered by then. A JSR 356 endpoint has no
-such interceptors, and is not checked.
+**Other sockets.** A JSR 356 endpoint gets the `HttpSession` itself. What it takes from that is now watched, and saved before the lock
+leaves the node: see [the late change](bug-late-change-to-copy-is-lost.md), and `CopiesIT.aJakartaSocket…`.
+An endpoint that keeps the attribute's object instead still has that bug's remainder.

@@ -13,16 +13,13 @@ earlier request. That object has no watch, so it is packed and compared with its
 
 ## What the heap has to tell
 
-The starter sees only `Heap`, which was not enough for four things. `FrameworkHooks` has them.
+The starter sees only `Heap`, which was not enough for these things. `FrameworkHooks` has them.
 
 | Need | Without it |
 |---|---|
 | Taking part in `atomically` | Wrapping the `Heap` bean misses `Heap.connect()` |
+| A word before each batch leaves | A block would save its shared writes without its change to a copy |
+| A last call before a lock is recalled | Another node would have to ask each node that once served the session |
 | Whether the dispatcher has unsaved writes | All output of other threads would be held back, which stalls a stream |
 | Renames | The starter would read the same file with a second parser |
 | What a view wraps, and access order | The JDK's fields are closed. Serialization shows a replacement, and a probe runs `removeEldestEntry` |
-
-## What is left
-
-A copy is written at the request's saves and in `atomically`, not at every release. So a node that dies after a request's
-own `synchronized` block has saved that block's shared writes, and not its changes to a copy.

@@ -23,6 +23,15 @@ public interface FrameworkHooks {
     void undo();
   }
 
+  /** Hears of each thread's releases of shared locks, on that thread. */
+  interface Releases {
+    /** A batch is about to leave. What this writes joins it, and a throw refuses it. */
+    void publishing();
+
+    /** A release is about to throw. This must not use the heap. */
+    void failed(HeapException cause);
+  }
+
   /** What only the agent can tell of classes and their objects. */
   interface Classes {
     /** Returns the name that the heap knows a class or an array by, which is its first one. */
@@ -49,11 +58,22 @@ public interface FrameworkHooks {
    */
   Runnable joinAtomically(Supplier<@Nullable Participant> source);
 
+  /** Returns what removes the listener again. */
+  Runnable listen(Releases listener);
+
+  /**
+   * Runs {@code work} once, on another thread, when another node next asks this one for a shared
+   * lock. The lock stays here meanwhile. This replaces any work that has yet to run.
+   */
+  void beforeRecall(Lock lock, Runnable work);
+
   /** Returns a test, for any thread, of whether the calling thread has writes that are unsaved. */
   BooleanSupplier unsavedWrites();
 
   /** Returns the number of the stripe that has a shared lock. */
   int stripeOf(Lock lock);
+
+  boolean isShared(Object object);
 
   Classes classes();
 }

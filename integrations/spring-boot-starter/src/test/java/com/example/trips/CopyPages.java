@@ -155,6 +155,62 @@ class CopyPages {
     pause(gate);
   }
 
+  @GetMapping("/acceptLater")
+  Callable<String> acceptLater(HttpSession session, String gate, boolean monitor) {
+    return () -> {
+      accept(session, gate, monitor);
+      return "accepted";
+    };
+  }
+
+  @GetMapping("/acceptElsewhere")
+  CompletableFuture<Void> acceptElsewhere(HttpSession session, String gate) {
+    return CompletableFuture.runAsync(() -> accept(session, gate, true));
+  }
+
+  @GetMapping("/takeLater")
+  Callable<String> takeLater(HttpSession session, String gate) {
+    Trip trip = Trip.of(session);
+    Train train = Trip.train(session);
+    return () -> {
+      pause(gate);
+      synchronized (train) {
+        trip.take(train, "1A");
+      }
+      return "taken";
+    };
+  }
+
+  static final class Wish implements Serializable {
+    Object text;
+  }
+
+  /** At each release the trip has a part that is not yet as it will be. */
+  @GetMapping("/build")
+  void build(HttpSession session) {
+    Train train = Trip.train(session);
+    Wish copied = new Wish();
+    Wish shared = new Wish();
+    for (Object extra : List.of(Thread.currentThread(), new Object[] {copied, shared})) {
+      synchronized (train) {
+        train.free--;
+        Trip.of(session).extra = extra;
+      }
+    }
+    copied.text = new StringBuilder("window");
+    synchronized (train) {
+      train.free--;
+    }
+    session.setAttribute("wish", new ArrayList<>(List.of(shared)));
+  }
+
+  @GetMapping("/built")
+  String built(HttpSession session) {
+    Object[] wishes = (Object[]) Trip.of(session).extra;
+    boolean same = wishes[1] == ((List<?>) session.getAttribute("wish")).get(0);
+    return same + " " + ((Wish) wishes[0]).text;
+  }
+
   @GetMapping("/saved")
   String saved(String id) {
     OneHeapSession session = sessions.findById(id);

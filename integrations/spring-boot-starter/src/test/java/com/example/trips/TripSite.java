@@ -26,6 +26,7 @@ import org.springframework.web.socket.config.annotation.EnableWebSocket;
 import org.springframework.web.socket.config.annotation.WebSocketConfigurer;
 import org.springframework.web.socket.config.annotation.WebSocketHandlerRegistry;
 import org.springframework.web.socket.handler.TextWebSocketHandler;
+import org.springframework.web.socket.server.standard.ServerEndpointExporter;
 import org.springframework.web.socket.server.support.HttpSessionHandshakeInterceptor;
 
 /** An application that uses sessions from other threads, and in other awkward ways. */
@@ -93,6 +94,13 @@ public class TripSite implements WebSocketConfigurer, HttpSessionListener {
           }
         };
     registry.addHandler(echo, "/echo").addInterceptors(new HttpSessionHandshakeInterceptor());
+  }
+
+  @Bean
+  ServerEndpointExporter endpoints() {
+    ServerEndpointExporter exporter = new ServerEndpointExporter();
+    exporter.setAnnotatedEndpointClasses(SeatSocket.class);
+    return exporter;
   }
 
   @Bean

@@ -85,10 +85,31 @@ class CopiesIT extends OnTripSite {
     assertThat(savedDuring("/accept?monitor=false")).isEqualTo("9 1A");
   }
 
+  @ParameterizedTest
+  @ValueSource(
+      strings = {"/accept?monitor=true", "/acceptLater?monitor=true", "/acceptLater?monitor=false"})
+  void aSynchronizedBlockSavesACopyInItsBatch(String path) {
+    assertThat(savedDuring(path)).isEqualTo("9 1A");
+  }
+
   @Test
-  @ExpectedToFail("A release does not write the request's copies")
-  void aSynchronizedBlockSavesACopyInItsBatch() {
-    assertThat(savedDuring("/accept?monitor=true")).isIn("9 1A", "10 ");
+  @ExpectedToFail("Nothing ties a pool's thread to the request")
+  void aBlockOnAThreadOfTheProgramsOwnSavesACopyInItsBatch() {
+    assertThat(savedDuring("/acceptElsewhere")).isIn("9 1A", "10 ");
+  }
+
+  @Test
+  void aBlockThatChangesAnOutdatedCopySavesNothing() {
+    var slow = paused("/takeLater");
+    user.get(b, "/add?seat=2B");
+    assertThat(resume(slow).statusCode()).isEqualTo(500);
+    assertEverywhere("10 2B");
+  }
+
+  @Test
+  void aCopyMayBeHalfBuiltAtARelease_andKeepsItsSharedPartsInTheEnd() {
+    user.get(a, "/build");
+    assertThat(user.get(b, "/built")).isEqualTo("true window");
   }
 
   private String savedDuring(String path) {
@@ -99,13 +120,44 @@ class CopiesIT extends OnTripSite {
   }
 
   @Test
-  @ExpectedToFail("Nothing sees a write to an unshared object")
   void aChangeInPlaceAfterTheResponseIsSavedAtOnceOrRefused() {
     var request = paused("/addAfterwards?by=nothing");
     request.join();
     resume(request);
     await(() -> a.events("saved " + gate) + a.events("refused " + gate) == 1);
     assertThat(user.get(b, "/show")).isEqualTo(a.events("saved " + gate) == 1 ? "10 9Z" : "10 ");
+  }
+
+  @Test
+  void aChangeInPlaceAfterTheResponseIsSavedWithNoFurtherRequest() {
+    var request = paused("/addAfterwards?by=nothing");
+    request.join();
+    user.get(b, "/show");
+    resume(request);
+    await(() -> b.get("/saved?id=" + id).equals("10 9Z"));
+  }
+
+  @Test
+  @ExpectedToFail("Nothing sees a write to an unshared object")
+  void aChangeInPlaceToAnOutdatedObjectIsSavedOrRefused() {
+    var request = paused("/addAfterwards?by=nothing");
+    request.join();
+    user.get(b, "/add?seat=2B");
+    resume(request);
+    await(() -> a.events("saved " + gate) + a.events("refused " + gate) == 1);
+    assertEverywhere(a.events("saved " + gate) == 1 ? "10 2B9Z" : "10 2B");
+  }
+
+  @Test
+  void aJakartaSocketChangesTheCopyThatItGetsFromItsSession() throws Exception {
+    EchoSocket socket = new EchoSocket(user, a, "/seats");
+    String seats = "";
+    for (int i = 0; i < 10; i++) {
+      assertThat(socket.echo("s")).isEqualTo(seats + "s");
+      user.get(b, "/add?seat=r");
+      seats += "sr";
+    }
+    assertEverywhere("10 " + seats);
   }
 
   @Test

@@ -14,11 +14,15 @@ final class EchoSocket implements WebSocket.Listener {
   private final WebSocket socket;
 
   EchoSocket(Client user, SiteNode node) {
+    this(user, node, "/echo");
+  }
+
+  EchoSocket(Client user, SiteNode node, String path) {
     socket =
         HttpClient.newHttpClient()
             .newWebSocketBuilder()
             .header("Cookie", user.cookie())
-            .buildAsync(URI.create("ws://" + Ports.HOST + ":" + node.port() + "/echo"), this)
+            .buildAsync(URI.create("ws://" + Ports.HOST + ":" + node.port() + path), this)
             .join();
   }
 

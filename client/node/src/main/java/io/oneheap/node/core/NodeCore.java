@@ -9,6 +9,7 @@ import io.oneheap.node.delegation.Outcome;
 import io.oneheap.node.delegation.Run;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.locks.HotLocks;
+import io.oneheap.node.locks.LastCalls;
 import io.oneheap.node.locks.Occupants;
 import io.oneheap.node.moments.MomentLostException;
 import io.oneheap.node.moments.Page;
@@ -408,6 +409,10 @@ public final class NodeCore {
 
   public TaskMoments taskMoments() {
     return node.taskMoments;
+  }
+
+  public LastCalls lastCalls() {
+    return node.grants.lastCalls;
   }
 
   public Occupants occupants() {

@@ -37,6 +37,7 @@ public final class Grants {
   private final Set<Lock> all = new ObjectLinkedOpenHashSet<>();
 
   private final Long2ObjectMap<Dependencies> unsettled = new Long2ObjectOpenHashMap<>();
+  public final LastCalls lastCalls = new LastCalls();
   final Guesses guesses;
   private final Memberships memberships;
   private final Cache cache;
@@ -105,6 +106,14 @@ public final class Grants {
 
   public void onRecall(long id, Mode keep) {
     Lock lock = find(id);
+    if (lock != null) {
+      lastCalls.begin(lock.handle);
+    }
+    lastCalls.after(id, () -> recall(id, keep));
+  }
+
+  private void recall(long id, Mode keep) {
+    Lock lock = find(id);
     if (lock != null) { // Otherwise the recall crossed a return.
       lock.recall(keep, clock.getAsLong());
       advance(lock);
@@ -135,6 +144,10 @@ public final class Grants {
 
   /** The recall came first. A grant that only waits for a save will answer by its return. */
   public void onProbe(long id, long ticket) {
+    lastCalls.after(id, () -> answerProbe(id, ticket));
+  }
+
+  private void answerProbe(long id, long ticket) {
     Lock lock = find(id);
     if (lock != null && lock.isKeptByThreads()) {
       linkOf(lock).send(stripe -> stripe.busy(id, ticket));

@@ -336,7 +336,11 @@ public final class Lock {
 
   /** Returns whether the grant has done what it came for, and had better not await a recall. */
   public boolean isSpent() {
-    return passesOn && granted() == Mode.WRITE && usedSinceGrant && !isInUse();
+    return passesOn
+        && granted() == Mode.WRITE
+        && usedSinceGrant
+        && !isInUse()
+        && handle.lastCall == null;
   }
 
   /** Notes that the grant is now only {@code kept}. */

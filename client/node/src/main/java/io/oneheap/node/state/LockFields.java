@@ -20,6 +20,9 @@ public abstract class LockFields extends CacheFields {
   /** Whether the last section that this node offered on the lock went to its holder. */
   public boolean isShipped;
 
+  /** What must run before the next recall is answered. Any thread may set it. */
+  public volatile @Nullable Runnable lastCall;
+
   /** The object whose guard this is, and whose copy should therefore come with the grant. */
   public @Nullable Handle guarded;
 

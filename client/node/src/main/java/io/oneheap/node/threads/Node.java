@@ -36,6 +36,7 @@ public final class Node implements AutoCloseable {
 
   public final LookUps lookUps;
   public final Blocks blocks;
+  public final Guests guests;
 
   private final CoreRunner runner;
   private final NodeCore core;
@@ -52,6 +53,7 @@ public final class Node implements AutoCloseable {
     core = runner.core();
     lookUps = new LookUps(this, runner);
     blocks = new Blocks(this, runner);
+    guests = new Guests(this, runner);
     skippedReleases = new SkippedReleases(runner);
     rewrites = new Rewrites(this, runner);
     tasks = new Tasks(runner, strands);
@@ -358,10 +360,14 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#release}. */
   public void release(Strand strand, Handle handle) {
     try {
+      guests.beforeRelease(strand, handle);
       PartlySaved.locate(strand, handle);
       runner.leave(() -> core.release(strand, handle));
     } catch (HeapUnavailableException e) {
-      throw Failures.in(strand.section, e); // After a breakdown, the core is not asked.
+      // After a breakdown, the core is not asked.
+      throw guests.releaseFailed(strand, Failures.in(strand.section, e));
+    } catch (HeapException e) {
+      throw guests.releaseFailed(strand, e);
     } catch (Error e) {
       throw breakDown(e);
     }

@@ -8,6 +8,7 @@ import io.oneheap.NodeStatistics;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.coordination.LockOperations;
 import io.oneheap.runtime.sharing.DroppedFrames;
+import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.types.Kinds;
 import io.oneheap.runtime.types.RegisteredValue;
 import java.util.Collection;
@@ -79,13 +80,28 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
   }
 
   @Override
+  public Runnable listen(Releases listener) {
+    return node.guests.listen(listener);
+  }
+
+  @Override
+  public void beforeRecall(Lock lock, Runnable work) {
+    node.guests.beforeRecall(LockOperations.handleOf(lock), work);
+  }
+
+  @Override
+  public boolean isShared(Object object) {
+    return Shared.handleOf(object) != null;
+  }
+
+  @Override
   public BooleanSupplier unsavedWrites() {
     return node.blocks.unsavedWrites(node.strand());
   }
 
   @Override
   public int stripeOf(Lock lock) {
-    return LockOperations.stripeOf(lock);
+    return node.stripeOf(LockOperations.handleOf(lock).id());
   }
 
   @Override

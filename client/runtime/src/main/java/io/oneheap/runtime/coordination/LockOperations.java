@@ -71,8 +71,8 @@ public final class LockOperations {
     return node.fencingToken(node.strand(), lock.handle());
   }
 
-  public static int stripeOf(Lock shared) {
-    return Shared.node().stripeOf(requireNonNull(sharedLockOf(shared)).handle().id());
+  public static Handle handleOf(Lock shared) {
+    return requireNonNull(sharedLockOf(shared)).handle();
   }
 
   private static @Nullable HeapLock sharedLockOf(Object object) {

@@ -61,6 +61,12 @@ public final class Copier {
     return new Unpacking(shapes, tokens, unknown).watch();
   }
 
+  /** Returns whether this object, apart from its parts, can be copied and can change. */
+  public boolean copiesChangeable(Object object) {
+    Shape shape = shapes.ifAny(object);
+    return shape != null && shape.canChange();
+  }
+
   /** Returns whether this node has no class for a name in a copy. */
   public boolean lacks(String shapeName) {
     return shapes.lacks(shapeName);

@@ -86,7 +86,7 @@ final class Shapes {
     return shape == null && Containers.isContainer(object) ? ANY_CONTENTS : shape;
   }
 
-  private @Nullable Shape ifAny(Object object) {
+  @Nullable Shape ifAny(Object object) {
     try {
       return of(object);
     } catch (IllegalArgumentException e) {

@@ -25,6 +25,13 @@ public final class UnknownFields {
     return unknown == null ? parts : Fields.withUnknown(parts, unknown);
   }
 
+  /** Takes over what another request knew of this graph. */
+  public void learn(UnknownFields other, Watch watch) {
+    if (!other.byObject.isEmpty()) {
+      watch.objects().forEach(it -> keep(it, other.byObject.getOrDefault(it, List.of())));
+    }
+  }
+
   /** Returns whether some object of this graph has such fields. */
   public boolean areIn(Watch watch) {
     return !byObject.isEmpty() && watch.objects().anyMatch(byObject::containsKey);

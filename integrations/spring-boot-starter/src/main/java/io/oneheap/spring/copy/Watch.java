@@ -98,6 +98,10 @@ public final class Watch {
     return seen != null && seen.shape.canChange();
   }
 
+  public boolean canChange() {
+    return objects.stream().anyMatch(seen -> seen.shape.canChange());
+  }
+
   /** Returns whether a change in place could show in both copies. */
   public boolean overlaps(Watch other) {
     return objects().anyMatch(other::hasChangeable);

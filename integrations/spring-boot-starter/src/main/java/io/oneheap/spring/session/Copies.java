@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.spring.copy.Copier;
 import io.oneheap.spring.copy.Copier.Packed;
@@ -22,7 +23,6 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -61,13 +61,20 @@ final class Copies {
   /**
    * Returns the object of a copy. An outdated one with changes stays, for its save to refuse.
    *
-   * @param inherits whether it may be the object that an earlier request has left
+   * @param visit without one, the object is new and only the caller's
    */
-  Object lend(StoredCopy copy, boolean inherits) {
+  Object lend(StoredCopy copy, @Nullable Visit visit) {
     Loan loan = latestOf(copy);
-    if (loan == null || loan.origin.dropped || !(loan.origin.isCurrent() || loan.hasChanged())) {
-      loan = inherits ? takeLeft(copy) : null;
-      loan = loan == null ? unpack(copy) : loan;
+    boolean isLate = visit != null && !visit.isOpen();
+    boolean isBest = loan != null && loan.isGood() && !(isLate && left().find(copy) != null);
+    if (loan == null || loan.origin.dropped || !(isBest || loan.hasChanged())) {
+      loan = visit == null ? null : left().find(copy);
+      if (loan == null) {
+        loan = unpack(copy);
+      } else if (!isLate) {
+        left().all().removeAll(loan.graph.loans());
+        loan.graph.loans().forEach(each -> each.heir = this);
+      }
       for (Loan each : loan.graph.loans()) {
         asLent.put(each, each.state());
         add(each);
@@ -76,50 +83,27 @@ final class Copies {
     return loan.value;
   }
 
-  /**
-   * Leaves the objects for this node's next request, once this one is over. A program may have kept
-   * one, and a change to it is then saved with that request.
-   */
+  /** Leaves the objects for this node's next request, once this one is over. */
   void leave() {
-    List<Loan> left = store.locks().local(session).left;
-    for (Loan loan : left) {
-      if (!loan.isGood() || namesOf(loan.origin.copy).isEmpty()) {
-        discard(left, loan);
-      }
-    }
+    Leftovers left = left();
+    left.tidy(copy -> !namesOf(copy).isEmpty());
     for (Loan loan : loans) {
-      if (loan.isGood()
-          && !unknown.areIn(loan.graph.watch())
-          && left.stream().noneMatch(other -> other.origin.copy.equals(loan.origin.copy))) {
+      if (loan.heir == null || equals(loan.heir)) {
+        loan.heir = null;
         left.add(loan);
       }
     }
+    store.lateChanges().watch(store, session);
   }
 
-  private @Nullable Loan takeLeft(StoredCopy copy) {
-    List<Loan> left = store.locks().local(session).left;
-    for (Loan loan : left) {
-      if (loan.origin.copy.equals(copy)) {
-        if (loan.isGood() && left.containsAll(loan.graph.loans())) {
-          left.removeAll(loan.graph.loans());
-          return loan;
-        }
-        discard(left, loan);
-      }
-    }
-    return null;
+  /** Takes charge of the objects that have been left, though they stay there. */
+  void addLeftovers() {
+    left().tidy(copy -> !namesOf(copy).isEmpty());
+    left().all().forEach(this::add);
   }
 
-  private void discard(List<Loan> left, Loan loan) {
-    if (left.remove(loan)
-        && !loan.origin.dropped
-        && !loan.origin.isCurrent()
-        && loan.hasChanged()) {
-      LogFactory.getLog(Copies.class)
-          .error(
-              "A change to a %s is lost. It was made to a copied session attribute after its request, and another request has changed that too. Use OneHeapSessionRepository.withLock."
-                  .formatted(loan.value.getClass().getTypeName()));
-    }
+  private Leftovers left() {
+    return store.locks().local(session).left;
   }
 
   private Loan unpack(StoredCopy copy) {
@@ -129,7 +113,7 @@ final class Copies {
         watch.root() instanceof Object[] all && all.length > 0 && all[0] instanceof StoredCopy
             ? all
             : new Object[] {copy, watch.root()};
-    Graph graph = new Graph(watch, new ArrayList<>(1));
+    Graph graph = new Graph(watch, new ArrayList<>(1), unknown, false);
     for (int i = 0; i < pairs.length; i += 2) {
       Origin origin = new Origin((StoredCopy) pairs[i], version);
       if (origin.copy.equals(copy) || origin.isCurrent()) {
@@ -149,6 +133,7 @@ final class Copies {
 
   private void add(Loan loan) {
     store.origins().put(loan.value, loan.origin);
+    unknown.learn(loan.graph.unknown(), loan.graph.watch());
     loans.remove(loan);
     loans.add(loan);
     if (loans.size() > MOST_OUTDATED) {
@@ -169,7 +154,7 @@ final class Copies {
   @SuppressWarnings("ReferenceEquality")
   @Nullable StoredCopy update(Object value) {
     Loan loan =
-        Stream.concat(loans.stream(), store.locks().local(session).left.stream())
+        Stream.concat(loans.stream(), left().all().stream())
             .filter(it -> it.value == value)
             .findFirst()
             .orElse(null);
@@ -183,7 +168,7 @@ final class Copies {
       if (!loans.contains(loan)) {
         add(loan);
       }
-      if (loan.hasChanged()) {
+      if (loan.needsSaving()) {
         save(loan.graph.loans());
       }
     }
@@ -197,8 +182,9 @@ final class Copies {
           "This object of the session attribute %s is left from an earlier request or a failed save. Get the attribute again, and change that."
               .formatted(namesOf(origin.copy)));
     }
-    Packed packed = pack(value);
-    Loan loan = new Loan(value, origin, new Graph(packed.watch(), new ArrayList<>(1)));
+    Packed packed = pack(value, false);
+    Loan loan =
+        new Loan(value, origin, new Graph(packed.watch(), new ArrayList<>(1), unknown, false));
     loan.graph.loans().add(loan);
     @Nullable Object[] was = StoredCopy.tokensOf(origin.version);
     @Nullable Object[] now = packed.tokens();
@@ -217,10 +203,10 @@ final class Copies {
   /** Makes a new copy, which the caller then stores under {@code name}. */
   StoredCopy copy(String name, Object value) {
     StoredCopy copy = new StoredCopy();
-    Packed packed = pack(value);
+    Packed packed = pack(value, false);
     Origin origin = new Origin(copy, copy.version());
-    Loan loan = new Loan(value, origin, new Graph(packed.watch(), List.of()));
-    save(new ArrayList<>(List.of(loan)), packed, name);
+    Loan loan = new Loan(value, origin, new Graph(packed.watch(), List.of(), unknown, false));
+    save(new ArrayList<>(List.of(loan)), packed, name, false);
     add(loan);
     return copy;
   }
@@ -241,12 +227,16 @@ final class Copies {
     return loans.stream().anyMatch(Loan::hasChanged);
   }
 
+  boolean needSaving() {
+    return loans.stream().anyMatch(Loan::needsSaving);
+  }
+
   /** Saves the changes that were made in place. One that fails does not hold up the others. */
   void write() {
     RuntimeException first = null;
     for (Loan loan : loans) {
       try {
-        if (loans.contains(loan) && loan.hasChanged()) {
+        if (loans.contains(loan) && loan.needsSaving()) {
           save(loan.graph.loans());
         }
       } catch (RuntimeException e) {
@@ -258,16 +248,40 @@ final class Copies {
     }
   }
 
+  /**
+   * Does {@link #write} while the program may be at work on the objects. So it copies what it can
+   * rather than share it, and leaves for later what cannot be packed as it is now.
+   */
+  void writeEarly() {
+    // An outdated one is refused before anything is written.
+    loans.stream().filter(it -> !it.isGood() && it.hasChanged()).forEach(it -> save(List.of(it)));
+    for (Loan loan : loans) {
+      try {
+        if (loans.contains(loan) && loan.hasChanged()) {
+          save(loan.graph.loans(), true);
+        }
+      } catch (RuntimeException e) {
+        if (e instanceof HeapException && !(e instanceof UnshareableException)) {
+          throw e;
+        }
+      }
+    }
+  }
+
   private void save(List<Loan> together) {
+    save(together, false);
+  }
+
+  private void save(List<Loan> together, boolean early) {
     List<Loan> group = new ArrayList<>();
     together.forEach(loan -> join(group, loan, null));
     if (!group.isEmpty()) {
-      save(group, pack(rootOf(group)), null);
+      save(group, pack(rootOf(group), early), null, early);
     }
   }
 
   /** Also takes in each attribute that has an object in common, but for one that is replaced. */
-  private void save(List<Loan> group, Packed packed, @Nullable String replaced) {
+  private void save(List<Loan> group, Packed packed, @Nullable String replaced, boolean early) {
     int size = group.size();
     for (Loan other : loans) {
       if (!group.contains(other) && packed.watch().overlaps(other.graph.watch())) {
@@ -275,12 +289,12 @@ final class Copies {
       }
     }
     if (group.size() > size) {
-      save(group, pack(rootOf(group)), replaced);
+      save(group, pack(rootOf(group), early), replaced, early);
       return;
     }
     saves.incrementAndGet();
     group.forEach(loan -> loan.origin.copy.save(packed.tokens()));
-    Graph graph = new Graph(packed.watch(), group);
+    Graph graph = new Graph(packed.watch(), group, unknown, early);
     for (Loan loan : group) {
       loan.origin.version = packed.tokens();
       loan.origin.isAll = size == 1 && !unknown.areIn(graph.watch());
@@ -309,8 +323,13 @@ final class Copies {
         : group.stream().flatMap(loan -> Stream.of(loan.origin.copy, loan.value)).toArray();
   }
 
-  private Packed pack(Object root) {
-    return store.copier().pack(root, session::share, unknown);
+  private Packed pack(Object root, boolean early) {
+    return store.copier().pack(root, early ? this::shareIfNeeded : session::share, unknown);
+  }
+
+  private boolean shareIfNeeded(Object part) {
+    return (store.hooks().isShared(part) || !store.copier().copiesChangeable(part))
+        && session.share(part);
   }
 
   private List<String> namesOf(StoredCopy copy) {

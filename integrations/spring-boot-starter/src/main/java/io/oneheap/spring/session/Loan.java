@@ -1,7 +1,10 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.spring.copy.Copier;
+import io.oneheap.spring.copy.UnknownFields;
 import io.oneheap.spring.copy.Watch;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** The object that a request has of one copied attribute. */
 final class Loan {
@@ -9,8 +12,16 @@ final class Loan {
   final Origin origin;
   volatile Graph graph;
 
-  /** The objects that were packed or unpacked together. */
-  record Graph(Watch watch, List<Loan> loans) {}
+  /** The later request that has taken it over, until that leaves it in turn. */
+  volatile @Nullable Copies heir;
+
+  /**
+   * The objects that were packed or unpacked together.
+   *
+   * @param unknown has their fields that this release lacks
+   * @param isEarly whether they were packed while the program may have been at work on them
+   */
+  record Graph(Watch watch, List<Loan> loans, UnknownFields unknown, boolean isEarly) {}
 
   record State(Graph graph, Object version) {}
 
@@ -26,6 +37,15 @@ final class Loan {
 
   boolean hasChanged() {
     return graph.watch.hasChanged();
+  }
+
+  /** An early version must be packed again, to share what can be shared. */
+  boolean needsSaving() {
+    return hasChanged() || (graph.isEarly && isGood());
+  }
+
+  boolean isProgramsToChange() {
+    return !Copier.isSecuritys(value) && graph.watch.canChange();
   }
 
   /** Returns whether it may be saved, having no dropped change and missing no saved one. */

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.concurrent.locks.Lock;
 import java.util.function.Supplier;
 import org.apache.commons.logging.Log;
 import org.apache.commons.logging.LogFactory;
@@ -125,7 +126,7 @@ public final class OneHeapSession implements Session {
   @Override
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"}) // As the interface has it.
   public <T> @Nullable T getAttribute(String name) {
-    return (T) (visit == null ? attributeIfKnown(name) : locked(() -> attributeIfKnown(name)));
+    return (T) (visit == null ? attributeIfKnown(name) : lending(() -> attributeIfKnown(name)));
   }
 
   /**
@@ -174,9 +175,7 @@ public final class OneHeapSession implements Session {
 
   private @Nullable Object attribute(String name) {
     Object value = attributes.get(name);
-    return value instanceof StoredCopy copy
-        ? copies.lend(copy, visit != null && visit.isOpen())
-        : value;
+    return value instanceof StoredCopy copy ? copies.lend(copy, visit) : value;
   }
 
   /** Returns what changes whenever the attribute is set, or its copy is saved. */
@@ -201,10 +200,22 @@ public final class OneHeapSession implements Session {
 
   /** Returns the old value, if this node can read it. */
   @Nullable Object replaceAttribute(String name, @Nullable Object value) {
-    return locked(
+    return lending(
         () -> {
           requireLive();
           return indexing(name, () -> replace(name, value));
+        });
+  }
+
+  /** After its request, no save follows. So the objects that a call hands out are left at once. */
+  private @Nullable Object lending(Supplier<@Nullable Object> call) {
+    return this.<@Nullable Object>locked(
+        () -> {
+          Object result = call.get();
+          if (visit != null && !visit.isOpen() && !stored.hasEnded()) {
+            copies.leave();
+          }
+          return result;
         });
   }
 
@@ -280,7 +291,7 @@ public final class OneHeapSession implements Session {
   /** A failure is the request's too, since its objects are dropped. */
   void writeCopies() {
     try {
-      if (copies.haveChanged()) {
+      if (copies.needSaving()) {
         locked(
             () ->
                 indexing(
@@ -295,6 +306,49 @@ public final class OneHeapSession implements Session {
       fail(e);
       throw e;
     }
+  }
+
+  /** Joins the batch that this thread is about to publish, unless another has the session. */
+  void writeCopiesEarly() {
+    if (!copies.haveChanged()) {
+      return;
+    }
+    Lock lock = stored.lock();
+    int saves = copies.saves();
+    try {
+      if (SessionLocks.isSoonTaken(lock)) {
+        try {
+          copies.writeEarly();
+        } finally {
+          lock.unlock();
+        }
+      }
+    } catch (RuntimeException e) {
+      if (copies.saves() != saves) {
+        copies.dropAll();
+      }
+      copies.dropChanged();
+      fail(e);
+      throw e;
+    }
+  }
+
+  /** The heap has dropped writes that these changes may belong with. */
+  void dropChangedCopies(HeapException cause) {
+    if (copies.haveChanged()) {
+      copies.dropChanged();
+      fail(cause);
+    }
+  }
+
+  /** Returns whether it saved any change to the objects that finished requests have left. */
+  boolean writeLeftovers() {
+    return locked(
+        () -> {
+          copies.addLeftovers();
+          copies.writeEarly();
+          return copies.saves() > 0;
+        });
   }
 
   private void fail(RuntimeException cause) {

@@ -7,12 +7,10 @@ import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadInfo;
 import java.time.Duration;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
@@ -32,6 +30,7 @@ final class SessionLocks {
   private static final int PATIENT_REQUESTS = 32;
 
   private static final Duration BRIEFLY = Duration.ofSeconds(2);
+  private static final Duration SOON = Duration.ofMillis(250);
   private static final Duration DEADLOCK_CHECK = Duration.ofSeconds(1);
   private static final String ORDER =
       " A request takes its session's lock before any of the program's. So another thread must use"
@@ -56,8 +55,7 @@ final class SessionLocks {
     /** What threads without the session's lock synchronize on, in place of the session. */
     final Object mutex = new Object();
 
-    /** The objects of copies that finished requests have left. */
-    final List<Loan> left = new CopyOnWriteArrayList<>();
+    final Leftovers left = new Leftovers();
   }
 
   SessionLocks(Heap heap, FrameworkHooks hooks, Duration limit) {
@@ -155,6 +153,16 @@ final class SessionLocks {
       return body.get();
     } finally {
       lock.unlock();
+    }
+  }
+
+  /** For a thread that may hold other locks: waits only until a dispatch can have ended. */
+  static boolean isSoonTaken(Lock lock) {
+    try {
+      return lock.tryLock(SOON.toNanos(), TimeUnit.NANOSECONDS);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      return lock.tryLock();
     }
   }
 

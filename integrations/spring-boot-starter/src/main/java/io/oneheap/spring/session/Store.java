@@ -25,6 +25,7 @@ record Store(
     SessionClock clock,
     Sockets sockets,
     Touches touches,
+    LateChanges lateChanges,
     Visits visits,
     WeakIdentityMap<Origin> origins,
     FrameworkHooks hooks,
@@ -51,7 +52,10 @@ record Store(
     SessionTable table = new SessionTable(heap, prefix, clock::millis);
     Touches touches = new Touches(table, clock);
     touches.start(chores);
+    LateChanges lateChanges = new LateChanges();
+    lateChanges.start(chores);
     Visits visits = new Visits();
+    chores.atClose(nodesHooks().listen(new ReleasedCopies(visits)));
     chores.atClose(
         nodesHooks()
             .joinAtomically(
@@ -68,6 +72,7 @@ record Store(
         clock,
         sockets,
         touches,
+        lateChanges,
         visits,
         new WeakIdentityMap<>(),
         nodesHooks(),

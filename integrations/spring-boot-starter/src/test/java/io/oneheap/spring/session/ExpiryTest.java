@@ -126,6 +126,7 @@ class ExpiryTest {
         null,
         null,
         null,
+        null,
         new ReentrantLock(),
         Duration.ZERO);
   }

@@ -1,0 +1,95 @@
+package io.oneheap.node.threads;
+
+import io.oneheap.BatchRefusedException;
+import io.oneheap.FrameworkHooks.Releases;
+import io.oneheap.HeapException;
+import io.oneheap.node.locks.LastCalls;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/**
+ * Lets a framework write its unshared state to the heap in time: before a release publishes, and
+ * before a lock goes to another node. Thread-safe.
+ */
+public final class Guests {
+  private final Node node;
+  private final CoreRunner runner;
+  private final List<Releases> listeners = new CopyOnWriteArrayList<>();
+  private final AtomicBoolean calling = new AtomicBoolean();
+
+  Guests(Node node, CoreRunner runner) {
+    this.node = node;
+    this.runner = runner;
+  }
+
+  /** Returns what removes the listener again. */
+  public Runnable listen(Releases listener) {
+    listeners.add(listener);
+    return () -> listeners.remove(listener);
+  }
+
+  /** A listener's failure fails the section, so the release throws and publishes nothing. */
+  void beforeRelease(Strand strand, Handle lock) {
+    if (isHeard(strand) && strand.wouldPublish(lock)) {
+      try {
+        listeners.forEach(Releases::publishing);
+      } catch (RuntimeException | StackOverflowError e) {
+        if (strand.section.failure == null) {
+          HeapException refusal = new BatchRefusedException(e.toString());
+          refusal.initCause(e);
+          node.fail(strand, refusal);
+        }
+      }
+    }
+  }
+
+  /** Returns the failure. */
+  HeapException releaseFailed(Strand strand, HeapException failure) {
+    if (isHeard(strand)) {
+      listeners.forEach(listener -> listener.failed(failure));
+    }
+    return failure;
+  }
+
+  /** The runtime's own work on another strand is none of the program's. */
+  private boolean isHeard(Strand strand) {
+    return !listeners.isEmpty() && strand.equals(node.strand());
+  }
+
+  /** Has {@code work} run once, on another thread, before a recall takes the lock from here. */
+  public void beforeRecall(Handle lock, Runnable work) {
+    lock.lastCall = work;
+    if (!calling.get() && !calling.getAndSet(true)) {
+      runner.startThread(Guests::daemon, "oneheap-last-calls", this::makeLastCalls);
+    }
+  }
+
+  /** Each call gets a thread, since one may wait for its lock or for a stripe. */
+  private void makeLastCalls() {
+    Strand own = runner.newStrand();
+    LastCalls calls = runner.core().lastCalls();
+    ExecutorService threads = Executors.newCachedThreadPool(Guests::daemon);
+    while (true) {
+      LastCalls.Call call = runner.block(() -> calls.next(own.waiter));
+      threads.execute(
+          () -> {
+            try {
+              call.work().run();
+            } finally {
+              runner.run(() -> calls.end(call));
+            }
+          });
+    }
+  }
+
+  private static Thread daemon(Runnable work) {
+    Thread thread = new Thread(null, work, "oneheap-last-call", 0, false);
+    thread.setDaemon(true);
+    return thread;
+  }
+}

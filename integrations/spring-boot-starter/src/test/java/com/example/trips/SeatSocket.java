@@ -1,0 +1,28 @@
+package com.example.trips;
+
+import jakarta.servlet.http.HttpSession;
+import jakarta.websocket.HandshakeResponse;
+import jakarta.websocket.OnMessage;
+import jakarta.websocket.Session;
+import jakarta.websocket.server.HandshakeRequest;
+import jakarta.websocket.server.ServerEndpoint;
+import jakarta.websocket.server.ServerEndpointConfig;
+
+/** A socket that is not Spring's. It keeps its session, and adds each message to the trip. */
+@ServerEndpoint(value = "/seats", configurator = SeatSocket.WithSession.class)
+public class SeatSocket {
+  /** Hands the socket its session. */
+  public static class WithSession extends ServerEndpointConfig.Configurator {
+    @Override
+    public void modifyHandshake(
+        ServerEndpointConfig config, HandshakeRequest request, HandshakeResponse response) {
+      config.getUserProperties().put("session", request.getHttpSession());
+    }
+  }
+
+  @OnMessage
+  public String add(String seat, Session socket) {
+    HttpSession session = (HttpSession) socket.getUserProperties().get("session");
+    return Trip.of(session).seats.append(seat).toString();
+  }
+}
