@@ -1,17 +1,21 @@
-# One wrong wall clock decided the time with no node (partly fixed)
+# One wrong wall clock decided the time with no node (fixed, but for a case that no clock can decide)
 
 **How it showed.** The clock's keeper was an hour behind and served nobody. After a restart of all nodes, half-hour
-sessions were gone. With a keeper that was ahead, expired ones returned.
+sessions were gone. With a keeper that was ahead, expired ones returned. A wrong clock on the first node to start did the same.
 
 **Cause.** The first node to start subtracted the keeper's last wall time from its own.
 
-**Fix.** Each node notes once a minute how far its wall clock is from the sessions' clock. The first to start goes by
-the median. Of two in the middle it takes the shorter time, unless that is plainly negative.
+**Fix.** Each node notes once a minute how far its wall clock is from the sessions' clock, and the keeper notes the active's two clocks,
+which the welcome now carries. If that process is still the active, its monotonic clock gives the time, unless both wall clocks
+say that it was suspended. Otherwise the wall clocks vote. If the starting node and a new active disagree, and did not before, the node
+sets nothing, and each use of a session throws with the remedy until the clock is corrected or another node has set it.
+The median of the nodes alone came first, and could not outvote the starting node. It remains for an earlier release's data.
 
-**Test.** `ExpiryTest.oneWrongWallClockDoesNotChangeTheTimeWithNoNode`.
+**Test.** `ClocksIT`, and `ExpiryTest.aServersClocksOutvote…` and `aNodeThatDisagrees…`.
 
-**Cost.** One small save a minute for each node.
+**Cost.** One small save a minute for each node, one more for the keeper, and three numbers in a welcome.
 
-**Also.** The starting node's own clock must still be right, as for one JVM that stores its sessions. With only two
-earlier nodes, one that was ahead shortens a downtime that is longer than its error. The servers' clock was not built:
-it needs a new message, and is one wrong clock again after a failover.
+**Left, with no fix possible.** Only one node ran, its clock and the active's disagreed, and since then the active has changed and the clocks agree.
+"The node was an hour ahead, and five hours have passed" and "the server was an hour behind, and four have passed" leave the same
+readings in the heap and on every clock. A refusal has no remedy, since the wrong clock is gone, and one at the earlier time would stop
+nodes that serve rightly. The server is believed. `aServerThatWasBehind…` shows the other history.

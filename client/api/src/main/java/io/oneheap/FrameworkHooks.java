@@ -32,6 +32,14 @@ public interface FrameworkHooks {
     void failed(HeapException cause);
   }
 
+  /**
+   * What a server's clocks read.
+   *
+   * @param process differs for each start of each server
+   * @param uptimeMillis by a monotonic clock
+   */
+  record ServerClock(long process, long uptimeMillis, long wallMillis) {}
+
   /** What only the agent can tell of classes and their objects. */
   interface Classes {
     /** Returns the name that the heap knows a class or an array by, which is its first one. */
@@ -74,6 +82,9 @@ public interface FrameworkHooks {
   int stripeOf(Lock lock);
 
   boolean isShared(Object object);
+
+  /** Returns the clocks of the server that has a shared object, which this node has read. */
+  ServerClock serverClock(Object shared);
 
   Classes classes();
 }

@@ -1,5 +1,6 @@
 package io.oneheap.protocol;
 
+import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
@@ -165,7 +166,7 @@ final class ProtocolSamples {
     to.pong();
     to.rejected("no");
     to.era(1_800_000_000);
-    to.welcome(3, 3_000_000_000L, 18);
+    to.welcome(3, 3_000_000_000L, 18, new ActiveClock(1_800_000_000_000L, 7, -1));
     to.through(18);
     to.expired(ToNode.FORGOTTEN, 19);
     to.renewed(-4);

@@ -36,7 +36,7 @@ class ClocksIT {
   }
 
   @Test
-  void noWallClockEndsASession_exceptForTheTimeWhenNoNodeRan() throws IOException {
+  void noWallClockEndsASession_andTheTimeWhenNoNodeRanCounts() throws Exception {
     Path library = libfaketime();
     assumeThat(library != null || System.getenv("CI") != null)
         .as("libfaketime is installed")
@@ -63,7 +63,17 @@ class ClocksIT {
     assertThat(user.get(other, "/id")).isEqualTo(id);
 
     other.process().stop();
-    assertThat(user.get(launch(library, "later", 3), "/id")).isEqualTo("none");
+    SiteNode ahead = launch(library, "ahead", 3);
+    assertThat(user.get(ahead, "/id")).isEqualTo(id);
+
+    Client idler = new Client();
+    idler.get(ahead, "/open?lines=0");
+    idler.get(ahead, "/timeout?seconds=8");
+    ahead.process().kill();
+    Thread.sleep(9000); // The time with no node is what is tested.
+    SiteNode behind = launch(library, "behind", -3);
+    assertThat(idler.get(behind, "/id")).isEqualTo("none");
+    assertThat(user.get(behind, "/id")).isEqualTo(id);
   }
 
   private static void letASessionExpire(SiteNode sweeper, SiteNode used) {

@@ -9,6 +9,7 @@ import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Origin;
 import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Shipment;
+import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToStripe;
@@ -69,9 +70,9 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
-  public void welcome(long lastBatch, long leaseNanos, long through) {
+  public void welcome(long lastBatch, long leaseNanos, long through, ActiveClock clock) {
     link.expectActive();
-    membership.onWelcome(leaseNanos);
+    membership.onWelcome(leaseNanos, clock);
     unfollowAll();
     through(through);
     window.onWelcome(lastBatch, through);

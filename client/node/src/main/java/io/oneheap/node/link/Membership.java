@@ -1,8 +1,10 @@
 package io.oneheap.node.link;
 
 import io.oneheap.protocol.Incarnations;
+import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.ToStripe;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 
@@ -28,6 +30,8 @@ public final class Membership {
   private boolean joined;
   private long connections;
   private boolean welcomed;
+  private ActiveClock atWelcome = new ActiveClock(0, 0, 0);
+  private long welcomedAtNanos;
   private long highestStamp;
   private long lastChange;
   private long era;
@@ -106,7 +110,18 @@ public final class Membership {
     renew();
   }
 
-  public void onWelcome(long leaseNanos) {
+  /** Returns what the clocks of the active that last welcomed this node read by now. */
+  public ActiveClock activeClock() {
+    long since = TimeUnit.NANOSECONDS.toMillis(lease.nowNanos() - welcomedAtNanos);
+    return new ActiveClock(
+        atWelcome.startedMillis(),
+        atWelcome.uptimeMillis() + since,
+        atWelcome.wallMillis() + since);
+  }
+
+  public void onWelcome(long leaseNanos, ActiveClock clock) {
+    atWelcome = clock;
+    welcomedAtNanos = lease.nowNanos();
     link.onWelcome();
     joined = true;
     welcomed = true;

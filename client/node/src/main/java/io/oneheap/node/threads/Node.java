@@ -17,6 +17,7 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.net.Network;
 import java.time.Duration;
 import java.util.List;
@@ -152,6 +153,11 @@ public final class Node implements AutoCloseable {
 
   public int stripeOf(long id) {
     return core.memberships().stripeOf(id);
+  }
+
+  /** Returns the clocks of the active that has this object, which the node must have read. */
+  public ActiveClock activeClock(Handle object) {
+    return runner.call(() -> core.memberships().of(object.id()).activeClock());
   }
 
   /** Returns an id for a new object. Rarely, it waits for the stripe. */

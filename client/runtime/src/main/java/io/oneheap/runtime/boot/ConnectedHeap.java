@@ -6,6 +6,7 @@ import io.oneheap.FrameworkHooks;
 import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.runtime.coordination.LockOperations;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;
@@ -102,6 +103,12 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
   @Override
   public int stripeOf(Lock lock) {
     return node.stripeOf(LockOperations.handleOf(lock).id());
+  }
+
+  @Override
+  public ServerClock serverClock(Object shared) {
+    ActiveClock clock = node.activeClock(requireNonNull(Shared.handleOf(shared)));
+    return new ServerClock(clock.startedMillis(), clock.uptimeMillis(), clock.wallMillis());
   }
 
   @Override

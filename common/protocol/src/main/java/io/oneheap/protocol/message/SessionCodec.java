@@ -118,8 +118,14 @@ public final class SessionCodec {
     }
 
     @Override
-    default void welcome(long lastBatch, long leaseNanos, long through) {
-      begin(WELCOME).writeVar(lastBatch).writeVar(leaseNanos).writeVar(through);
+    default void welcome(long lastBatch, long leaseNanos, long through, ActiveClock clock) {
+      begin(WELCOME)
+          .writeVar(lastBatch)
+          .writeVar(leaseNanos)
+          .writeVar(through)
+          .writeSigned(clock.startedMillis())
+          .writeSigned(clock.uptimeMillis())
+          .writeSigned(clock.wallMillis());
     }
 
     @Override
@@ -144,7 +150,12 @@ public final class SessionCodec {
       case PONG -> to.pong();
       case REJECTED -> to.rejected(in.readText());
       case ERA -> to.era(in.readVar());
-      case WELCOME -> to.welcome(in.readVar(), in.readVar(), in.readVar());
+      case WELCOME ->
+          to.welcome(
+              in.readVar(),
+              in.readVar(),
+              in.readVar(),
+              new ActiveClock(in.readSigned(), in.readSigned(), in.readSigned()));
       case EXPIRED -> to.expired(in.readSigned(), in.readVar());
       case RENEWED -> to.renewed(in.readFixed());
       case INSPECT -> to.inspect(in.readVar(), in.readBoolean());

@@ -56,7 +56,7 @@ public final class SessionMessages {
      * @param lastBatch every batch up to this one is saved, unless it was just named as refused
      * @param through as in {@link CopyMessages.ToNode#through}
      */
-    void welcome(long lastBatch, long leaseNanos, long through);
+    void welcome(long lastBatch, long leaseNanos, long through, ActiveClock clock);
 
     /** The stripe no longer knows what became of an expired incarnation's batches. */
     long FORGOTTEN = -1;

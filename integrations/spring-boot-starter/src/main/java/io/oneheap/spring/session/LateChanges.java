@@ -39,10 +39,9 @@ final class LateChanges {
 
   private void lookAtDue(Chores chores) {
     long now = System.nanoTime();
+    lookouts.values().removeIf(lookout -> lookout.session.refersTo(null));
     for (Lookout lookout : lookouts.values()) {
-      if (lookout.session.refersTo(null)) {
-        lookouts.remove(lookout.left);
-      } else if (lookout.isDue(now)) {
+      if (lookout.isDue(now)) {
         lookout.lookedAtNanos = now;
         if (lookout.hasWork()) {
           lookout.busy = true;

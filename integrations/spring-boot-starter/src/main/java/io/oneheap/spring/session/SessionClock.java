@@ -1,5 +1,6 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.FrameworkHooks.ServerClock;
 import io.oneheap.spring.stored.StoredClock;
 import java.time.Duration;
 import java.util.UUID;
@@ -7,6 +8,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Lock;
+import java.util.function.Supplier;
 
 /**
  * The time by which sessions expire, which is the same on every node whatever its wall clock says.
@@ -19,12 +21,16 @@ final class SessionClock {
 
   private final StoredClock published;
   private final Lock office;
+  private final Supplier<ServerClock> server;
 
   /** What to add to the monotonic clock. */
   private final AtomicLong offset;
 
   /** Done once this node has seen a new reading, or made one. The stored one may be very old. */
   private final CompletableFuture<Boolean> set = new CompletableFuture<>();
+
+  /** Says why this node could not set the clock. Another node still may. */
+  private final CompletableFuture<String> refusal = new CompletableFuture<>();
 
   private final long atStart;
   private volatile boolean keeping;
@@ -33,10 +39,13 @@ final class SessionClock {
   private final String node = UUID.randomUUID().toString();
   private long notedLead;
   private long nextNote = Long.MIN_VALUE;
+  private long notedServer;
+  private long nextServerNote = Long.MIN_VALUE;
 
-  SessionClock(StoredClock published, Lock office) {
+  SessionClock(StoredClock published, Lock office, Supplier<ServerClock> server) {
     this.published = published;
     this.office = office;
+    this.server = server;
     this.atStart = published.millis();
     this.lastSeen = atStart;
     this.offset = new AtomicLong(lastSeen - monotonicMillis());
@@ -49,7 +58,12 @@ final class SessionClock {
   }
 
   long millis() {
-    set.join();
+    while (!set.isDone()) {
+      if (refusal.isDone()) {
+        throw new IllegalStateException(refusal.join());
+      }
+      set.copy().completeOnTimeout(false, POLL.toMillis(), TimeUnit.MILLISECONDS).join();
+    }
     // The published reading is ahead if this machine has been suspended.
     return Math.max(published.millis(), offset.get() + monotonicMillis());
   }
@@ -80,6 +94,26 @@ final class SessionClock {
     }
   }
 
+  /** A new active is noted at once, and the same one now and then, since clocks drift. */
+  private void noteServer() {
+    ServerClock clock = server.get();
+    long now = millis();
+    if (clock.process() != notedServer || now >= nextServerNote) {
+      published.noteServer(clock, now);
+      notedServer = clock.process();
+      nextServerNote = now + StoredClock.NOTE_MILLIS;
+    }
+  }
+
+  private void addDowntime() {
+    try {
+      published.addDowntime(server.get());
+    } catch (IllegalStateException e) {
+      refusal.complete(String.valueOf(e.getMessage()));
+      throw e;
+    }
+  }
+
   private void adjust(long reading, long mostMillisBack) {
     offset.updateAndGet(old -> Math.max(old - mostMillisBack, reading - monotonicMillis()));
     set.complete(true);
@@ -91,10 +125,11 @@ final class SessionClock {
       keeping = true;
       // Only now can that be told: the lock is also out of reach while its stripe is away.
       if (!set.isDone() && published.millis() == atStart) {
-        published.addDowntime();
+        addDowntime();
       }
       adjust(published.millis(), 0);
       while (!chores.isClosed()) {
+        noteServer();
         published.advanceTo(millis());
         Thread.sleep(TICK.toMillis());
       }

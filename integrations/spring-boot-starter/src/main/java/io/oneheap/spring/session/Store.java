@@ -43,9 +43,10 @@ record Store(
       SessionEvents events,
       Duration timeout) {
     String prefix = prefixOf(namespace);
+    StoredClock published = heap.root(prefix + "/clock", StoredClock::new);
     SessionClock clock =
         new SessionClock(
-            heap.root(prefix + "/clock", StoredClock::new), heap.lock(prefix + "/clock"));
+            published, heap.lock(prefix + "/clock"), () -> nodesHooks().serverClock(published));
     clock.start(chores);
     Sockets sockets = new Sockets();
     sockets.start(chores);

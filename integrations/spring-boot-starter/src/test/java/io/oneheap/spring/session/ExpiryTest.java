@@ -1,8 +1,11 @@
 package io.oneheap.spring.session;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.BatchRefusedException;
+import io.oneheap.FrameworkHooks.ServerClock;
 import io.oneheap.Heap;
 import io.oneheap.cluster.Await;
 import io.oneheap.spring.stored.SessionTable;
@@ -27,6 +30,7 @@ import org.springframework.beans.DirectFieldAccessor;
 @Timeout(120)
 class ExpiryTest {
   private static final long HOUR = Duration.ofHours(1).toMillis();
+  private static final long MINUTE = HOUR / 60;
 
   private final Chores chores = new Chores("test");
   private volatile boolean full;
@@ -48,32 +52,86 @@ class ExpiryTest {
             return false;
           }
         };
-    SessionClock clock = new SessionClock(stored, inAnOutage);
+    SessionClock clock = new SessionClock(stored, inAnOutage, () -> server(1, 0, 0));
     clock.start(chores);
     assertThat(clock.millis() - last).isBetween(HOUR, 2 * HOUR);
   }
 
-  /** The first of the clocks is the keeper's. All are in minutes ahead of the truth. */
+  /**
+   * The first of the clocks is the keeper's. All are in minutes ahead of the truth. No server is
+   * noted, as in an earlier release's data.
+   */
   @ParameterizedTest
   @CsvSource({"-60 0, 5", "60 0, 5", "60 0 0, 300", "-60 0 0, 300", "0 60 0 0, 300"})
   void oneWrongWallClockDoesNotChangeTheTimeWithNoNode(String clocks, long minutesDown) {
-    StoredClock stored = new StoredClock();
-    long last = stored.millis();
-    long minute = HOUR / 60;
-    String[] errors = clocks.split(" ", -1);
-    for (int node = 0; node < errors.length; node++) {
-      stored.noteWallClock("node " + node, (Long.parseLong(errors[node]) - minutesDown) * minute);
-    }
-    new DirectFieldAccessor(stored)
-        .setPropertyValue("wallMillis", last + (Long.parseLong(errors[0]) - minutesDown) * minute);
-    stored.addDowntime();
-    assertThat((stored.millis() - last) / minute).isEqualTo(minutesDown);
+    assertDowntime(stopped(clocks, minutesDown), server(1, 0, 0), minutesDown);
+  }
+
+  /** Each error is against the starting node's clock, so "-60" all round means that it is ahead. */
+  @ParameterizedTest
+  @CsvSource({
+    // The last nodes, the server then, the server now, and whether it has stayed up.
+    "60 0,    0,   0,   true",
+    "60 0,    0,   0,   false",
+    "-60,     -60, -60, true",
+    "60 60,   60,  60,  true",
+    "60,      0,   0,   true",
+    "-60,     0,   0,   false",
+    "60,      0,   0,   false",
+    "0,       0,   60,  true",
+    "0 0,     -60, 0,   false",
+    "0,       60,  60,  false"
+  })
+  void aServersClocksOutvoteOneWrongWallClock(
+      String clocks, long then, long now, boolean stayedUp) {
+    StoredClock stored = stopped(clocks, 300);
+    stored.noteServer(server(1, 0, then - 300), stored.millis());
+    assertDowntime(stored, server(stayedUp ? 1 : 2, stayedUp ? 300 : 0, now), 300);
   }
 
   @Test
-  @ExpectedToFail("Two wall clocks that disagree cannot tell which is right")
-  void oneOfTwoWallClocksThatWasAheadDoesNotShortenALongTimeWithNoNode() {
-    oneWrongWallClockDoesNotChangeTheTimeWithNoNode("60 0", 300);
+  @ExpectedToFail("Two clocks that disagreed, and are both gone, cannot tell which was right")
+  void aServerThatWasBehindDoesNotOutvoteTheOnlyNode() {
+    aServersClocksOutvoteOneWrongWallClock("0", -60, 0, false);
+  }
+
+  @Test
+  void aNodeThatDisagreesWithANewServerSetsNoClock_untilAnotherNodeHas() {
+    StoredClock stored = stopped("-60", 5);
+    long last = stored.millis();
+    stored.noteServer(server(1, 0, -65), last);
+    SessionClock clock = new SessionClock(stored, new ReentrantLock(), () -> server(2, 0, -60));
+    clock.start(chores);
+    assertThatThrownBy(clock::millis).hasMessageContaining("s ahead of the active server's");
+    assertThat(stored.millis()).isEqualTo(last);
+
+    stored.advanceTo(last + 5 * MINUTE);
+    assertThat(Await.within(Duration.ofSeconds(45), () -> catchThrowable(clock::millis) == null))
+        .isTrue();
+    assertThat(clock.millis() - last).isBetween(5 * MINUTE, 10 * MINUTE);
+  }
+
+  private static ServerClock server(long process, long minutesUp, long minutesAhead) {
+    return new ServerClock(
+        process, minutesUp * MINUTE, System.currentTimeMillis() + minutesAhead * MINUTE);
+  }
+
+  private static void assertDowntime(StoredClock stored, ServerClock server, long minutes) {
+    long last = stored.millis();
+    stored.addDowntime(server);
+    assertThat((stored.millis() - last + MINUTE / 2) / MINUTE).isEqualTo(minutes);
+  }
+
+  private static StoredClock stopped(String clocks, long minutesDown) {
+    StoredClock stored = new StoredClock();
+    long last = stored.millis();
+    String[] errors = clocks.split(" ", -1);
+    for (int node = 0; node < errors.length; node++) {
+      stored.noteWallClock("node " + node, (Long.parseLong(errors[node]) - minutesDown) * MINUTE);
+    }
+    new DirectFieldAccessor(stored)
+        .setPropertyValue("wallMillis", last + (Long.parseLong(errors[0]) - minutesDown) * MINUTE);
+    return stored;
   }
 
   @Test
@@ -112,7 +170,8 @@ class ExpiryTest {
                   ((Runnable) arguments[1]).run(); // The body of atomically.
                   return null;
                 });
-    SessionClock clock = new SessionClock(new StoredClock(), new ReentrantLock());
+    SessionClock clock =
+        new SessionClock(new StoredClock(), new ReentrantLock(), () -> server(1, 0, 0));
     clock.start(chores);
     return new Store(
         new SessionTable(heap, "", clock::millis),

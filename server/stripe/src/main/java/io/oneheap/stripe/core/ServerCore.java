@@ -2,6 +2,7 @@ package io.oneheap.stripe.core;
 
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
+import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNodeCodec;
@@ -84,6 +85,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
 
   private final ServerSettings settings;
   private final Host host;
+  private final Supplier<ActiveClock> time;
   private final Counters counters = new Counters();
   private final ThrottledLog notices = new ThrottledLog();
   private final Outboxes outboxes = new Outboxes(counters);
@@ -109,6 +111,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   public ServerCore(ServerSettings settings, Host host) throws IOException {
     this.settings = settings;
     this.host = host;
+    this.time = host.clocksFromNow();
     this.saved =
         new SavedState(
             new ObjectStore(host.memory(), settings.pastBytes()),
@@ -469,6 +472,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
           new ActiveView(
               view,
               host.calendar(),
+              time,
               saved,
               new Appender(replica),
               others,

@@ -4,6 +4,7 @@ import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Refusal;
+import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.store.ObjectStore;
 import io.oneheap.stripe.commit.BatchLogger;
 import io.oneheap.stripe.commit.Clock;
@@ -42,6 +43,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import java.time.InstantSource;
 import java.util.List;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * A server's work as the active of one view. It builds the features from the saved state when the
@@ -56,6 +58,7 @@ public final class ActiveView implements SavedState.Observer {
   final Meters meters;
   final Ownership own;
   final Clock clock;
+  final Supplier<ActiveClock> time;
   final NodeStreams streams;
   final BatchLogger batches;
   final Resolver resolver;
@@ -78,6 +81,7 @@ public final class ActiveView implements SavedState.Observer {
   public ActiveView(
       long view,
       InstantSource calendar,
+      Supplier<ActiveClock> time,
       SavedState saved,
       Appender log,
       OtherStripes others,
@@ -86,6 +90,7 @@ public final class ActiveView implements SavedState.Observer {
       Meters meters,
       ThrottledLog notices) {
     this.view = view;
+    this.time = time;
     this.saved = saved;
     this.log = log;
     this.others = others;

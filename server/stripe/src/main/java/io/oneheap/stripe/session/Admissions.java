@@ -175,7 +175,7 @@ final class Admissions {
     to.era(saved.eraName());
     incarnation.tellRefusals(to);
     saved.parts().retell(incarnation.id, to);
-    to.welcome(incarnation.lastBatch(), lease.nanos, active.clock.through());
+    to.welcome(incarnation.lastBatch(), lease.nanos, active.clock.through(), active.time.get());
     NodeStream stream = active.streams.open(session.outbox());
     node.member.setStream(stream);
     active.copies.open(stream);

@@ -17,6 +17,7 @@ import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Values;
 import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.Role;
@@ -260,7 +261,7 @@ final class SyntheticNode extends QuietNode implements Connection.Listener {
   }
 
   @Override
-  public void welcome(long last, long leaseNanos, long stamp) {
+  public void welcome(long last, long leaseNanos, long stamp, ActiveClock activeClock) {
     welcomed = true;
     confirmed = last;
     through = stamp;

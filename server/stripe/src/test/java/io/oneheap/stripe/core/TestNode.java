@@ -15,6 +15,7 @@ import io.oneheap.protocol.Refusal;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.Values;
 import io.oneheap.protocol.Want;
+import io.oneheap.protocol.message.ActiveClock;
 import io.oneheap.protocol.message.CheckIn;
 import io.oneheap.protocol.message.Greeting;
 import io.oneheap.protocol.message.Role;
@@ -218,7 +219,7 @@ final class TestNode implements Connection.Listener, ToNode {
   }
 
   @Override
-  public void welcome(long last, long leaseNanos, long stamp) {
+  public void welcome(long last, long leaseNanos, long stamp, ActiveClock activeClock) {
     joined = true;
     through = stamp;
     heard.add("welcome " + last);
