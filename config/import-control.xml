@@ -151,6 +151,9 @@
     <subpackage name="coordination">
       <allow pkg="io\.oneheap\.runtime\.(spi|jvm|types|sharing|calls|monitors|shipping|collections|coordination)" regex="true"/>
     </subpackage>
+    <subpackage name="quartz">
+      <allow pkg="io\.oneheap\.runtime\.(jvm|sharing|fields|collections|quartz)" regex="true"/>
+    </subpackage>
     <subpackage name="boot">
       <allow pkg="io.oneheap.runtime"/>
     </subpackage>

@@ -86,6 +86,7 @@ final class ClassWeaver {
       new Accessors(hierarchy, outline).addTo(node);
       IdentityHashWeaver.addHashCode(node, hierarchy);
       serialization.addWriteReplace(node);
+      QuartzWeaver.weave(node);
     }
     return node;
   }

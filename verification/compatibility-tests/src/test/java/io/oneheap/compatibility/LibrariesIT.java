@@ -30,19 +30,24 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import org.apache.commons.logging.LogFactory;
 import org.apache.logging.log4j.LogManager;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
+import org.quartz.DisallowConcurrentExecution;
 import org.quartz.Job;
+import org.quartz.JobDetail;
 import org.quartz.JobExecutionContext;
 import org.quartz.Scheduler;
 import org.quartz.SchedulerException;
+import org.quartz.Trigger;
 import org.quartz.impl.DirectSchedulerFactory;
 import org.quartz.simpl.RAMJobStore;
 import org.quartz.simpl.SimpleThreadPool;
+import org.quartz.spi.OperableTrigger;
 import org.slf4j.LoggerFactory;
 
 /** Libraries as Maven Central has them, on two nodes, one of which is killed as it works. */
@@ -78,9 +83,10 @@ class LibrariesIT {
     }
   }
 
-  private static Scheduler startScheduler(Heap heap, String file) throws SchedulerException {
+  private static Scheduler startScheduler(Heap heap, String root, String file)
+      throws SchedulerException {
     Note.file = Path.of(file);
-    RAMJobStore store = heap.root("jobs", RAMJobStore::new);
+    RAMJobStore store = heap.root(root, RAMJobStore::new);
     DirectSchedulerFactory factory = DirectSchedulerFactory.getInstance();
     SimpleThreadPool threads = new SimpleThreadPool(2, Thread.NORM_PRIORITY);
     factory.createScheduler("jobs", file, threads, store, null, 0, 1000, -1);
@@ -116,7 +122,7 @@ class LibrariesIT {
         .get(0)
         .run(
             heap -> {
-              Scheduler scheduler = startScheduler(heap, firstName);
+              Scheduler scheduler = startScheduler(heap, "jobs", firstName);
               for (int i = 0; i < TRIGGERS; i++) {
                 scheduler.scheduleJob(
                     newJob(Note.class).usingJobData("number", i).build(),
@@ -135,27 +141,101 @@ class LibrariesIT {
                         .build());
               }
             });
-    nodes.get(1).run(heap -> startScheduler(heap, secondName));
+    nodes.get(1).run(heap -> startScheduler(heap, "jobs", secondName));
     await(() -> firingsIn(second).size() >= 2 * TRIGGERS);
     int whileAlone = firingsIn(first).size();
     await(() -> firingsIn(first).size() >= whileAlone + 2 * TRIGGERS);
 
     nodes.get(0).process().kill();
     int before = firingsIn(second).size();
-    // A RAMJobStore never takes back the one trigger that a dead scheduler had acquired.
     await(
         () -> {
           List<String> all = firingsIn(second);
           List<String> since = all.subList(before, all.size());
-          return since.size() >= 4 * TRIGGERS
-              && triggersIn(since, "") >= TRIGGERS + 1
-              && triggersIn(since, "cron") >= 1;
+          return since.size() >= 4 * TRIGGERS && triggersIn(since, "") == TRIGGERS + 2;
         });
     nodes.get(1).process().kill();
 
     List<String> firings = new ArrayList<>(firingsIn(first));
     firings.addAll(firingsIn(second));
     assertThat(firings).doesNotHaveDuplicates();
+  }
+
+  /** Notes its firing, and on a node that says so never ends. */
+  @DisallowConcurrentExecution
+  public static final class Alone implements Job {
+    private static volatile boolean hangs;
+
+    @Override
+    public void execute(JobExecutionContext context) {
+      new Note().execute(context);
+      while (hangs) {
+        LockSupport.parkNanos(1_000_000);
+      }
+    }
+  }
+
+  @Test
+  void aQuartzJobStaysBlockedWhileItsNodeLives_andNoLonger(@TempDir Path directory)
+      throws IOException {
+    List<TestNode> nodes = CLUSTER.nodes(2);
+    Path first = Files.createFile(directory.resolve("first"));
+    Path second = Files.createFile(directory.resolve("second"));
+    String firstName = first.toString();
+    String secondName = second.toString();
+    nodes
+        .get(0)
+        .run(
+            heap -> {
+              Alone.hangs = true;
+              startScheduler(heap, "blocked jobs", firstName)
+                  .scheduleJob(newJob(Alone.class).build(), everySecond("alone"));
+            });
+    await(() -> firingsIn(first).size() == 1);
+    nodes
+        .get(1)
+        .run(
+            heap ->
+                startScheduler(heap, "blocked jobs", secondName)
+                    .scheduleJob(newJob(Note.class).build(), everySecond("clock")));
+    await(() -> firingsIn(second).size() >= 6);
+    assertThat(firingsIn(second)).allMatch(firing -> firing.startsWith("clock"));
+
+    nodes.get(0).process().kill();
+    await(() -> triggersIn(firingsIn(second), "alone") == 1);
+    nodes.get(1).process().kill();
+  }
+
+  @Test
+  void aTriggerThatAQuartzSchedulerHadAcquiredFiresAfterItsShutdown(@TempDir Path directory)
+      throws IOException {
+    List<TestNode> nodes = CLUSTER.nodes(2);
+    Path file = Files.createFile(directory.resolve("second"));
+    String name = file.toString();
+    nodes
+        .get(0)
+        .run(
+            heap -> {
+              RAMJobStore store = heap.root("acquired jobs", RAMJobStore::new);
+              JobDetail job = newJob(Note.class).build();
+              OperableTrigger trigger = (OperableTrigger) everySecond("held");
+              trigger.setJobKey(job.getKey());
+              trigger.computeFirstFireTime(null);
+              trigger.setMisfireInstruction(Trigger.MISFIRE_INSTRUCTION_IGNORE_MISFIRE_POLICY);
+              store.storeJobAndTrigger(job, trigger);
+              assertThat(store.acquireNextTriggers(Long.MAX_VALUE, 1, 0)).hasSize(1);
+              store.shutdown();
+            });
+    nodes.get(1).run(heap -> startScheduler(heap, "acquired jobs", name));
+    await(() -> !firingsIn(file).isEmpty());
+    nodes.get(1).process().kill();
+  }
+
+  private static Trigger everySecond(String name) {
+    return newTrigger()
+        .withIdentity(name)
+        .withSchedule(simpleSchedule().withIntervalInSeconds(1).repeatForever())
+        .build();
   }
 
   /** Guava's collections, which all hold the numbers below {@link #count}. */
