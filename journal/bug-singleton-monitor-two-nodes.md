@@ -1,6 +1,6 @@
 # Updates under a service's own monitor were lost on two nodes
 
-Fixed for monitors and `ReentrantLock`, together with `early-read-of-old-version`. What is not covered is open.
+Fixed, together with `early-read-of-old-version`.
 
 **How it showed.** `synchronized void sell() { show.setSold(show.getSold() + 1); }` in a singleton is exact on one JVM. On two nodes, 400 calls returned and the heap had about 300.
 Volatile fields, atomics and concurrent maps did the same.
@@ -14,8 +14,14 @@ something else and another node has changed it. A new read replaces the digest, 
 Listing reads by object, as a section does, was not enough. `put` reads its map too, which would hide the change, and a change to one key would refuse a write to any other.
 So collections name the key that they used.
 
-**Cost.** Under an unshared lock, each read of a field takes the node's mutex. A write that ignores what the thread read may now be refused, if another node raced it.
+**Other locks.** At first only monitors and the application's own `ReentrantLock`s counted. Now every woven class, a library's too, reports its calls on the JDK's
+exclusive locks. Hooking those classes themselves would have put a thread-local look-up into every executor and queue. Tomcat is left out: it holds a connection's lock for a whole request,
+so no request could have shipped. A semaphore is a lock until it shows a second permit or is released by a thread that does not hold it. Otherwise a signal would leave its receiver locked for good.
 
-**Not covered.** A library's own lock, a `StampedLock` and a `Semaphore(1)` are not seen as unshared locks. Nor is a write that rests on other data, such as `add` after `size`, across two shared sections. `getAndSet` counts as one atomic call.
+**Other writes.** A `getAndSet` is judged as a `set`, unless its result is used and its value is a constant: `if (n.get() > 0) send(n.getAndSet(0))` is right on two nodes.
+An addition is judged against the size that the program last asked for. Only a collection's shell can note that, since `add` itself calls `size`.
+
+**Cost.** Under an unshared lock, each read of a field takes the node's mutex, and nothing ships. A write that ignores what the thread read may now be refused, if another node raced it.
+More library methods are woven, and each call on a JDK lock costs a thread-local look-up.
 
 **Test.** `LocalLockIT`.

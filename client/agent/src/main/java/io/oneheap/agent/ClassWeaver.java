@@ -5,13 +5,10 @@ import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.V1_7;
 
 import io.oneheap.UnshareableException;
-import io.oneheap.agent.classfile.Bracket;
-import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.agent.classfile.Reach;
 import io.oneheap.agent.shipping.ShippingWeaver;
-import io.oneheap.runtime.sharing.ThreadLocks;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -105,6 +102,7 @@ final class ClassWeaver {
       int access = method.access;
       boolean delegated = !hierarchy.keepsMembers() && DelegatedMarks.check(method);
       boolean readsOneMoment = CallWeaver.isNeeded(outline, method);
+      SwapWeaver.weave(method);
       PauseWeaver.weaveApplication(method, hierarchy);
       SignalWeaver.weave(method, hierarchy);
       weaveCode(node, method);
@@ -114,10 +112,7 @@ final class ClassWeaver {
       if (readsOneMoment) {
         CallWeaver.weave(outline, method);
       }
-      if ((access & ACC_STATIC) != 0 && (access & ACC_SYNCHRONIZED) != 0) {
-        Bracket.weave(
-            method, Code.listOf(Code.hook(ThreadLocks.class, "enterClass", Bracket.CELL)));
-      }
+      LockWeaver.weave(method, (access & ACC_STATIC) != 0 && (access & ACC_SYNCHRONIZED) != 0);
       if (shipping != null) {
         shipping.finish(method, access, delegated);
       }

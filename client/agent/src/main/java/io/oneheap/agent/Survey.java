@@ -3,6 +3,7 @@ package io.oneheap.agent;
 import static org.objectweb.asm.Opcodes.AASTORE;
 import static org.objectweb.asm.Opcodes.ACC_NATIVE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
 import static org.objectweb.asm.Opcodes.ANEWARRAY;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.BIPUSH;
@@ -31,6 +32,7 @@ import static org.objectweb.asm.Opcodes.TABLESWITCH;
 
 import io.oneheap.agent.classfile.ArrayCallees;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.Predicate;
 import org.objectweb.asm.ClassReader;
@@ -53,7 +55,7 @@ final class Survey {
   private static final int ENUM_VALUES_LENGTH = 10;
   private static final int METHOD_HANDLE_TAG = 15;
 
-  /** The method uses a monitor or reflection, or it pauses. */
+  /** The method uses a monitor, a lock or reflection, or it pauses. */
   static final int HOOKED = 1;
 
   /** It uses an array, which matters only with {@link #GETS_ARRAY}. */
@@ -68,7 +70,13 @@ final class Survey {
   /** It unlocks, or has a handler that may. */
   static final int UNWINDS = 8;
 
-  private static final int KNOWN = 16;
+  /** It runs a function that it was handed, which matters only under a monitor. */
+  static final int CALLS_BACK = 16;
+
+  /** It locks an instance that is never shared, which matters only with {@link #CALLS_BACK}. */
+  private static final int LOCKS_ITSELF = 32;
+
+  private static final int KNOWN = 64;
 
   private final byte[] classFile;
   private final ClassReader reader;
@@ -150,7 +158,9 @@ final class Survey {
     lambdas = hasHookedMethodReference() ? HOOKED : 0;
     int[] needs = new int[methods];
     for (int i = 0; i < methods; i++) {
-      int found = ofMethod(at);
+      int found = ofMethod(at) | ((u2(at) & ACC_SYNCHRONIZED) != 0 ? LOCKS_ITSELF : 0);
+      boolean callsBackLocked = (found & CALLS_BACK) != 0 && (found & LOCKS_ITSELF) != 0;
+      found = callsBackLocked ? found | HOOKED : found & ~(CALLS_BACK | LOCKS_ITSELF);
       needs[i] = (found & ARRAYS) == ARRAYS ? found : found & ~ARRAYS;
       at = endOfMember(reader, at);
     }
@@ -218,7 +228,7 @@ final class Survey {
       } else if (opcode == INVOKEDYNAMIC) {
         found |= lambdas | ofResult(text(nameAndType(u2(at + 1)) + 2));
       } else if (opcode == MONITORENTER) {
-        found |= !isStatic && locksOwnInstance(recent) ? 0 : HOOKED;
+        found |= !isStatic && locksOwnInstance(recent) ? LOCKS_ITSELF : HOOKED;
       }
     }
     return found;
@@ -306,10 +316,25 @@ final class Survey {
         || startsWith(owner, "[")
         || startsWith(owner, "java/")
         || startsWith(owner, "sun/")
+        || isAnyOf(name, LockWeaver.CALLING_BACK)
+        || startsWith(name, "lock")
+        || startsWith(name, "try")
+        || startsWith(name, "writeLock")
+        || startsWith(name, "acquire")
+        || startsWith(name, "release")
         || startsWith(name, "unlock")
         || startsWith(name, "wait")
         || startsWith(name, "await")
         || startsWith(name, "notify");
+  }
+
+  private boolean isAnyOf(int utf8, List<String> texts) {
+    for (String text : texts) {
+      if (u2(utf8) == text.length() && startsWith(utf8, text)) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private boolean isArrayClass(int index) {
@@ -334,6 +359,8 @@ final class Survey {
     }
     String owner = reader.readClass(reader.getItem(index), buffer);
     boolean isNative = !natives.isEmpty() && natives.contains(name + descriptor);
+    found |= LockWeaver.hooks(name, descriptor) ? HOOKED : 0;
+    found |= LockWeaver.callsBack(owner, name) ? CALLS_BACK : 0;
     return found | ofCall(owner, name, descriptor) | (isNative ? ARRAYS : 0);
   }
 

@@ -36,6 +36,18 @@ public final class Code {
     call.owner = Type.getInternalName(hooks);
   }
 
+  /** Has code that consumes a call's receiver run just before the call. */
+  public static void withReceiver(MethodNode method, MethodInsnNode call, InsnList use) {
+    InsnList before = listOf(new InsnNode(Opcodes.DUP));
+    before.add(use);
+    for (Type type : Type.getArgumentTypes(call.desc)) {
+      Temporary argument = Temporary.in(method, type);
+      before.insert(argument.store());
+      before.add(argument.load());
+    }
+    method.instructions.insertBefore(call, before);
+  }
+
   public static InsnList listOf(AbstractInsnNode... instructions) {
     InsnList list = new InsnList();
     for (AbstractInsnNode instruction : instructions) {

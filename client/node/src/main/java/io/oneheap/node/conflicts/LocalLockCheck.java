@@ -49,15 +49,24 @@ public final class LocalLockCheck {
     }
   }
 
+  /** Returns why the strand must not add to a collection, given its present version, or null. */
+  public @Nullable Supplier<HeapException> checkGrowth(
+      Strand strand, Handle handle, Slots present) {
+    Supplier<HeapException> refusal =
+        check(strand, handle, Edit.ANY_SLOT, SeenValues.LENGTH, present.length());
+    strand.reads.early.values.forget(handle.id(), SeenValues.LENGTH);
+    return refusal;
+  }
+
   /** Returns why the strand must not write a slot of the version that it sees now, or null. */
   public @Nullable Supplier<HeapException> check(
       Strand strand, Handle handle, Slots present, int slot) {
     EarlyReads early = strand.reads.early;
     Overwrite overwrite = early.values.overwrite;
-    if (hasFixedSlots(handle)) {
-      return slot < 0 ? null : check(strand, handle, slot, slot, SeenValues.digest(present, slot));
-    } else if (overwrite != null && overwrite.id() == handle.id()) {
+    if (overwrite != null && overwrite.id() == handle.id()) {
       return check(strand, handle, Edit.ANY_SLOT, overwrite.place(), overwrite.digest());
+    } else if (hasFixedSlots(handle)) {
+      return slot < 0 ? null : check(strand, handle, slot, slot, SeenValues.digest(present, slot));
     }
     early.values.forget(handle.id()); // The thread may be changing any of its places.
     return null;

@@ -79,7 +79,7 @@ public final class ObjectAccess {
   }
 
   public boolean set(Strand strand, Handle handle, int slot, @Nullable Object value) {
-    Edit draft = draft(strand, handle, slot, slot + 1L);
+    Edit draft = draft(strand, handle, slot, slot + 1L, false);
     if (draft != null) {
       draft.set(slot, value);
       LocalLockCheck.wrote(strand, handle, draft.result(), slot);
@@ -89,7 +89,12 @@ public final class ObjectAccess {
 
   public boolean splice(Strand strand, Handle handle, int index, int removed, int inserted) {
     Edit draft =
-        draft(strand, handle, Parents.ANY_SLOT, Math.max(removed, (long) index + inserted));
+        draft(
+            strand,
+            handle,
+            Parents.ANY_SLOT,
+            Math.max(removed, (long) index + inserted),
+            inserted > removed);
     if (draft != null) {
       draft.splice(index, removed, inserted);
     }
@@ -151,7 +156,8 @@ public final class ObjectAccess {
     }
   }
 
-  private @Nullable Edit draft(Strand strand, Handle handle, int slot, long slotsNeeded) {
+  private @Nullable Edit draft(
+      Strand strand, Handle handle, int slot, long slotsNeeded, boolean inserts) {
     if (!strand.holdsWriteLock() || strand.isInSnapshot()) {
       throw new UnlockedWriteException(
           strand.isInSnapshot()
@@ -170,8 +176,11 @@ public final class ObjectAccess {
       return null;
     }
     if (strand.reads.early.isOn()) {
+      Slots present = withDraft(strand, handle, base);
+      boolean grows = inserts || slot >= present.length();
       Supplier<HeapException> refusal =
-          localLocks.check(strand, handle, withDraft(strand, handle, base), slot);
+          grows ? localLocks.checkGrowth(strand, handle, present) : null;
+      refusal = refusal != null ? refusal : localLocks.check(strand, handle, present, slot);
       if (refusal != null) {
         throw checks.fail(strand, refusal);
       }

@@ -167,7 +167,7 @@ public final class Reads {
 
   /** Notes what a place has just shown, or what the thread has put there. Needs no mutex. */
   public void saw(Viewpoint view, long id, long place, long digest) {
-    if (early.isOn()) {
+    if (early.isOn() && !early.values.isMuted) {
       boolean mayBeOld = view.isInMoment() && view.isPinned;
       early.values.put(id, place, new SeenValues.Seen(digest, time, mayBeOld));
     }

@@ -24,6 +24,12 @@ public final class SeenValues {
   /** The digest of a key that a map lacks. */
   public static final long ABSENT = -1;
 
+  /** The place of a collection's length, which the next addition may rest on. */
+  public static final long LENGTH = -2;
+
+  /** The place of a list's answer that it lacks an element. */
+  public static final long LACKS = -3;
+
   private static final int MAX_DROPPED = 2 * ReadList.MAX_OBJECTS;
 
   /**
@@ -46,6 +52,12 @@ public final class SeenValues {
 
   /** Only the strand's own thread uses this. */
   public @Nullable Overwrite overwrite;
+
+  /** The atomic whose next {@code getAndSet} is judged as a {@code set} is, or 0. Likewise. */
+  public long swapped;
+
+  /** While this is set, nothing is noted. Likewise. */
+  public boolean isMuted;
 
   synchronized void put(long id, long place, Seen seen) {
     Long2ObjectMap<Seen> places = objects.getAndMoveToLast(id);
@@ -74,6 +86,14 @@ public final class SeenValues {
   public synchronized void forget(long id) {
     Long2ObjectMap<Seen> places = objects.remove(id);
     count -= places == null ? 0 : places.size();
+  }
+
+  public synchronized void forget(long id, long place) {
+    Long2ObjectMap<Seen> places = objects.get(id);
+    count -= places == null || places.remove(place) == null ? 0 : 1;
+    if (places != null && places.isEmpty()) {
+      objects.remove(id);
+    }
   }
 
   synchronized void clear() {

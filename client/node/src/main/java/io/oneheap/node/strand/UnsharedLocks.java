@@ -7,16 +7,55 @@ import org.jspecify.annotations.Nullable;
  * changes this. Another may look, and then may be a little behind.
  */
 public final class UnsharedLocks {
+  /** A lock that does not count its own holds here. */
+  public interface Held {
+    Object lock();
+
+    /** Returns whether another thread has left it for this one. Any thread may ask. */
+    boolean isLeft();
+  }
+
+  private record Chain(Held held, @Nullable Chain outer) {}
+
   // Woven code ends a static synchronized method by clearing this, as it ends a call.
   private final boolean[] inClass = {false};
 
   private int count;
+  private @Nullable Chain others;
 
   /** Numbers the stretches for which the thread has held one with no break. */
   long stretch;
 
   public boolean any() {
-    return inClass[0] || count > 0;
+    return inClass[0] || count > 0 || (others != null && countOthers() > 0);
+  }
+
+  private int countOthers() {
+    int held = 0;
+    for (Chain each = others; each != null; each = each.outer) {
+      held += each.held.isLeft() ? 0 : 1;
+    }
+    return held;
+  }
+
+  public void took(Held held) {
+    left(held.lock());
+    beginIfOutermost();
+    others = new Chain(held, others);
+  }
+
+  /** Returns whether the thread has taken this lock. It also drops those that others have left. */
+  public boolean left(Object lock) {
+    boolean found = false;
+    Chain rest = null;
+    for (Chain each = others; each != null; each = each.outer) {
+      found |= each.held.lock() == lock;
+      if (each.held.lock() != lock && !each.held.isLeft()) {
+        rest = new Chain(each.held, rest);
+      }
+    }
+    others = rest;
+    return found;
   }
 
   public void entered() {
@@ -41,6 +80,13 @@ public final class UnsharedLocks {
   /** Notes a wait, which lets other threads in. */
   public void waits() {
     stretch++;
+  }
+
+  /** Does {@link #waits}, unless a second lock still keeps other threads out. */
+  public void waitsUnderPlainLock() {
+    if (!inClass[0] && count == 0 && countOthers() == 1) {
+      waits();
+    }
   }
 
   private void beginIfOutermost() {

@@ -108,8 +108,9 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
   }
 
   private @Nullable Object getAndSet(Handle handle, Handle lock, @Nullable Object value) {
+    boolean isLikeSet = Places.takeSwap(handle);
     try (Guard guard = new Guard(handle, lock, name())) {
-      Object old = Shared.get(seen(handle, guard.version()), VALUE);
+      Object old = Shared.get(isLikeSet ? guard.version() : seen(handle, guard.version()), VALUE);
       guard.set(VALUE, value);
       return old;
     }

@@ -61,6 +61,7 @@ import org.objectweb.asm.commons.GeneratorAdapter;
 final class ShellGenerator {
   private static final Type OBJECT = Type.getType(Object.class);
   private static final Type SHELL = Type.getType(Shell.class);
+  private static final Type QUESTIONS = Type.getType(Questions.class);
   private static final Type METHOD = Type.getType(Method.class);
   private static final Type METHODS = Type.getType(Method[].class);
   private static final String BACKING = "backing";
@@ -386,10 +387,30 @@ final class ShellGenerator {
       fail(code, "notOnceShared", method);
     } else {
       Type backing = Type.getType(substitute.backingType());
+      beforeQuestion(code, method.getName());
       loadBacking(code);
       code.checkCast(backing);
       code.loadArgs();
       call(code, INVOKEVIRTUAL, backing, target.getName(), Type.getMethodDescriptor(target));
+      afterQuestion(code, method.getName());
+    }
+  }
+
+  private void beforeQuestion(GeneratorAdapter code, String name) {
+    boolean hasBuckets =
+        plainType == ConcurrentHashMap.class || plainType == ConcurrentKeySet.class;
+    if (!hasBuckets && (Questions.WHOLE.contains(name) || name.equals("isEmpty"))) {
+      loadBacking(code);
+      String hook = name.equals("isEmpty") ? "beforeIsEmpty" : "beforeWhole";
+      call(code, INVOKESTATIC, QUESTIONS, hook, "(Ljava/lang/Object;)V");
+    }
+  }
+
+  private void afterQuestion(GeneratorAdapter code, String name) {
+    if (name.equals("contains")) {
+      code.dup();
+      loadBacking(code);
+      call(code, INVOKESTATIC, QUESTIONS, "afterContains", "(ZLjava/lang/Object;)V");
     }
   }
 

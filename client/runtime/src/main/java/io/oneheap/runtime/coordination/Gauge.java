@@ -12,12 +12,14 @@ import io.oneheap.runtime.monitors.Unwinding;
 import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Hold;
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.Sharing;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -63,6 +65,24 @@ final class Gauge implements Assembly {
       Shared.node().set(Shared.writer("a latch, semaphore or queue"), shared, 0, old + amount);
     }
     return old;
+  }
+
+  /** Notes what a queue has told the program, which may rest its next addition on that. */
+  void sawLength(int length, boolean onlyIfEmpty) {
+    Handle shared = handle;
+    if (shared != null && onlyIfEmpty && length > 0) {
+      Places.sawElements(shared.id());
+    } else if (shared != null) {
+      Places.sawLength(shared.id(), length);
+    }
+  }
+
+  /** Precedes that addition. Only for the change that {@link #changeIf} runs. */
+  void beforeEnqueue(IntSupplier length) {
+    Handle shared = handle;
+    if (shared != null) {
+      Places.beforeEnqueue(shared.id(), length, () -> add(0));
+    }
   }
 
   <T extends @Nullable Object> T read(Supplier<T> body) {
@@ -127,7 +147,7 @@ final class Gauge implements Assembly {
     Supplier<T> work =
         () -> {
           hold[0].written(true); // A body may throw after its change.
-          T result = Carriers.keeping(body::get);
+          T result = Places.unnoted(() -> Carriers.keeping(body::get));
           hold[0].written(result != null);
           return result;
         };

@@ -39,7 +39,18 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
 
   @Override
   public int size() {
-    return read(elements::size);
+    return length(false);
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return length(true) == 0;
+  }
+
+  private int length(boolean onlyIfEmpty) {
+    int length = read(elements::size);
+    gauge.sawLength(length, onlyIfEmpty);
+    return length;
   }
 
   @Override
@@ -64,6 +75,7 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
     change(
         () -> !all.isEmpty(),
         () -> {
+          gauge.beforeEnqueue(elements::size);
           int room = Math.max(0, capacity - elements.size());
           elements.addAll(all.subList(0, Math.min(room, all.size())));
           if (room < all.size()) {

@@ -72,7 +72,10 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
     handOver(requireNonNull(element));
     return change(
         () -> capacity == Integer.MAX_VALUE || elements.size() < capacity,
-        () -> atEnd.test(elements, element));
+        () -> {
+          gauge.beforeEnqueue(elements::size);
+          return atEnd.test(elements, element);
+        });
   }
 
   /** Lets an element's taker see this thread's drafts. A shared queue publishes them instead. */

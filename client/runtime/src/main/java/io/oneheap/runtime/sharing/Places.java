@@ -5,6 +5,9 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.SeenValues;
 import io.oneheap.node.strand.Strand;
+import java.util.function.BooleanSupplier;
+import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
@@ -59,13 +62,103 @@ public final class Places {
       writes.run();
       return;
     }
-    SeenValues values = Shared.node().strand().reads.early.values;
-    values.overwrite = new SeenValues.Overwrite(id, SeenValues.digest(key), digest(version, slot));
+    overwrite(id, SeenValues.digest(key), digest(version, slot), writes);
+  }
+
+  private static void overwrite(long id, long place, long digest, Runnable writes) {
+    values().overwrite = new SeenValues.Overwrite(id, place, digest);
     try {
       writes.run();
     } finally {
-      values.overwrite = null;
+      values().overwrite = null;
     }
+  }
+
+  /** Follows a call that tells the program how large a collection is, or all that is in it. */
+  public static void sawLength(long id, int length) {
+    Strand strand = Shared.node().strand();
+    strand.reads.saw(strand.viewpoint(), id, SeenValues.LENGTH, length);
+  }
+
+  /**
+   * Precedes an addition to a queue. If the thread has seen its length, {@code write} is refused
+   * should it be longer now.
+   */
+  public static void beforeEnqueue(long id, IntSupplier length, Runnable write) {
+    SeenValues.Seen seen = areNoted() ? values().get(id, SeenValues.LENGTH) : null;
+    if (seen != null) {
+      try {
+        overwrite(id, SeenValues.LENGTH, Math.max(seen.digest(), length.getAsInt()), write);
+      } finally {
+        forget(id);
+      }
+    }
+  }
+
+  /**
+   * Runs code whose reads are the runtime's own, so that none of the program's writes rests on
+   * them.
+   */
+  public static <T extends @Nullable Object> T unnoted(Supplier<T> body) {
+    SeenValues values = values();
+    boolean wasMuted = values.isMuted;
+    values.isMuted = true;
+    try {
+      return body.get();
+    } finally {
+      values.isMuted = wasMuted;
+    }
+  }
+
+  /** Follows the answer that a collection is not empty, which no addition can falsify. */
+  public static void sawElements(long id) {
+    values().forget(id, SeenValues.LENGTH);
+  }
+
+  /** Follows a list's answer on whether it has an element. */
+  public static void sawWhetherIn(long id, boolean found) {
+    Strand strand = Shared.node().strand();
+    if (found) {
+      values().forget(id, SeenValues.LACKS);
+    } else {
+      strand.reads.saw(strand.viewpoint(), id, SeenValues.LACKS, 0);
+    }
+  }
+
+  /** Makes the writes that add to a list, which may have one of those elements by now. */
+  public static void insert(long id, BooleanSupplier hasAny, Runnable writes) {
+    if (areNoted() && values().get(id, SeenValues.LACKS) != null) {
+      overwrite(id, SeenValues.LACKS, hasAny.getAsBoolean() ? 1 : 0, writes);
+      forget(id);
+    } else {
+      writes.run();
+    }
+  }
+
+  /** Follows a change that has moved a collection's elements. */
+  public static void forget(long id) {
+    if (areNoted()) {
+      values().forget(id);
+    }
+  }
+
+  /** Precedes a {@code getAndSet} whose value may rest on an earlier read. */
+  public static void beforeSwap(Object atomic) {
+    Handle handle = ThreadLocks.current().any() ? Shared.handleByIdentity(atomic) : null;
+    if (handle != null) {
+      values().swapped = handle.id();
+    }
+  }
+
+  /** Returns whether {@link #beforeSwap} has announced this one. */
+  public static boolean takeSwap(Handle atomic) {
+    boolean isAnnounced = values().swapped == atomic.id();
+    values().swapped = 0;
+    return isAnnounced;
+  }
+
+  private static SeenValues values() {
+    return Shared.node().strand().reads.early.values;
   }
 
   private static long digest(Slots version, int slot) {

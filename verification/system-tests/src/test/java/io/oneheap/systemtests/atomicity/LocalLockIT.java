@@ -3,6 +3,9 @@ package io.oneheap.systemtests.atomicity;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.base.Suppliers;
+import com.google.common.util.concurrent.Monitor;
+import com.google.common.util.concurrent.Striped;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
 import io.oneheap.junit.TestNode;
@@ -16,12 +19,18 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Queue;
 import java.util.Set;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.StampedLock;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
@@ -31,7 +40,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A service reads thread-safe state under its own monitor, and a rival acts before its write. */
 class LocalLockIT {
@@ -68,6 +76,7 @@ class LocalLockIT {
     final Set<String> keys = ConcurrentHashMap.newKeySet();
     final List<Integer> list = Collections.synchronizedList(new ArrayList<>(List.of(0, 0)));
     final List<Integer> copying = new CopyOnWriteArrayList<>(List.of(0));
+    final Queue<Integer> queue = new LinkedBlockingQueue<>();
 
     synchronized int getSold() {
       return sold;
@@ -97,6 +106,10 @@ class LocalLockIT {
     SCAN(show -> show.scanned.values().iterator().next(), (show, n) -> show.scanned.put("a", n)),
     VOLATILE(show -> show.visits, (show, n) -> show.visits = n),
     ATOMIC(show -> show.atomic.get(), (show, n) -> show.atomic.set(n)),
+    SWAP(
+        show -> show.atomic.get(),
+        (show, n) -> assertThat(show.atomic.getAndSet(n)).isNotNegative()),
+    CLAIM(show -> show.atomic.get(), (show, n) -> show.atomic.getAndSet(1)),
     CONCURRENT(show -> show.concurrent.getOrDefault("a", 0), (s, n) -> s.concurrent.put("a", n)),
     SORTED(show -> show.sorted.getOrDefault("a", 0), (show, n) -> show.sorted.put("a", n)),
     MAP(show -> show.map.getOrDefault("a", 0), (show, n) -> show.map.put("a", n)),
@@ -208,20 +221,206 @@ class LocalLockIT {
     assertThat(stage(other, sale, show -> show.locked(() -> show.seat.sold++))).contains(REFUSED);
   }
 
+  @SuppressWarnings("ImmutableEnumChecker")
+  enum Addition {
+    SIZE(show -> show.list.size(), (show, n) -> show.list.add(n)),
+    SCAN(show -> (int) show.list.stream().count(), (show, n) -> show.list.addAll(List.of(n))),
+    CONTAINS(show -> show.list.contains(9) ? 1 : 0, (show, n) -> show.list.add(9)),
+    COPYING(show -> show.copying.size(), (show, n) -> show.copying.add(n)),
+    EMPTY_SET(show -> show.set.isEmpty() ? 0 : 1, (show, n) -> show.set.add(unique())),
+    MAP(show -> show.map.size(), (show, n) -> show.map.put(unique(), n)),
+    SORTED(show -> show.sorted.size(), (show, n) -> show.sorted.put(unique(), n)),
+    QUEUE(show -> show.queue.size(), (show, n) -> show.queue.add(n)),
+    EMPTY_QUEUE(show -> show.queue.isEmpty() ? 0 : 1, (show, n) -> show.queue.add(n));
+
+    final ToIntFunction<Show> ask;
+    final ObjIntConsumer<Show> add;
+
+    Addition(ToIntFunction<Show> ask, ObjIntConsumer<Show> add) {
+      this.ask = ask;
+      this.add = add;
+    }
+
+    void make(Show show, Runnable between) {
+      int answer = ask.applyAsInt(show);
+      between.run();
+      add.accept(show, answer);
+    }
+
+    private static String unique() {
+      return UUID.randomUUID().toString();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anAdditionThatRestsOnAnOutdatedAnswerIsRefused(Addition addition) {
+    Rival rival = show -> addition.make(show, () -> {});
+    assertThat(stage(other, addition::make, rival)).contains(REFUSED);
+    assertThat(stage(one, addition::make, rival)).isEqualTo(SAVED);
+    Sale asksAgain =
+        (show, between) -> {
+          assertThat(addition.ask.applyAsInt(show)).isNotNegative();
+          between.run();
+          addition.make(show, () -> {});
+        };
+    assertThat(stage(other, asksAgain, rival)).isEqualTo(SAVED);
+    Sale neverAsks =
+        (show, between) -> {
+          addition.add.accept(show, 1);
+          between.run();
+          addition.add.accept(show, 2);
+        };
+    assertThat(stage(other, neverAsks, rival)).isEqualTo(SAVED);
+  }
+
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aWriteThatRestsOnACollectionsSizeIsRefused() {
+  void anAnswerThatStillHoldsRefusesNothing() {
     Sale sale =
         (show, between) -> {
-          int number = show.list.size();
+          show.queue.addAll(List.of(1, 2));
+          assertThat(!show.list.contains(9) && !show.copying.isEmpty()).isTrue();
+          int waiting = show.queue.size() + show.atomic.get();
           between.run();
-          show.list.add(number);
+          show.list.add(9);
+          show.copying.add(9);
+          show.queue.add(waiting + show.atomic.getAndSet(0));
         };
-    assertThat(stage(other, sale, show -> show.list.add(show.list.size()))).contains(REFUSED);
+    Rival rival =
+        show -> {
+          show.list.add(8);
+          show.copying.add(8);
+          show.queue.remove();
+          show.atomic.incrementAndGet();
+        };
+    assertThat(stage(other, sale, rival)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aRemovalByIndexOfAnotherElementThanWasReadIsRefused() {
+    Sale sale =
+        (show, between) -> {
+          int first = show.copying.get(0);
+          between.run();
+          show.copying.remove(first);
+        };
+    assertThat(stage(other, sale, show -> show.copying.add(0, 5))).contains(REFUSED);
+  }
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  enum Exclusion {
+    SEMAPHORE(work -> holding(new Semaphore(1), work)),
+    STRIPED_SEMAPHORE(work -> holding(Striped.semaphore(4, 1).get("show"), work)),
+    STRIPED(work -> holding(Striped.lock(4).get("show"), work)),
+    WRAPPED(work -> holding(Striped.lazyWeakReadWriteLock(4).get("show").writeLock(), work)),
+    VIEW(work -> holding(new StampedLock().asWriteLock(), work)),
+    STAMPED(
+        work -> {
+          StampedLock lock = new StampedLock();
+          long stamp = lock.writeLock();
+          try {
+            work.run();
+          } finally {
+            lock.unlockWrite(stamp);
+          }
+        }),
+    CONVERTED(
+        work -> {
+          StampedLock lock = new StampedLock();
+          long stamp = lock.tryOptimisticRead();
+          work.run();
+          lock.unlock(lock.tryConvertToWriteLock(stamp));
+        }),
+    MONITOR(
+        work -> {
+          Monitor monitor = new Monitor();
+          monitor.enter();
+          try {
+            work.run();
+          } finally {
+            monitor.leave();
+          }
+        }),
+    CALLBACK(
+        work ->
+            Suppliers.memoize(
+                    () -> {
+                      work.run();
+                      return true;
+                    })
+                .get());
+
+    final Consumer<Runnable> around;
+
+    Exclusion(Consumer<Runnable> around) {
+      this.around = around;
+    }
+
+    private static void holding(Lock lock, Runnable work) {
+      assertThat(lock.tryLock()).isTrue();
+      Runnable unlock = lock::unlock;
+      try {
+        work.run();
+      } finally {
+        unlock.run();
+      }
+    }
+
+    private static void holding(Semaphore semaphore, Runnable work) {
+      semaphore.acquireUninterruptibly();
+      try {
+        work.run();
+      } finally {
+        semaphore.release();
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void anyExclusiveLockCountsUntilItIsLeft(Exclusion lock) {
+    Rival rival = show -> Counter.GETTER.increment(show, () -> {});
+    Sale inside =
+        (show, between) -> lock.around.accept(() -> Counter.GETTER.increment(show, between));
+    assertThat(stageUnlocked(other, inside, rival)).contains(REFUSED);
+    Sale after =
+        (show, between) -> {
+          lock.around.accept(show::getSold);
+          between.run();
+          lock.around.accept(() -> show.setSold(7));
+        };
+    assertThat(stageUnlocked(other, after, rival)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void aSemaphoreThatSignalsOrCountsIsNoLock() {
+    Sale sale =
+        (show, between) -> {
+          Semaphore signal = new Semaphore(0);
+          CompletableFuture.runAsync(signal::release).join();
+          signal.acquireUninterruptibly();
+          Semaphore budget = new Semaphore(2);
+          assertThat(budget.tryAcquire() && budget.tryAcquire()).isTrue();
+          Semaphore throttle = new Semaphore(1);
+          throttle.acquireUninterruptibly();
+          CompletableFuture.runAsync(throttle::release).join();
+          Counter.GETTER.increment(show, between);
+        };
+    assertThat(stageUnlocked(other, sale, show -> show.setSold(5))).isEqualTo(SAVED);
+  }
+
+  private static String stage(TestNode rivalNode, Sale sale, Rival rival) {
+    Sale inService =
+        (show, between) -> {
+          synchronized (SERVICE) {
+            sale.accept(show, between);
+          }
+        };
+    return stageUnlocked(rivalNode, inService, rival);
   }
 
   /** Returns {@link #SAVED}, or the message that refused the sale. */
-  private static String stage(TestNode rivalNode, Sale sale, Rival rival) {
+  private static String stageUnlocked(TestNode rivalNode, Sale sale, Rival rival) {
     String name = "show " + ++shows;
     other.run(heap -> heap.root(name, Show::new));
     var outcome = one.submit(heap -> outcomeOf(sale, heap.root(name, Show::new)));
@@ -233,9 +432,7 @@ class LocalLockIT {
 
   private static String outcomeOf(Sale sale, Show show) {
     try {
-      synchronized (SERVICE) {
-        sale.accept(show, LocalLockIT::awaitRival);
-      }
+      sale.accept(show, LocalLockIT::awaitRival);
       return SAVED;
     } catch (BatchRefusedException e) {
       return requireNonNull(e.getMessage());

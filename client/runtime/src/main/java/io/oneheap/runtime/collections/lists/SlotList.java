@@ -94,7 +94,8 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
   @Override
   public void add(int index, E element) {
     Objects.checkIndex(index, size() + 1);
-    insert(index, new @Nullable Object[] {contents.encode(element)});
+    insert(
+        index, new @Nullable Object[] {element}, new @Nullable Object[] {contents.encode(element)});
   }
 
   @Override
@@ -109,12 +110,15 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
     if (elements.length == 0) {
       return false;
     }
-    insert(index, contents.encodeAll(elements));
+    insert(index, elements, contents.encodeAll(elements));
     return true;
   }
 
-  private void insert(int index, @Nullable Object[] values) {
-    splice(offset() + index, 0, values.length);
+  private void insert(int index, @Nullable Object[] elements, @Nullable Object[] values) {
+    Places.insert(
+        contents.handle().id(),
+        () -> Arrays.stream(elements).anyMatch(this::contains),
+        () -> splice(offset() + index, 0, values.length));
     for (int i = 0; i < values.length; i++) {
       contents.set(offset() + index + i, values[i]);
     }
@@ -122,8 +126,12 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
 
   @Override
   public E remove(int index) {
-    E removed = get(index);
-    removeRange(index, index + 1);
+    long id = contents.handle().id();
+    Slots version = contents.read();
+    int slot = offset() + Objects.checkIndex(index, size(version));
+    E removed = contents.get(version, slot);
+    Places.overwrite(id, slot, version, slot, () -> removeRange(index, index + 1));
+    Places.forget(id);
     return removed;
   }
 
@@ -282,12 +290,13 @@ public class SlotList<E extends @Nullable Object> extends OneMomentList<E>
   }
 
   public E removeFirst() {
-    requireElements();
+    getFirst(); // The call rests on no earlier read.
     return remove(0);
   }
 
   public E removeLast() {
-    return remove(requireElements().size() - 1);
+    getLast();
+    return remove(size() - 1);
   }
 
   private List<E> requireElements() {
