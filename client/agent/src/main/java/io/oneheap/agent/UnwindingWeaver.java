@@ -143,6 +143,9 @@ final class UnwindingWeaver {
           if (swallowing.stream()
               .anyMatch(range -> !isBefore(range.start, head) && isBefore(range.handler, last))) {
             Temporary mark = markAt(head);
+            if (head.getPrevious() instanceof JumpInsnNode entry && !jumps.contains(entry)) {
+              code.insertBefore(entry, marking(mark)); // ecj enters a loop at its last test.
+            }
             jumps.forEach(jump -> code.insertBefore(jump, ended(mark)));
           }
         });

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.fields;
 
-import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Boxes;
 import io.oneheap.node.state.Handle;
@@ -154,22 +153,16 @@ public final class FieldAccess {
     }
     Strand strand = Shared.node().strand();
     int slot = handle.fieldSlots()[number];
-    try {
-      return Shared.node().readSlot(strand, handle, slot);
-    } catch (HeapException e) {
-      // A failed section must still find the lock that it is to leave. A final field is never
-      // stale.
-      Slots anyVersion = handle.shape();
-      if (strand.section.failure != null
-          && ExplicitHolds.latest() != null
-          && layoutOf(handle).isFinal(number)
-          && anyVersion != null
-          && anyVersion.get(slot) instanceof Handle target
-          && target.instance() != null) {
-        return target;
-      }
-      throw e;
+    // A failed section must still find the lock that it is to leave. A final field is never stale.
+    Slots anyVersion = strand.section.failure == null ? null : handle.shape();
+    if (anyVersion != null
+        && ExplicitHolds.latest() != null
+        && layoutOf(handle).isFinal(number)
+        && anyVersion.get(slot) instanceof Handle target
+        && target.instance() != null) {
+      return target;
     }
+    return Shared.node().readSlot(strand, handle, slot);
   }
 
   /** Finishes the read of a number for which {@link #box} found no box. */
