@@ -1,5 +1,12 @@
 package io.oneheap.agent;
 
+import io.oneheap.runtime.sharing.Unwoven;
+import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.FrameNode;
+import org.objectweb.asm.tree.LabelNode;
+import static org.objectweb.asm.Opcodes.ATHROW;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.DUP2;
 import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
@@ -46,6 +53,7 @@ import org.objectweb.asm.tree.TypeInsnNode;
 /** Hooks one method's array loads and stores, and the places where arrays go to the JDK. */
 final class ArrayWeaver {
   private static final Type STRING = Type.getType(String.class);
+  private static final String EXCEPTION = Type.getInternalName(Exception.class);
 
   /** Calls that {@link ArrayCalls} does itself, with the same parameters. */
   private static final Set<String> REPLACED =
@@ -87,8 +95,21 @@ final class ArrayWeaver {
     }
     Type element = elementOf(array);
     Type erased = Code.erased(element);
-    if (!erased.equals(element)) {
-      method.instructions.insert(load, new TypeInsnNode(CHECKCAST, element.getInternalName()));
+    Type cast = ElementCasts.choose(element, stacks.owner(), method, hierarchy);
+    if (cast == null) {
+      // Only the real load gives the value the type that the method needs.
+      method.instructions.insertBefore(
+          load,
+          Code.listOf(
+              new InsnNode(DUP2),
+              new InsnNode(POP),
+              new LdcInsnNode(
+                  "%s, which has no access to %s. Make that class public, or use java.lang.reflect.Array.get"
+                      .formatted(stacks.owner().replace('/', '.'), element.getClassName())),
+              Code.hook(Unwoven.class, "refuseArray", VOID_TYPE, OBJECT, STRING)));
+      return;
+    } else if (!erased.equals(cast)) {
+      method.instructions.insert(load, new TypeInsnNode(CHECKCAST, cast.getInternalName()));
     }
     method.instructions.set(
         load, Code.hook(ArrayAccess.class, "load", erased, arrayOf(erased), INT_TYPE));
@@ -243,6 +264,7 @@ final class ArrayWeaver {
       MethodInsnNode call, String declarer, Type[] parameters, boolean[] mayBeArray) {
     InsnList before = new InsnList();
     InsnList after = new InsnList();
+    List<Temporary> loans = new ArrayList<>();
     String callee = declarer.replace('/', '.') + "." + call.name;
     List<Temporary> arguments = Stream.of(parameters).map(p -> Temporary.in(method, p)).toList();
     for (int i = 0; i < parameters.length; i++) {
@@ -263,7 +285,7 @@ final class ArrayWeaver {
         before.add(Code.hook(ArrayMirror.class, "show", VOID_TYPE, OBJECT));
       } else if (parameters[i].getSort() == Type.ARRAY
           && ArrayCallees.letsGo(declarer, call.name)) {
-        lend(call, argument, FilledRange.push(declarer, call.name, arguments, i), before, after);
+        loans.add(lend(call, argument, FilledRange.push(declarer, call.name, arguments, i), before, after));
       } else {
         before.add(new LdcInsnNode(callee));
         String hook = ArrayCallees.mayKeepUnguarded(call, declarer) ? "giveAway" : "refuseIfShared";
@@ -274,10 +296,42 @@ final class ArrayWeaver {
     }
     method.instructions.insertBefore(call, before);
     method.instructions.insert(call, after);
+    if (ArrayCallees.mayStopHalfway(call.name) && !loans.isEmpty()) {
+      settleOnException(call, loans);
+    }
+  }
+
+  /** Adds a handler at the method's end, from which the exception goes where it would have gone. */
+  private void settleOnException(MethodInsnNode call, List<Temporary> loans) {
+    InsnList code = method.instructions;
+    LabelNode start = new LabelNode();
+    LabelNode end = new LabelNode();
+    LabelNode handler = new LabelNode();
+    LabelNode handlerEnd = new LabelNode();
+    int at = code.indexOf(call);
+    for (TryCatchBlockNode range : List.copyOf(method.tryCatchBlocks)) {
+      if (code.indexOf(range.start) < at && at < code.indexOf(range.end)) {
+        method.tryCatchBlocks.add(new TryCatchBlockNode(handler, handlerEnd, range.handler, range.type));
+      }
+    }
+    method.tryCatchBlocks.add(0, new TryCatchBlockNode(start, end, handler, EXCEPTION));
+    code.insertBefore(call, start);
+    code.insert(call, end);
+    code.add(handler);
+    FrameNode frame = stacks.handlerFrameAt(call, loans, EXCEPTION);
+    if (frame != null) {
+      code.add(frame);
+    }
+    loans.forEach(loan -> code.add(settle(loan)));
+    code.add(Code.listOf(new InsnNode(ATHROW), handlerEnd));
+  }
+
+  private static InsnList settle(Temporary loan) {
+    return Code.listOf(loan.load(), Code.hook(ArrayCalls.class, "settle", VOID_TYPE, OBJECT));
   }
 
   /** Turns the two copies of an argument on the stack into the array that the callee gets. */
-  private void lend(
+  private Temporary lend(
       MethodInsnNode call,
       Temporary argument,
       @Nullable InsnList filled,
@@ -289,8 +343,7 @@ final class ArrayWeaver {
     before.add(loan.store());
     before.add(Code.hook(ArrayCalls.class, "argument", OBJECT, OBJECT, OBJECT));
     before.add(new TypeInsnNode(CHECKCAST, argument.type().getInternalName()));
-    after.add(loan.load());
-    after.add(Code.hook(ArrayCalls.class, "settle", VOID_TYPE, OBJECT));
+    after.add(settle(loan));
     if (filled != null) {
       after.add(loan.load());
       after.add(filled);
@@ -302,6 +355,7 @@ final class ArrayWeaver {
       after.add(Code.hook(ArrayCalls.class, "result", OBJECT, OBJECT, OBJECT));
       after.add(new TypeInsnNode(CHECKCAST, result.getInternalName()));
     }
+    return loan;
   }
 
   private static Type elementOf(Type array) {

@@ -1,5 +1,8 @@
 package io.oneheap.agent;
 
+import io.oneheap.agent.classfile.Code.Temporary;
+import io.oneheap.agent.classfile.ArrayCallees;
+import org.objectweb.asm.Label;
 import static org.objectweb.asm.Opcodes.ANEWARRAY;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.DASTORE;
@@ -37,7 +40,11 @@ final class StackTypes {
   /** The instructions that meet an array which only the operand stack has ever held. */
   private final Set<AbstractInsnNode> onFreshArray = new HashSet<>();
 
+  /** The variables at each call that takes an array, a word each. */
+  private final IdentityHashMap<AbstractInsnNode, List<Object>> locals = new IdentityHashMap<>();
+
   private boolean knowsTypes;
+  private String owner = "";
 
   /** Knows nothing, as for a class file with no frames. */
   StackTypes() {
@@ -46,6 +53,7 @@ final class StackTypes {
 
   StackTypes(String owner, MethodNode method) {
     knowsTypes = true;
+    this.owner = owner;
     AnalyzerAdapter analyzer =
         new AnalyzerAdapter(owner, method.access, method.name, method.desc, null);
     BitSet fresh = new BitSet(); // By place on the stack.
@@ -53,6 +61,9 @@ final class StackTypes {
       if (analyzer.stack != null) {
         if (isAskedAbout(instruction)) {
           stacks.put(instruction, new ArrayList<>(analyzer.stack));
+        }
+        if (instruction instanceof MethodInsnNode call && ArrayCallees.takesArray(call.desc)) {
+          locals.put(call, new ArrayList<>(analyzer.locals));
         }
         followFreshArrays(instruction, analyzer.stack.size() - 1, fresh);
       } else if (instruction.getOpcode() >= 0) {
@@ -64,6 +75,30 @@ final class StackTypes {
 
   boolean knowsTypes() {
     return knowsTypes;
+  }
+
+  String owner() {
+    return owner;
+  }
+
+  /**
+   * Returns the frame of a handler for a call that takes an array, or null if there are no frames.
+   * It also knows the variables that have been added since.
+   */
+  @Nullable FrameNode handlerFrameAt(MethodInsnNode call, List<Temporary> added, String caught) {
+    List<Object> words = locals.get(call);
+    if (words == null) {
+      return null;
+    }
+    List<Object> types = new ArrayList<>();
+    for (int i = 0; i < words.size(); i++) {
+      Object type = words.get(i);
+      types.add(type instanceof Label ? Opcodes.TOP : type); // No handler uses a half-made object.
+      i += Opcodes.LONG.equals(type) || Opcodes.DOUBLE.equals(type) ? 1 : 0;
+    }
+    FrameNode frame = new FrameNode(Opcodes.F_NEW, types.size(), types.toArray(), 1, new Object[] {caught});
+    added.forEach(variable -> variable.addTo(frame));
+    return frame;
   }
 
   /** Keeping the stack at every instruction would slow an application's start. */

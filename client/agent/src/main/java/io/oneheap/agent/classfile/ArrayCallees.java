@@ -62,6 +62,11 @@ public final class ArrayCallees {
           "write",
           "writeBytes");
 
+  /** Those that may throw when they have changed part of an array. */
+  private static final Set<String> STOPPING_HALFWAY =
+      Set.of("decode", "doFinal", "encode", "inflate", "nextBytes", "parallelPrefix", "parallelSetAll",
+          "parallelSort", "read", "readFully", "readNBytes", "sort", "toArray", "update");
+
   private static final List<String> COPYING_PACKAGES =
       List.of("java/lang/", "java/security/spec/", "java/util/concurrent/", "javax/crypto/");
 
@@ -167,5 +172,9 @@ public final class ArrayCallees {
 
   public static boolean letsGo(String owner, String method) {
     return CLASSES.contains(owner) || (owner.startsWith("java/") && METHODS.contains(method));
+  }
+
+  public static boolean mayStopHalfway(String method) {
+    return STOPPING_HALFWAY.contains(method);
   }
 }

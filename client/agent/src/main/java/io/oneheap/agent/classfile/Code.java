@@ -122,7 +122,7 @@ public final class Code {
       return variable;
     }
 
-    void addTo(FrameNode frame) {
+    public void addTo(FrameNode frame) {
       List<Object> locals = new ArrayList<>(frame.local);
       int wide = 0;
       for (Object local : locals) {
