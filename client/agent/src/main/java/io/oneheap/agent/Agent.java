@@ -4,6 +4,7 @@ import io.oneheap.HeapSetupException;
 import io.oneheap.runtime.boot.Boot;
 import io.oneheap.runtime.collections.SubstituteNames;
 import io.oneheap.runtime.fields.Listings;
+import io.oneheap.runtime.fields.NativeCalls;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.monitors.Unwinding;
@@ -71,6 +72,7 @@ public final class Agent {
   private static void linkHooksOfLoaders() {
     SubstituteNames.askedFor(Unwinding.class);
     Unwinding.ended(Unwinding.mark());
+    NativeCalls.returning(null);
     Listings.asWritten(new Object[] {Agent.class}, "getInterfaces");
   }
 

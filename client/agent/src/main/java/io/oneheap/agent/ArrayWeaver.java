@@ -1,23 +1,19 @@
 package io.oneheap.agent;
 
-import io.oneheap.runtime.sharing.Unwoven;
-import org.objectweb.asm.tree.TryCatchBlockNode;
-import org.objectweb.asm.tree.FrameNode;
-import org.objectweb.asm.tree.LabelNode;
-import static org.objectweb.asm.Opcodes.ATHROW;
-import static org.objectweb.asm.Opcodes.POP;
-import static org.objectweb.asm.Opcodes.DUP2;
 import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ARETURN;
+import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.DASTORE;
 import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.IALOAD;
 import static org.objectweb.asm.Opcodes.IASTORE;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.LASTORE;
+import static org.objectweb.asm.Opcodes.POP;
 import static org.objectweb.asm.Opcodes.SALOAD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 import static org.objectweb.asm.Type.INT_TYPE;
@@ -34,6 +30,7 @@ import io.oneheap.runtime.collections.contents.SharedElements;
 import io.oneheap.runtime.collections.values.ArrayAsList;
 import io.oneheap.runtime.fields.NativeCalls;
 import io.oneheap.runtime.sharing.ArrayMirror;
+import io.oneheap.runtime.sharing.Unwoven;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -43,11 +40,14 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.FrameNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.LdcInsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.TypeInsnNode;
 
 /** Hooks one method's array loads and stores, and the places where arrays go to the JDK. */
@@ -285,7 +285,13 @@ final class ArrayWeaver {
         before.add(Code.hook(ArrayMirror.class, "show", VOID_TYPE, OBJECT));
       } else if (parameters[i].getSort() == Type.ARRAY
           && ArrayCallees.letsGo(declarer, call.name)) {
-        loans.add(lend(call, argument, FilledRange.push(declarer, call.name, arguments, i), before, after));
+        loans.add(
+            lend(
+                call,
+                argument,
+                FilledRange.push(declarer, call.name, arguments, i),
+                before,
+                after));
       } else {
         before.add(new LdcInsnNode(callee));
         String hook = ArrayCallees.mayKeepUnguarded(call, declarer) ? "giveAway" : "refuseIfShared";
@@ -311,7 +317,8 @@ final class ArrayWeaver {
     int at = code.indexOf(call);
     for (TryCatchBlockNode range : List.copyOf(method.tryCatchBlocks)) {
       if (code.indexOf(range.start) < at && at < code.indexOf(range.end)) {
-        method.tryCatchBlocks.add(new TryCatchBlockNode(handler, handlerEnd, range.handler, range.type));
+        method.tryCatchBlocks.add(
+            new TryCatchBlockNode(handler, handlerEnd, range.handler, range.type));
       }
     }
     method.tryCatchBlocks.add(0, new TryCatchBlockNode(start, end, handler, EXCEPTION));

@@ -116,6 +116,7 @@ final class ClassWeaver {
       if (shipping != null) {
         shipping.finish(method, access, delegated);
       }
+      NativeWeaver.weaveReturns(method);
     } catch (UnweavableException e) {
       refuse(node, method, String.valueOf(e.getMessage()));
     }

@@ -1,8 +1,5 @@
 package io.oneheap.agent;
 
-import io.oneheap.agent.classfile.Code.Temporary;
-import io.oneheap.agent.classfile.ArrayCallees;
-import org.objectweb.asm.Label;
 import static org.objectweb.asm.Opcodes.ANEWARRAY;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.DASTORE;
@@ -15,7 +12,9 @@ import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.SALOAD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
+import io.oneheap.agent.classfile.ArrayCallees;
 import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.HashSet;
@@ -23,6 +22,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.Label;
 import org.objectweb.asm.Opcodes;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.commons.AnalyzerAdapter;
@@ -96,7 +96,8 @@ final class StackTypes {
       types.add(type instanceof Label ? Opcodes.TOP : type); // No handler uses a half-made object.
       i += Opcodes.LONG.equals(type) || Opcodes.DOUBLE.equals(type) ? 1 : 0;
     }
-    FrameNode frame = new FrameNode(Opcodes.F_NEW, types.size(), types.toArray(), 1, new Object[] {caught});
+    FrameNode frame =
+        new FrameNode(Opcodes.F_NEW, types.size(), types.toArray(), 1, new Object[] {caught});
     added.forEach(variable -> variable.addTo(frame));
     return frame;
   }

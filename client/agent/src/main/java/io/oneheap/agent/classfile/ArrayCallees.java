@@ -64,8 +64,21 @@ public final class ArrayCallees {
 
   /** Those that may throw when they have changed part of an array. */
   private static final Set<String> STOPPING_HALFWAY =
-      Set.of("decode", "doFinal", "encode", "inflate", "nextBytes", "parallelPrefix", "parallelSetAll",
-          "parallelSort", "read", "readFully", "readNBytes", "sort", "toArray", "update");
+      Set.of(
+          "decode",
+          "doFinal",
+          "encode",
+          "inflate",
+          "nextBytes",
+          "parallelPrefix",
+          "parallelSetAll",
+          "parallelSort",
+          "read",
+          "readFully",
+          "readNBytes",
+          "sort",
+          "toArray",
+          "update");
 
   private static final List<String> COPYING_PACKAGES =
       List.of("java/lang/", "java/security/spec/", "java/util/concurrent/", "javax/crypto/");

@@ -7,6 +7,7 @@ import io.oneheap.runtime.spi.KindWithFields;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.Kinds;
+import java.lang.StackWalker.StackFrame;
 import java.util.ArrayDeque;
 import java.util.Arrays;
 import java.util.Collection;
@@ -19,11 +20,90 @@ import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
- * What woven code calls before a native method. Native code uses real fields and elements, which
+ * What woven code calls around a native method. Native code uses real fields and elements, which
  * are dead in a shared object, and it can follow references. Not for programs.
  */
 public final class NativeCalls {
+  private static final String CALLER_FROM_OUTSIDE = "of this thread";
+
+  /** The program's innermost native method that the thread is in, if any. */
+  private static final ThreadLocal<@Nullable String> CALLEE =
+      ThreadLocal.withInitial(() -> isAttachedThread() ? CALLER_FROM_OUTSIDE : null);
+
+  /** Spares other programs the look-up. Native code runs only after the call that has set it. */
+  private static boolean everEntered;
+
   private NativeCalls() {}
+
+  /** Starts a native method of the program's own, and returns what {@link #leave} needs. */
+  public static @Nullable String enter(String callee) {
+    String outer = CALLEE.get();
+    CALLEE.set(callee);
+    if (!everEntered) {
+      everEntered = true;
+    }
+    return outer;
+  }
+
+  public static void leave(@Nullable String outer) {
+    CALLEE.set(outer);
+  }
+
+  /** Takes the value of a static field of the class whose native method is about to run. */
+  public static void keptBeside(@Nullable Object value, String field, String callee) {
+    if (value != null && hasDeadState(value)) {
+      Unwoven.refuse(
+          value,
+          "the native method %s, which could reach it through the static field %s. Move that field to a class with no native methods"
+              .formatted(callee, field));
+    }
+  }
+
+  /**
+   * Precedes a woven method's return, and throws if that would give native code a shared object.
+   */
+  public static void returning(@Nullable Object value) {
+    if (everEntered && value != null) {
+      refuseIfCalledBack(value);
+    }
+  }
+
+  private static void refuseIfCalledBack(Object value) {
+    String callee = CALLEE.get();
+    if (callee != null && JoinedHeap.exists() && !Shared.isSlotValue(value) && isCallerNative()) {
+      if (hasDeadState(value)) {
+        Unwoven.refuse(
+            value,
+            "the native method "
+                + callee
+                + ", which has called back for it. Return an unshared copy");
+      }
+      refuseParts(value, callee);
+    }
+  }
+
+  /** A thread that native code has started has no frame beneath its call. */
+  private static boolean isCallerNative() {
+    return StackWalker.getInstance()
+        .walk(
+            frames ->
+                frames
+                    .dropWhile(frame -> frame.getClassName().equals(NativeCalls.class.getName()))
+                    .skip(1)
+                    .limit(1)
+                    .allMatch(StackFrame::isNativeMethod));
+  }
+
+  private static boolean isAttachedThread() {
+    return StackWalker.getInstance()
+        .walk(frames -> frames.reduce((above, below) -> below))
+        .filter(first -> !Set.of("run", "main").contains(first.getMethodName()))
+        .isPresent();
+  }
+
+  private static boolean hasDeadState(Object value) {
+    return Shared.handleOf(value) != null && (value.getClass().isArray() || hasFields(value));
+  }
 
   /** Throws if the receiver or an argument is, or leads to, a shared object or array. */
   public static void give(@Nullable Object value, String callee) {
@@ -45,8 +125,7 @@ public final class NativeCalls {
       for (Object part : partsOf(next)) {
         if (part == null || Shared.isSlotValue(part) || !seen.add(part)) {
           continue;
-        } else if (Shared.handleOf(part) != null
-            && (part.getClass().isArray() || hasFields(part))) {
+        } else if (hasDeadState(part)) {
           Unwoven.refuse(
               part,
               "the native method %s, which could reach it through a %s. Pass only unshared copies, to a static method if that is its receiver"

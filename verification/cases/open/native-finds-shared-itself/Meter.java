@@ -8,22 +8,21 @@ import io.oneheap.HeapException;
 
 /** The program that {@code run} starts. */
 public class Meter {
-  static Meter meter;
   int count;
 
-  static Meter current() {
-    return meter;
-  }
+  static native void keep(Meter meter);
 
-  /** Adds one to the current meter's count, and returns what it was. */
+  /** Adds one to the kept meter's count, and returns what it was. */
   static native int addOne();
 
   public static void main(String[] args) {
     Kit.main(
         () -> {
           System.loadLibrary("meter");
-          meter = root("meter", Meter::new);
+          Meter made = new Meter();
+          keep(made);
           try {
+            Meter meter = root("meter", () -> made);
             synchronized (meter) {
               meter.count = 5;
               int read = addOne();
