@@ -6,6 +6,7 @@ import io.oneheap.simulator.model.Placement;
 import io.oneheap.simulator.world.World;
 import io.oneheap.stripe.settings.GarbageSettings;
 import io.oneheap.stripe.settings.ServerSettings;
+import java.time.Instant;
 import java.util.List;
 import java.util.SortedMap;
 import java.util.function.Consumer;
@@ -13,6 +14,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One seed: its settings, its programs, its faults and its audit. */
 final class RandomRun {
+  /** From this seed on, the servers' calendars run, and may disagree. */
+  static final long FIRST_WITH_DATES = 1_000_000_000_000L;
+
+  private static final Instant DATE = Instant.parse("2030-01-01T00:00:00Z");
+
   private RandomRun() {}
 
   /** Returns the counts of what the run did, or throws if a promise or a core broke. */
@@ -27,6 +33,11 @@ final class RandomRun {
     for (SimulatedServer server : simulation.servers) {
       long latencyNanos = world.pick(List.of(100, 1000, 1000, 8000)) * World.MICROSECOND;
       server.disk.setLatency(latencyNanos / 10, latencyNanos);
+    }
+    if (seed >= FIRST_WITH_DATES) {
+      long skewMillis = world.pick(List.of(1L, 100L, 10_000L, 1L << 43));
+      simulation.servers.forEach(
+          server -> server.firstDate = DATE.plusMillis(world.between(-skewMillis, skewMillis)));
     }
     if (hasGarden) {
       simulation.garden.open();

@@ -13,9 +13,14 @@ import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.LockedCell;
 import io.oneheap.simulator.workload.TillWorker;
 import io.oneheap.simulator.world.FakeProcess;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One call or snapshot reads one state of several stripes. */
@@ -281,9 +286,40 @@ class StripeMomentScenariosTest extends StripesStory {
     sees(thread.call(() -> thread.read(one.detail())), one.detail(), 1);
   }
 
+  @ParameterizedTest
+  @ValueSource(longs = {0, 100})
+  void aMomentThatShowsAWriteShowsThoseThatHadReturnedBeforeItBegan(long skewMicros) {
+    setDates(Duration.of(skewMicros, ChronoUnit.MICROS));
+    readTwoUnrelatedWritesAcrossACut();
+  }
+
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aMomentThatShowsAWriteShowsThoseThatHadReturnedBeforeItBegan() {
+  @ExpectedToFail(
+      value = "moment-never-existed: only the servers' dates order such writes",
+      withExceptions = AssertionError.class)
+  void soDoesOneWhoseStripesDisagreeOnTheDate() {
+    setDates(Duration.ofMinutes(1));
+    readTwoUnrelatedWritesAcrossACut();
+  }
+
+  @Test
+  void aDateThatIsCenturiesAheadStopsNoStripe() {
+    setDates(Duration.ofDays(1_000_000));
+    succeeds(writerOfBoth(a).unlock(one.lock()));
+    failOver(0);
+    succeeds(writerOfBoth(b).unlock(one.lock()));
+
+    bothHave(2);
+  }
+
+  /** Starts the servers' calendars, with those of stripe 1 ahead by this much. */
+  private void setDates(Duration lead) {
+    Instant date = Instant.parse("2030-01-01T00:00:00Z");
+    stripe(0).servers.forEach(server -> server.firstDate = date);
+    stripe(1).servers.forEach(server -> server.firstDate = date.plus(lead));
+  }
+
+  private void readTwoUnrelatedWritesAcrossACut() {
     var later = join("later");
     holdMessagesFrom(a, 0);
     holdMessagesTo(later, 1);

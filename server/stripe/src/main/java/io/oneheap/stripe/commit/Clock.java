@@ -4,8 +4,11 @@ import io.oneheap.protocol.MalformedException;
 import io.oneheap.stripe.log.Appender;
 import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.settings.ServerSettings;
+import java.time.Duration;
+import java.time.Instant;
 import java.time.InstantSource;
 import java.util.ArrayDeque;
+import java.util.concurrent.TimeUnit;
 
 /**
  * Gives out the stripe's stamps during one view, and says through which stamp it has saved all that
@@ -14,10 +17,24 @@ import java.util.ArrayDeque;
  * <p>It counts records, and jumps forward to other stripes' stamps when it is shown them. A jump is
  * not logged. Instead a <i>ceiling</i> is kept ahead of it, where the next active starts. A heap of
  * one stripe never jumps, and has no ceiling.
+ *
+ * <p>On several stripes it also keeps up with the date. So two batches that have nothing to do with
+ * each other are stamped in the order of time, even if their stripes are cut apart. Nothing else
+ * rests on the date.
  */
 public final class Clock {
-  /** How far ahead a ceiling is put. The next is logged half way, so that readers seldom wait. */
-  static final long HEADROOM = 1 << 16;
+  private static final Instant FIRST_DATE = Instant.parse("2026-01-01T00:00:00Z");
+
+  /** A later date is wrong, and counts as this one. Its stamp is well within the first limit. */
+  private static final Instant LAST_DATE = Instant.parse("2150-01-01T00:00:00Z");
+
+  private static final long STAMPS_PER_MICRO = 8;
+
+  /**
+   * How far ahead a ceiling is put: one second. The next is logged half way, so that readers seldom
+   * wait.
+   */
+  static final long HEADROOM = 1_000_000 * STAMPS_PER_MICRO;
 
   /**
    * The limit on stamps rises with the date, far faster than stamps do. A fixed one would let a
@@ -61,14 +78,21 @@ public final class Clock {
 
   /** Returns a stamp for the next record. Applying that must make it the last saved stamp. */
   public long next() {
-    if (highestShown > lastGiven) {
-      gaps.add(new Gap(lastGiven, highestShown));
-      lastGiven = highestShown;
+    long least = stripes == 1 ? highestShown : Math.max(highestShown, stampOfDate());
+    if (least > lastGiven) {
+      gaps.add(new Gap(lastGiven, least));
+      lastGiven = least;
     }
     given++;
     // Each stripe has its own remainder, so no two batches in the heap share a stamp.
     lastGiven += 1 + (stripes == 1 ? 0 : Math.floorMod(stripe - lastGiven - 1, stripes));
     return lastGiven;
+  }
+
+  private long stampOfDate() {
+    Instant now = calendar.instant();
+    Duration age = Duration.between(FIRST_DATE, now.isAfter(LAST_DATE) ? LAST_DATE : now);
+    return TimeUnit.MICROSECONDS.convert(age) * STAMPS_PER_MICRO;
   }
 
   /** Puts every later stamp above this one. It may append a record. */

@@ -33,6 +33,10 @@ public final class SimulatedServer {
   public final FakeDisk disk;
 
   private final SimulatedCluster cluster;
+
+  /** The date at the start of the run. While this is null, the calendar stands still in 1970. */
+  public @Nullable Instant firstDate;
+
   private @Nullable FakeProcess process;
   private @Nullable ServerCore core;
   private @Nullable ObjectStore store;
@@ -50,6 +54,10 @@ public final class SimulatedServer {
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
+  }
+
+  private Instant date() {
+    return firstDate == null ? Instant.EPOCH : firstDate.plusNanos(cluster.world.nowNanos());
   }
 
   public String host() {
@@ -84,7 +92,7 @@ public final class SimulatedServer {
               new WatchedDisk(cluster, this, disk.mount(next)),
               PeerWire.tap(cluster, this, cluster.network.of(next)),
               next::clockNanos,
-              () -> Instant.EPOCH,
+              this::date,
               world.random().split(),
               ByteBuffer::allocate,
               0,
