@@ -1,15 +1,22 @@
 # A thread that was told of a write from inside the writer's block read the old value
 
-Partly fixed.
+Fixed for the application's synchronizers, and for all futures.
 
-**How it showed.** `synchronized (order) { order.status = "paid"; latch.countDown(); }`, and the waiting thread then read "new".
+**How it showed.** `synchronized (order) { order.status = "paid"; latch.countDown(); }`, and the waiting thread then read "new". Likewise with a volatile flag, a monitor or a derived future.
 
 **Cause.** The write is a draft until the release, and only pools, threads and queues made a task.
 
-**Fix.** A thread that has drafts hands over to whoever waits at the same latch, semaphore, barrier, phaser, exchanger, condition or future, where the application's code calls those.
-Such a thread ships no more sections until it leaves its lock.
+**Fix.** There are two kinds of signal.
 
-**What remains.** A future that is derived from the completed one, a wait that throws, an unshared volatile field, and a monitor or lock with no signal. Every request passes a controller's monitor, so all requests would be one another's tasks. None would ship,
-and each batch would need the others' locks. Making the reader wait for the draft fails whenever the writer waits for the reader, as at a barrier.
+- A latch, semaphore, barrier, phaser, exchanger, condition or future that the application signals makes the waiter a task. The writer then ships no more sections until it leaves its lock.
+- A monitor, an explicit lock, a volatile field, an atomic, a concurrent collection, or the completion of any future only notes the section at that object. A thread that passes there later, and reads a slot which the section has written,
+  waits until that is saved. If it has waited for 1 s, or holds the lock that the writer awaits, it becomes a task.
 
-**Test.** `SignalsIT`.
+**Not chosen.** Tasks for the second kind too: every request passes a controller's monitor, so none would ship, and unlocked readers would see half a batch beside any counter.
+Only waiting fails whenever the writer waits for the reader. Waiting at the signal, and not at the read, would run a node's requests one after another.
+
+**Cost.** A hook at each such use in the application. A section that has passed one takes the node's mutex for each further write. A writer that waits for its reader waits 1 s.
+
+**What remains.** A library's own lock or volatile field, and a `VarHandle`, pass nothing on. With those, every log line in a block would order all threads after it, and a slow block would show its drafts to all of them.
+
+**Test.** `SignalsIT`, `OrderingsIT`.

@@ -1,24 +1,29 @@
 # A rendering's locks showed values from before a saved change
 
-Fixed for every change that was saved before the rendering began, or before its last pause.
+Fixed.
 
 **How it showed.** One node's change returned, and another then ran `toString` or Jackson. In 62% to 94% of the renderings, a synchronized getter, an atomic or a concurrent map gave the old value.
+After the first fix, a getter could still learn of a change from a socket or a volatile field, take the lock, and not see it.
 
 **Cause.** The first plain read opened a moment from the cache, and the rendering kept it across its locks.
 
 **Fix.** A rendering asks every stripe for its stamp, and under a lock reads nothing older. It asks as it opens, unless 1,000 renderings that began with the same type have taken no lock.
 Otherwise it asks at its first lock. A moment that cannot then move that far gives way where a locked object differs, to exactly that stamp, so all locked reads are one state.
 
+It asks again at the first lock after anything that could tell it of a change: a wait, input, or the application's unshared monitors, locks, volatile fields, atomics and concurrent collections.
+Between two such points it takes effect in one instant, with all its locks. A change that is saved meanwhile comes after those locks, and nothing in the program can place it before them, short of reading a clock or calling native code.
+
+**Why not at every lock.** A rendering reads `free`, one batch changes `free` and `sold`, and the rendering then locks and reads `sold`. The new value shows part of a batch, against `moment`, and the old one is right only if the lock counts as taken earlier.
+No third value exists, a rendering cannot be run twice, and an exception would fail most renderings beside a busy writer.
+
 | Option | Why not |
 |---|---|
 | Every lock ends the moment | It tears a `toString` beside an unrelated adder |
-| Give way at every lock that finds the moment old | A list of objects with synchronized `toString` then shows half a batch |
+| Give way at every lock that a writer has released since | A list of objects with synchronized `toString` then shows half a batch |
 | Always ask at the first lock | Tried. A plain getter and then a synchronized one tore in 83% of renderings, beside a busy writer |
+| Keep each lock until the rendering ends | It deadlocks with writers that lock in another order, and plain getters still tear |
 | A round trip as every rendering opens | Each log line would wait for every stripe |
 
-A change that is saved while a rendering runs, with no pause, is not shown. The result is that of a JVM that rendered faster.
-Showing it would tear the rendering, and nothing can do both.
+**Cost.** One round trip to all leased stripes, for a rendering that may take a lock or read volatile state, and one more for each lock that follows such a point. A stripe that is away holds it up for a lease at most.
 
-**Cost.** One round trip to all leased stripes, for a rendering that may take a lock or read volatile state. A stripe that is away holds it up for a lease at most.
-
-**Tests.** `OneMomentIT`, `RenderingScenariosTest`.
+**Tests.** `OneMomentIT.aRenderingsLockShowsAChangeThatWasSavedWhileItRan`, `OrderingsIT`, `RenderingScenariosTest`.

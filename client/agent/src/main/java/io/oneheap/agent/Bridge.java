@@ -53,6 +53,8 @@ enum Bridge {
   DEFINED(Consumer.class),
   HAND_OVER(BiConsumer.class),
   TAKE(Consumer.class),
+  COMPLETING(Consumer.class),
+  LOOKED_AT(Consumer.class),
   FORK(Consumer.class),
   INVOKED(Runnable.class),
   BEGIN_TASK(Function.class),

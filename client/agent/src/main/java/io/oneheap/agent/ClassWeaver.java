@@ -105,6 +105,7 @@ final class ClassWeaver {
       SwapWeaver.weave(method);
       PauseWeaver.weaveApplication(method, hierarchy);
       SignalWeaver.weave(method, hierarchy);
+      SynchronizingWeaver.weave(node, method, hierarchy);
       weaveCode(node, method);
       ReflectionWeaver.weave(method);
       ListingWeaver.weave(node.name, method);

@@ -16,6 +16,8 @@ import io.oneheap.runtime.calls.CallMoments;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.FieldInsnNode;
@@ -71,6 +73,35 @@ final class PauseWeaver {
   private static final Set<String> PLAIN_INTERFACES =
       Set.of("java/util/Queue", "java/util/Deque", "java/lang/AutoCloseable");
 
+  /** The classes through which a thread hears from other processes. */
+  private static final Pattern OUTSIDE =
+      Pattern.compile(
+          "java/(io/((File|Buffered|Data|Piped)?InputStream|(File|Buffered|InputStream)?Reader"
+              + "|(RandomAccess)?File)|net/.*(Socket|Connection|HttpClient|URL)|nio/channels/.*"
+              + "|nio/file/(Files|WatchService)|sql/.*Statement|lang/Process|util/Scanner)");
+
+  /** How the names of their methods that do so begin. */
+  private static final List<String> INPUTS =
+      List.of(
+          "accept",
+          "available",
+          "execute",
+          "exists",
+          "getResponse",
+          "hasNext",
+          "isAlive",
+          "lines",
+          "list",
+          "next",
+          "notExists",
+          "poll",
+          "read",
+          "receive",
+          "select",
+          "send",
+          "take",
+          "waitFor");
+
   private PauseWeaver() {}
 
   /** Tells whether a call waits, if {@code owner} declares its method. */
@@ -86,6 +117,13 @@ final class PauseWeaver {
     return name.equals("wait")
         ? WAITS.contains(descriptor)
         : owner.equals(THREAD) && THREAD_PAUSES.contains(name);
+  }
+
+  /** Tells whether a call takes something in from outside the JVM, which ends no call's moment. */
+  static boolean mayBringNews(String owner, String name) {
+    return owner.startsWith("java/")
+        && OUTSIDE.matcher(owner).matches()
+        && INPUTS.stream().anyMatch(name::startsWith);
   }
 
   private static boolean joinsTask(String owner, String name) {
@@ -113,7 +151,7 @@ final class PauseWeaver {
   /** Precedes the passes that replace calls, fields and monitors. */
   static void weaveApplication(MethodNode method, Hierarchy hierarchy) {
     for (AbstractInsnNode place : WaitingLoops.renewalsIn(method)) {
-      method.instructions.insertBefore(place, renewal());
+      method.instructions.insertBefore(place, hook("pause"));
     }
     if ((method.access & ACC_SYNCHRONIZED) != 0) {
       method.instructions.insert(renewal());
@@ -156,7 +194,9 @@ final class PauseWeaver {
 
   private static void weavePause(MethodNode method, MethodInsnNode call, String declarer) {
     if (pauses(declarer, call.name, call.desc)) {
-      method.instructions.insertBefore(call, Code.hook(CallMoments.class, "pause", Type.VOID_TYPE));
+      method.instructions.insertBefore(call, hook("pause"));
+    } else if (mayBringNews(call.owner, call.name)) {
+      method.instructions.insertBefore(call, hook("meet"));
     }
     if (joinsTask(declarer, call.name)) {
       // A thread that joins a task may run others meanwhile, whose reads open a moment.
@@ -165,7 +205,7 @@ final class PauseWeaver {
   }
 
   /** The {@link MonitorWeaver} needs the instructions that lead up to a lock to stay together. */
-  private static AbstractInsnNode startOfLocking(AbstractInsnNode enter) {
+  static AbstractInsnNode startOfLocking(AbstractInsnNode enter) {
     AbstractInsnNode variable = enter.getPrevious();
     return variable.getOpcode() == ASTORE && variable.getPrevious().getOpcode() == DUP
         ? variable.getPrevious()
@@ -174,31 +214,43 @@ final class PauseWeaver {
 
   private static boolean synchronizes(AbstractInsnNode instruction, Hierarchy hierarchy) {
     if (instruction instanceof MethodInsnNode call) {
-      String declarer = declarerOf(call, hierarchy);
       if (POLLS.contains(call.name)) {
-        return declarer.startsWith(CONCURRENT) || declarer.equals(THREAD);
+        return polls(call, hierarchy);
       }
+      String declarer = declarerOf(call, hierarchy);
       return call.owner.startsWith(CONCURRENT + "atomic/")
           ? ATOMIC_READS.stream().anyMatch(call.name::contains)
           : declarer.startsWith(CONCURRENT + "locks/") && LOCKINGS.contains(call.name);
     }
     return instruction instanceof FieldInsnNode read
         && (read.getOpcode() == GETFIELD || read.getOpcode() == GETSTATIC)
-        && !Reach.isNeverWoven(read.owner)
-        && isVolatile(read, hierarchy);
+        && declarerIfVolatile(read, hierarchy) != null;
   }
 
-  private static boolean isVolatile(FieldInsnNode read, Hierarchy hierarchy) {
-    for (Outline outline : hierarchy.lineage(read.owner)) {
-      FieldNode field = outline.field(read.name, read.desc);
+  /** Tells whether a call asks, without waiting, what another thread has done. */
+  static boolean polls(MethodInsnNode call, Hierarchy hierarchy) {
+    String declarer = POLLS.contains(call.name) ? declarerOf(call, hierarchy) : "";
+    return declarer.startsWith(CONCURRENT) || declarer.equals(THREAD);
+  }
+
+  static @Nullable Outline declarerIfVolatile(FieldInsnNode access, Hierarchy hierarchy) {
+    if (Reach.isNeverWoven(access.owner)) {
+      return null;
+    }
+    for (Outline outline : hierarchy.lineage(access.owner)) {
+      FieldNode field = outline.field(access.name, access.desc);
       if (field != null) {
-        return (field.access & ACC_VOLATILE) != 0;
+        return (field.access & ACC_VOLATILE) != 0 ? outline : null;
       }
     }
-    return false;
+    return null;
   }
 
   private static MethodInsnNode renewal() {
-    return Code.hook(CallMoments.class, "renew", Type.VOID_TYPE);
+    return hook("renew");
+  }
+
+  private static MethodInsnNode hook(String name) {
+    return Code.hook(CallMoments.class, name, Type.VOID_TYPE);
   }
 }

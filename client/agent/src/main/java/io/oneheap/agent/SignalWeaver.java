@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
@@ -65,25 +66,36 @@ final class SignalWeaver {
     Methods methods = methodsOf(call, hierarchy);
     boolean tells = methods.telling.stream().anyMatch(call.name::startsWith);
     boolean hears = methods.hearing.stream().anyMatch(call.name::startsWith);
-    if (!tells && !hears) {
+    hookAround(method, call, 0, tells ? hook("tell") : null, hears ? hook("hear") : null);
+  }
+
+  /** Passes one of a call's operands, of which the receiver is the first, to hooks around it. */
+  static void hookAround(
+      MethodNode method,
+      MethodInsnNode call,
+      int operand,
+      @Nullable MethodInsnNode first,
+      @Nullable MethodInsnNode last) {
+    if (first == null && last == null) {
       return;
     }
-    List<Temporary> arguments = new ArrayList<>();
+    List<Temporary> later = new ArrayList<>();
     InsnList before = new InsnList();
-    for (Type type : Type.getArgumentTypes(call.desc)) {
-      Temporary argument = Temporary.in(method, type);
-      arguments.add(argument);
+    Type[] types = Type.getArgumentTypes(call.desc);
+    for (int i = operand; i < types.length; i++) {
+      Temporary argument = Temporary.in(method, types[i]);
+      later.add(argument);
       before.insert(argument.store());
     }
-    if (tells) {
-      before.add(Code.listOf(new InsnNode(DUP), hook("tell")));
+    if (first != null) {
+      before.add(Code.listOf(new InsnNode(DUP), first));
     }
-    if (hears) {
-      Temporary receiver = Temporary.in(method, Code.OBJECT);
-      before.add(Code.listOf(new InsnNode(DUP), receiver.store()));
-      method.instructions.insert(call, Code.listOf(receiver.load(), hook("hear")));
+    if (last != null) {
+      Temporary kept = Temporary.in(method, Code.OBJECT);
+      before.add(Code.listOf(new InsnNode(DUP), kept.store()));
+      method.instructions.insert(call, Code.listOf(kept.load(), last));
     }
-    arguments.forEach(argument -> before.add(argument.load()));
+    later.forEach(argument -> before.add(argument.load()));
     method.instructions.insertBefore(call, before);
   }
 

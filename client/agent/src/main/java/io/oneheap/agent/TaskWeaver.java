@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.ARETURN;
 import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.SWAP;
@@ -12,6 +13,7 @@ import static org.objectweb.asm.Opcodes.SWAP;
 import io.oneheap.agent.classfile.Bracket;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
+import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.calls.TaskHooks;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,6 +29,7 @@ import org.objectweb.asm.ClassWriter;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.MethodInsnNode;
@@ -42,6 +45,7 @@ final class TaskWeaver {
   private static final String VIRTUAL_THREAD = "java/lang/VirtualThread";
   private static final String TIMER = "java/util/Timer";
   private static final String TIMER_THREAD = "java/util/TimerThread";
+  private static final String FUTURE = "java/util/concurrent/CompletableFuture";
   private static final String FUTURE_TASK = "java/util/concurrent/FutureTask";
   private static final String FORK_JOIN_TASK = "java/util/concurrent/ForkJoinTask";
   private static final String FORK_JOIN_POOL = "java/util/concurrent/ForkJoinPool";
@@ -59,7 +63,21 @@ final class TaskWeaver {
   static final Set<String> LIBRARY_CLASSES = Set.of(TOMCATS_POOL, COROUTINE, COROUTINE + "Kt");
 
   /** How the names of {@code CompletableFuture}'s inner classes begin. */
-  private static final String STAGE = "java/util/concurrent/CompletableFuture$";
+  private static final String STAGE = FUTURE + "$";
+
+  /** The methods that give a future its outcome, whoever calls them. */
+  private static final Set<String> COMPLETING =
+      Set.of(
+          FUTURE + ".internalComplete",
+          FUTURE + ".completeNull",
+          FUTURE + ".completeValue",
+          FUTURE + ".completeThrowable",
+          FUTURE + ".completeRelay",
+          FUTURE_TASK + ".set",
+          FUTURE_TASK + ".setException");
+
+  /** The fields that say whether it has one. */
+  private static final Set<String> OUTCOMES = Set.of(FUTURE + ".result", FUTURE_TASK + ".state");
 
   /** The calls with which a fork-join pool queues a task, from JDK 17 on. */
   private static final Set<String> QUEUEING = Set.of("push", "lockedPush", "pend");
@@ -78,8 +96,11 @@ final class TaskWeaver {
 
   static void connect() throws ReflectiveOperationException {
     TaskHooks.begin(TaskWeaver.class).run(); // Links it, since loading a class may run a task.
+    SignalHooks.hear(TaskWeaver.class); // Likewise.
     Bridge.HAND_OVER.set((BiConsumer<Object, Object>) TaskHooks::handOver);
     Bridge.TAKE.set((Consumer<Object>) TaskHooks::take);
+    Bridge.COMPLETING.set((Consumer<Object>) SignalHooks::writing);
+    Bridge.LOOKED_AT.set((Consumer<Object>) SignalHooks::hear);
     Bridge.FORK.set((Consumer<Object>) TaskHooks::fork);
     Bridge.INVOKED.set((Runnable) TaskHooks::invoked);
     Bridge.BEGIN_TASK.set((Function<Object, Runnable>) TaskHooks::begin);
@@ -113,6 +134,7 @@ final class TaskWeaver {
     new ClassReader(classFile).accept(node, ClassReader.EXPAND_FRAMES);
     for (MethodNode method : node.methods) {
       FutureWeaver.weave(node.name, method);
+      weaveOutcomes(node.name, method);
       if ((method.access & ACC_STATIC) == 0 && method.instructions.size() > 0) {
         weave(node.name, method);
       } else if (node.name.equals(COROUTINE + "Kt") && method.name.equals("dispatch")) {
@@ -164,6 +186,24 @@ final class TaskWeaver {
           weaveQueue(method);
         }
       }
+    }
+  }
+
+  /** Orders whoever finds a future done, or a stage that follows it, after what completed it. */
+  private static void weaveOutcomes(String owner, MethodNode method) {
+    InsnList code = method.instructions;
+    for (AbstractInsnNode instruction : code.toArray()) {
+      if (instruction instanceof FieldInsnNode read
+          && read.getOpcode() == GETFIELD
+          && OUTCOMES.contains(read.owner + "." + read.name)) {
+        code.insertBefore(read, new InsnNode(DUP));
+        code.insert(
+            read,
+            Code.listOf(new InsnNode(SWAP), Bridge.LOOKED_AT.load(), new InsnNode(SWAP), accept()));
+      }
+    }
+    if (COMPLETING.contains(owner + "." + method.name)) {
+      code.insert(Code.listOf(Bridge.COMPLETING.load(), new VarInsnNode(ALOAD, 0), accept()));
     }
   }
 

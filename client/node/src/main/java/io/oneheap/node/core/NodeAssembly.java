@@ -46,6 +46,7 @@ import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.tasks.TaskMoments;
 import io.oneheap.node.tasks.TaskOrder;
+import io.oneheap.node.tasks.TellerWaits;
 import io.oneheap.protocol.net.Address;
 import java.util.List;
 import java.util.function.LongSupplier;
@@ -83,6 +84,7 @@ final class NodeAssembly {
   final Offers offers;
   final InnerLocks innerLocks;
   private final TaskOrder taskOrder;
+  private final TellerWaits tellerWaits;
   private final LongSupplier clock;
 
   NodeAssembly(NodeSettings settings, Environment environment) {
@@ -120,6 +122,7 @@ final class NodeAssembly {
     revalidation = new Revalidation(memberships, cache.handles, stalls);
     taskOrder = new TaskOrder(checks);
     taskMoments = new TaskMoments(checks, moments, dependents);
+    tellerWaits = new TellerWaits(memberships, moments, taskMoments);
     sections =
         new Sections(memberships, checks, stalls, cache, locks, batches, drafting, taskOrder);
     objects = newObjectAccess();
@@ -156,7 +159,16 @@ final class NodeAssembly {
   private ObjectAccess newObjectAccess() {
     LocalLockCheck localLocks = new LocalLockCheck(recent, conflicts);
     return new ObjectAccess(
-        checks, stalls, copies, moments, locks, drafting, spanning, conflicts, localLocks);
+        checks,
+        stalls,
+        copies,
+        moments,
+        locks,
+        drafting,
+        spanning,
+        conflicts,
+        localLocks,
+        tellerWaits);
   }
 
   private CallExecutors newExecutors(Dependents dependents, CallNeeds needs) {
@@ -229,6 +241,7 @@ final class NodeAssembly {
     }
     taskOrder.tick();
     taskMoments.tick();
+    tellerWaits.tick();
   }
 
   /** Frees a handle's grant and copy for its eviction, unless its lock is in use. */

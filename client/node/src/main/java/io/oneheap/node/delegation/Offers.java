@@ -117,6 +117,9 @@ public final class Offers {
         return null;
       }
       checks.throwIfFailed(strand); // It may have lost a lock while it waited.
+      if (strand.heard.haveUnsaved(parcel)) {
+        return DECLINED; // Only here could the body see what the thread has been told of.
+      }
       List<Unseen> unseen = new ArrayList<>(0);
       if (conflicts.check(strand, unseen) != null
           || !unseen.stream().allMatch(each -> isOwnCall(strand, each))) {

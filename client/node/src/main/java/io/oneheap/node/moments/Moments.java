@@ -251,6 +251,18 @@ public final class Moments {
     return unchanged;
   }
 
+  /** Has the strand's reads show a stamp, in a new moment if its own cannot go so far. */
+  public void reach(Strand strand, long stamp) {
+    Viewpoint view = strand.viewpoint();
+    view.raiseFloor(stamp);
+    if (view.isOpen() && view.stamp < stamp) {
+      moveOn(strand);
+      if ((view.isPinned ? view.stamp : view.shown.lowest()) < stamp) {
+        strand.restartMoment();
+      }
+    }
+  }
+
   /** Fixes the strand's moment at its stamp, so that the stripe can be asked about it. */
   public Moment pin(Strand strand) {
     Viewpoint view = strand.viewpoint();

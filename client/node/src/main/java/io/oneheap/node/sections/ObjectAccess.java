@@ -18,6 +18,7 @@ import io.oneheap.node.strand.Parents;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.tasks.TellerWaits;
 import io.oneheap.protocol.Limits;
 import io.oneheap.protocol.Refusal;
 import java.util.Objects;
@@ -35,6 +36,7 @@ public final class ObjectAccess {
   private final SpanningBatches spanning;
   private final Conflicts conflicts;
   private final LocalLockCheck localLocks;
+  private final TellerWaits tellerWaits;
 
   public ObjectAccess(
       SectionChecks checks,
@@ -45,7 +47,9 @@ public final class ObjectAccess {
       Drafting drafting,
       SpanningBatches spanning,
       Conflicts conflicts,
-      LocalLockCheck localLocks) {
+      LocalLockCheck localLocks,
+      TellerWaits tellerWaits) {
+    this.tellerWaits = tellerWaits;
     this.conflicts = conflicts;
     this.localLocks = localLocks;
     this.checks = checks;
@@ -109,6 +113,7 @@ public final class ObjectAccess {
   }
 
   private @Nullable Slots readBeneathDraft(Strand strand, Handle handle, int slot) {
+    boolean isClear = tellerWaits.mayRead(strand, handle, slot);
     strand.parents.prepareToRead(handle);
     try {
       Supplier<HeapException> ofParent = strand.parents.failureOver(handle);
@@ -116,7 +121,7 @@ public final class ObjectAccess {
         throw checks.fail(strand, SectionChecks.dependencyFailed(ofParent));
       }
       Slots version =
-          checks.mayRead(strand, handle) && spanning.mayRead(strand, handle)
+          checks.mayRead(strand, handle) && isClear && spanning.mayRead(strand, handle)
               ? moments.read(strand, handle)
               : null;
       if (version == Slots.COLLECTED) {

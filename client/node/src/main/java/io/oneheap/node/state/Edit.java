@@ -112,7 +112,7 @@ public final class Edit {
   }
 
   /** Returns whether this may change what a slot, or {@link #ANY_SLOT}, holds. */
-  boolean changes(int slot) {
+  public boolean changes(int slot) {
     return slot == ANY_SLOT ? !isEmpty() : isResizing() || earlierWrite(slot) != null;
   }
 

@@ -15,6 +15,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One strand's unpublished edits, in the order that it first wrote each object. */
 public final class Drafts {
+  /** Set from when another thread may have been told of them, until the section ends. */
+  public volatile @Nullable Teller teller;
+
   private final Map<Handle, Edit> edits = new LinkedHashMap<>();
 
   /** The edits as they were when each open atomic stretch began, innermost last. */
@@ -54,6 +57,10 @@ public final class Drafts {
   }
 
   public void clear() {
+    Teller told = teller;
+    if (told != null) {
+      told.undrafted(edits.keySet());
+    }
     edits.clear();
     forgetLast();
   }

@@ -27,6 +27,7 @@ public final class Strand {
   public final Reads reads;
   public final Drafts drafts = new Drafts();
   public final Parents parents = new Parents(this);
+  public final HeardTellers heard;
   public final Inheritance inherited = new Inheritance();
   private final Writes writes = new Writes();
   private final Viewpoint viewpoint;
@@ -35,7 +36,7 @@ public final class Strand {
   public Dependencies dependencies = Dependencies.NONE;
 
   /** Set from when the section first hands over a task. */
-  public @Nullable Parent asParent;
+  public volatile @Nullable Parent asParent;
 
   /** The object that a read is waiting for, until that read is repeated. Otherwise 0. */
   public long fetchingId;
@@ -67,6 +68,7 @@ public final class Strand {
     this.waiter = new Waiter(wake);
     this.reads = new Reads(memberships.stamps);
     this.viewpoint = new Viewpoint(memberships, uses, reads, holds, section);
+    this.heard = new HeardTellers(viewpoint);
   }
 
   public boolean holdsWriteLock() {
@@ -162,7 +164,7 @@ public final class Strand {
     if (draft == null
         || section.failure != null
         || isInSnapshot()
-        || asParent != null // Its tasks read the draft.
+        || drafts.teller != null // Other threads look at the draft.
         || reads.early.locks.any()
         || !holdsWriteLock()) {
       return false;

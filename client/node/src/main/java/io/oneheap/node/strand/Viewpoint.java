@@ -314,6 +314,11 @@ public final class Viewpoint {
     return inCall[0] || inRendering[0] || inSnapshot;
   }
 
+  /** Returns whether the thread is in a moment that has a stamp. */
+  public boolean isOpen() {
+    return isInMoment() && stamp != NOT_OPEN;
+  }
+
   /** Returns whether the moment is a call's, which may be that of a loop that never returns. */
   public boolean isInCall() {
     return inCall[0] && !inSnapshot;

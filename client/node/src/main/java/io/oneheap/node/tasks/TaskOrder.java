@@ -7,6 +7,7 @@ import io.oneheap.node.state.Ticks;
 import io.oneheap.node.strand.Parent;
 import io.oneheap.node.strand.SectionChecks;
 import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.Teller;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -41,6 +42,10 @@ public final class TaskOrder {
 
   /** Call this when a strand has published its drafts. */
   public void published(Strand strand) {
+    Teller teller = strand.drafts.teller;
+    if (teller != null) {
+      teller.publishedAs(strand.dependencies.newestUnsettled());
+    }
     if (strand.asParent != null) {
       strand.asParent.published(strand.dependencies.newestUnsettled());
       waiting.keySet().forEach(Strand::wake);
@@ -58,6 +63,11 @@ public final class TaskOrder {
     if (strand.asParent != null) {
       strand.asParent.end();
       strand.asParent = null;
+    }
+    Teller teller = strand.drafts.teller;
+    if (teller != null) {
+      strand.drafts.teller = null;
+      teller.end();
     }
   }
 

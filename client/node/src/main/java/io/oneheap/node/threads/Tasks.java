@@ -20,6 +20,8 @@ public final class Tasks {
   /** A part of a call. It has no moment if the thread that forked it was in none. */
   private record Fork(Viewpoint caller, @Nullable Moment moment) {}
 
+  public final Signals signals;
+
   private final TaskTable<List<Link>> handedOver = new TaskTable<>();
   private final TaskTable<Fork> forked = new TaskTable<>();
   private final AtomicInteger openParents = new AtomicInteger();
@@ -29,6 +31,7 @@ public final class Tasks {
   Tasks(CoreRunner runner, ThreadLocal<Strand> current) {
     this.runner = runner;
     this.current = current;
+    signals = new Signals(current, runner.core().memberships(), this::asParent);
   }
 
   /** Lets a task, or a thread that is about to start, inherit from the current thread. */
@@ -44,11 +47,14 @@ public final class Tasks {
     Strand strand = current.get();
     if (strand.hasDrafts() || strand.isTask()) {
       handOver(strand, synchronizer);
+    } else {
+      passOnHeard(strand, synchronizer);
     }
   }
 
   /** Makes the current thread a task of the sections that have signalled there. */
   public void hear(Object synchronizer) {
+    hearAt(synchronizer);
     if (!linksOf(synchronizer).isEmpty()) {
       take(synchronizer);
     }
@@ -67,7 +73,20 @@ public final class Tasks {
     }
   }
 
+  private void passOnHeard(Strand strand, Object place) {
+    if (!strand.heard.isEmpty()) {
+      signals.tell(strand, System.identityHashCode(place), false);
+    }
+  }
+
+  private void hearAt(Object place) {
+    if (!signals.isQuiet()) {
+      signals.hear(System.identityHashCode(place));
+    }
+  }
+
   private void handOver(Strand strand, Object task) {
+    passOnHeard(strand, task);
     if ((strand.holds.count() > 0 || strand.isTask()) && strand.shipped == null) {
       List<Link> own = strand.holds.count() == 0 ? List.of() : List.of(new Link(asParent(strand)));
       handedOver.merge(task, Parents.union(strand.parents.links(), own), Parents::union);
@@ -75,12 +94,15 @@ public final class Tasks {
   }
 
   private Parent asParent(Strand strand) {
-    if (strand.asParent == null) {
-      Parent parent = new Parent(strand, openParents::decrementAndGet);
-      openParents.incrementAndGet();
-      strand.asParent = parent;
+    synchronized (signals.tellerOf(strand)) { // A thread that has heard the strand may ask too.
+      Parent parent = strand.asParent;
+      if (parent == null) {
+        parent = new Parent(strand, openParents::decrementAndGet);
+        openParents.incrementAndGet();
+        strand.asParent = parent;
+      }
+      return parent;
     }
-    return strand.asParent;
   }
 
   /** Does {@link #receive} for a queue's next item, which ends the work on those that are over. */
@@ -94,6 +116,7 @@ public final class Tasks {
 
   /** Makes the current thread a task of the sections that have handed an item over. */
   public void receive(Object item) {
+    hearAt(item);
     List<Link> links = linksOf(item);
     if (links.isEmpty()) {
       return;
@@ -110,12 +133,17 @@ public final class Tasks {
   /** Gives a thread's new strand what the thread inherited when it was started. */
   Strand forStartedThread(Strand strand) {
     strand.holds.endWithThread = true;
+    signals.hear(strand, System.identityHashCode(Thread.currentThread()));
     inherit(strand, linksOf(Thread.currentThread()), null);
     return strand;
   }
 
   /** Runs a task on a pool's thread, which keeps nothing from whoever happened to start it. */
   public void runInPool(Runnable task) {
+    if (!signals.isQuiet()) {
+      current.get().heard.all().clear();
+      hearAt(task);
+    }
     if (openParents.get() == 0) {
       task.run();
       return;
@@ -135,6 +163,7 @@ public final class Tasks {
    * of another. Returns what to run when the task ends, if anything.
    */
   public @Nullable Runnable begin(Object task) {
+    hearAt(task);
     List<Link> links = linksOf(task);
     Fork fork = forked.remove(task);
     if (links.isEmpty() && fork == null) {

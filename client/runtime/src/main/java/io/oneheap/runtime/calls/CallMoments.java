@@ -5,6 +5,7 @@ import io.oneheap.node.strand.NotedReads;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.runtime.jvm.Installation;
+import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
 import io.oneheap.runtime.spi.Shareable;
 import java.util.concurrent.BlockingQueue;
@@ -99,14 +100,21 @@ public final class CallMoments {
 
   /** Precedes a sleep or a wait, after which even a rendering's locks must show what is new. */
   public static void pause() {
+    renew();
+    meet();
+  }
+
+  /** Goes with input, or a look at what other threads write, which may tell of a saved change. */
+  public static void meet() {
     Node joined = node;
-    if (joined != null) {
-      renew();
-      NotedReads noted = ThreadReads.current();
-      if (noted == null || noted.isInRendering()) {
-        joined.strand().viewpoint().paused();
-      }
+    if (joined != null && mayBeRendering()) {
+      joined.strand().viewpoint().paused();
     }
+  }
+
+  static boolean mayBeRendering() {
+    NotedReads noted = ThreadReads.current();
+    return noted == null ? node != null : noted.isInRendering();
   }
 
   /** Does {@link #renew} if the thread is about to poll a concurrent queue, or to close a pool. */
@@ -116,6 +124,9 @@ public final class CallMoments {
         || receiver instanceof ConcurrentLinkedDeque
         || receiver instanceof ExecutorService) {
       renew();
+      if (Shared.handleOf(receiver) == null) {
+        meet();
+      }
     }
   }
 

@@ -14,6 +14,7 @@ public final class TaskHooks {
   private TaskHooks() {}
 
   public static void connect(Tasks tasks) {
+    SignalHooks.connect(tasks.signals);
     joined = tasks;
   }
 

@@ -5,6 +5,7 @@ import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import static org.objectweb.asm.Opcodes.ACC_VOLATILE;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
@@ -14,6 +15,7 @@ import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.V17;
 
 import io.oneheap.runtime.calls.CallMoments;
+import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.early.Early;
@@ -83,6 +85,9 @@ final class ShellGenerator {
           "values",
           "entrySet",
           "stream");
+
+  /** The methods whose first argument could be taken for a key. */
+  private static final Set<String> NOT_BY_KEY = Set.of("equals", "containsValue");
 
   private final Substitute substitute;
   private final Class<?> plainType;
@@ -297,14 +302,66 @@ final class ShellGenerator {
     Label end = new Label();
     Label threw = new Label();
     code.visitTryCatchBlock(start, end, threw, Type.getInternalName(RuntimeException.class));
+    Runnable signalEnd = substitute.isConcurrent() ? signal(code, method) : () -> {};
     code.mark(start);
     callSuper(code, method.getName(), Type.getMethodDescriptor(narrowest));
     code.mark(end);
+    signalEnd.run();
     checkStillPlain(code, method, shared);
     guardResult(code, method);
     code.returnValue();
     code.mark(threw);
     rethrowIfStillPlain(code, method, shared);
+  }
+
+  /**
+   * Tells {@link SignalHooks} of a call on a concurrent collection. Returns what adds the code that
+   * must follow it, since a function that the call runs may save changes too.
+   */
+  private Runnable signal(GeneratorAdapter code, Method method) {
+    boolean hasKey =
+        substitute.hasPendingEntries()
+            && method.getParameterCount() > 0
+            && method.getParameterTypes()[0] == Object.class
+            && !NOT_BY_KEY.contains(method.getName())
+            && !(plainType == ConcurrentHashMap.class && method.getName().equals("contains"));
+    Consumer<String> hook =
+        name -> {
+          code.loadThis();
+          if (hasKey) {
+            code.loadArg(0);
+          } else {
+            code.visitInsn(ACONST_NULL);
+          }
+          String descriptor = Type.getMethodDescriptor(Type.VOID_TYPE, OBJECT, OBJECT);
+          call(code, INVOKESTATIC, Type.getType(SignalHooks.class), name, descriptor);
+        };
+    if (!Early.mayWrite(method)) {
+      return () -> hook.accept("readEntry");
+    }
+    int writes = code.newLocal(Type.BOOLEAN_TYPE);
+    if (method.getName().endsWith("IfAbsent") && Map.class.isAssignableFrom(plainType)) {
+      code.loadThis(); // A hit in a cache is no news to its other readers.
+      code.loadArg(0);
+      call(code, INVOKESPECIAL, plain, "containsKey", "(Ljava/lang/Object;)Z");
+      code.not();
+    } else {
+      code.push(true);
+    }
+    code.storeLocal(writes);
+    Runnable tell =
+        () -> {
+          Label told = new Label();
+          code.loadLocal(writes);
+          code.ifZCmp(GeneratorAdapter.EQ, told);
+          hook.accept("writingEntry");
+          code.mark(told);
+        };
+    tell.run();
+    return () -> {
+      hook.accept("readEntry");
+      tell.run();
+    };
   }
 
   /** Sharing empties the superclass, so a call under way may fail as if it were empty. */

@@ -7,6 +7,7 @@ import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.UnsharedLocks;
 import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.monitors.ExplicitHolds;
 import io.oneheap.runtime.monitors.HeapLock;
 import io.oneheap.runtime.monitors.Waiters;
@@ -234,6 +235,7 @@ final class LockCore implements Assembly {
         return false;
       } else if (shared == null || plainHolds() > 1) {
         held.entered();
+        SignalHooks.read(this);
         return true;
       }
       plain.unlock();
@@ -267,6 +269,7 @@ final class LockCore implements Assembly {
     boolean wasShared = shared != null;
     Handover current = handover;
     try {
+      SignalHooks.writing(this);
       if (current != null && mode == Mode.WRITE && plainHolds(mode) == 1) {
         current.publish();
       }

@@ -6,6 +6,7 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Carriers;
 import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
+import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
@@ -84,7 +85,11 @@ public final class Monitors {
     if (monitor instanceof StandIn standIn) {
       standIn.release();
     } else {
-      HeldMonitors.current().exited(monitor);
+      HeldMonitors held = HeldMonitors.current();
+      held.exited(monitor);
+      if (!held.contains(monitor)) {
+        SignalHooks.left(monitor);
+      }
     }
   }
 

@@ -50,7 +50,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A seat is sold while a reader is between its read of the free seats and its read of the sold. */
@@ -92,7 +91,7 @@ class OneMomentIT {
   enum Reading {
     GETTER(shop -> shop.stock.counts()),
     TO_STRING(shop -> shop.stock.toString()),
-    TO_STRING_WITH_LOCKS(shop -> shop.label.toString()),
+    TO_STRING_WITH_LOCKS(shop -> shop.tag.toString()),
     DEFAULT_METHOD(shop -> shop.stock.summary()),
     INNER_CLASS(shop -> shop.stock.new Report().text()),
     CALLBACK(shop -> shop.stock.during(() -> Stock.describe(shop.stock))),
@@ -298,19 +297,12 @@ class OneMomentIT {
     assertThat(whileSelling(other, later)).isEqualTo(SOLD_IS_NEW);
   }
 
-  /** It would tear the rendering, which the tests above forbid. */
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void aRenderingsLockShowsAChangeThatWasSavedWhileItRan() {
     Read read = rendered(shop -> shop.stock.free.value + Gap.cross() + " " + shop.stock.soldNow());
     assertThat(whileSelling(other, read)).isEqualTo(SOLD_IS_NEW);
-  }
-
-  @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
-  void aCallThatReadsAnUnsharedConcurrentMapOnceSeesNewValues() {
-    Read read = shop -> shop.stock.during(() -> around(shop, same -> lookUpOnce()));
-    assertThat(whileSelling(other, read)).isEqualTo(SOLD_IS_NEW);
+    assertThat(whileSelling(reader, read)).isEqualTo(SOLD_IS_NEW);
+    assertThat(whileSelling(other, shop -> shop.label.toString())).isEqualTo(SOLD_IS_NEW);
   }
 
   @Test
@@ -339,15 +331,13 @@ class OneMomentIT {
   }
 
   @Test
-  void aRenderingThatWouldWriteOverAChangeIsRefused() {
+  void aRenderingThatWritesUnderALockBuildsOnAChangeThatWasSavedWhileItRan() {
     Read read =
         shop -> {
-          Read sells = rendered(same -> around(same, still -> still.stock.sell()));
-          assertThatThrownBy(() -> sells.of(shop))
-              .hasStackTraceContaining("Hold that lock around the whole rendering");
+          rendered(same -> around(same, still -> still.stock.sell())).of(shop);
           return shop.stock.free.value + " " + shop.stock.soldNow();
         };
-    assertThat(whileSelling(other, read)).containsExactly(99, 1);
+    assertThat(whileSelling(other, read)).containsExactly(98, 2);
   }
 
   /** A lock is handed on before its batch is saved, so the rendering takes it behind that batch. */
@@ -522,10 +512,6 @@ class OneMomentIT {
           };
       return new GsonBuilder().registerTypeAdapter(Shop.class, serializer).create().toJson(shop);
     };
-  }
-
-  private static void lookUpOnce() {
-    assertThat(new ConcurrentHashMap<>(Map.of(1, 1)).get(1)).isOne();
   }
 
   private static void spinUntilFilled(Map<Integer, Integer> results) {

@@ -32,6 +32,7 @@ class Shop {
   final PartList inheriting = new PartList(immutable);
   final Unrelated unrelated = new Unrelated();
   final Label label = new Label(stock, unrelated);
+  final Tag tag = new Tag(stock, unrelated);
 
   static class PartList extends AbstractCollection<Object> {
     private final List<Object> parts;
@@ -52,6 +53,16 @@ class Shop {
   }
 
   record Parts(Object free, Object gap, Object sold) {}
+
+  /** Takes only locks that do not guard the stock. */
+  record Tag(Stock stock, Unrelated unrelated) {
+    @Override
+    public String toString() {
+      String free = stock.free.value + Gap.cross();
+      unrelated.enter();
+      return free + " " + (unrelated.adder.sum() + stock.sold.value);
+    }
+  }
 
   record Label(Stock stock, Unrelated unrelated) {
     @Override

@@ -17,11 +17,11 @@ import java.util.ConcurrentModificationException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Vector;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
 
@@ -136,7 +136,7 @@ class RacesIT extends TwoNodes {
         .on(
             alice,
             bytes -> {
-              AtomicBoolean stop = new AtomicBoolean();
+              List<Boolean> stop = new Vector<>(); // An atomic would tell of the write.
               Stranger.hire();
               synchronized (bytes) {
                 bytes[0] = 1;
@@ -147,15 +147,15 @@ class RacesIT extends TwoNodes {
             });
   }
 
-  private static boolean alwaysReads(byte[] bytes, int expected, AtomicBoolean stop) {
+  private static boolean alwaysReads(byte[] bytes, int expected, List<Boolean> stop) {
     boolean right = true;
-    for (int i = 0; right && i < 50_000 && !stop.get(); i++) {
+    for (int i = 0; right && i < 50_000 && stop.isEmpty(); i++) {
       right =
           Array.getByte(bytes, 0) == expected
               && new ByteArrayInputStream(bytes).read() == expected
               && Arrays.deepToString(new Object[] {bytes}).equals("[[" + expected + "]]");
     }
-    stop.set(true);
+    stop.add(true);
     return right;
   }
 

@@ -1,0 +1,132 @@
+package io.oneheap.agent;
+
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
+import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.GETSTATIC;
+import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
+import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
+import static org.objectweb.asm.Opcodes.IRETURN;
+import static org.objectweb.asm.Opcodes.MONITORENTER;
+import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.RETURN;
+import static org.objectweb.asm.Opcodes.V1_5;
+
+import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Code.Temporary;
+import io.oneheap.agent.classfile.Hierarchy;
+import io.oneheap.agent.classfile.Outline;
+import io.oneheap.runtime.calls.SignalHooks;
+import java.util.Map;
+import java.util.Objects;
+import java.util.regex.Pattern;
+import org.objectweb.asm.Type;
+import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
+import org.objectweb.asm.tree.InsnList;
+import org.objectweb.asm.tree.InsnNode;
+import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.VarInsnNode;
+
+/**
+ * Tells {@link SignalHooks} of the application's monitors, volatile fields, atomics and stamped
+ * locks. A library's own, such as a logger's, pass nothing on.
+ */
+final class SynchronizingWeaver {
+  private static final String ATOMICS = "java/util/concurrent/atomic/";
+  private static final String STAMPED_LOCK = "java/util/concurrent/locks/StampedLock";
+
+  private static final Pattern WRITES =
+      Pattern.compile(".*([sS]et|And|[uU]nlock|Convert).*|add|accumulate|(in|de)crement");
+  private static final Pattern READS = Pattern.compile(".*([gG]et|And|Value|Lock|Read|sum).*");
+
+  private SynchronizingWeaver() {}
+
+  /** Precedes the passes that replace calls, fields and monitors. */
+  static void weave(ClassNode node, MethodNode method, Hierarchy hierarchy) {
+    for (AbstractInsnNode instruction : method.instructions.toArray()) {
+      if (instruction.getOpcode() == MONITORENTER) {
+        weaveBlock(method.instructions, PauseWeaver.startOfLocking(instruction));
+      } else if (instruction instanceof FieldInsnNode access) {
+        weaveField(method, access, hierarchy);
+      } else if (instruction instanceof MethodInsnNode call
+          && (call.getOpcode() == INVOKEVIRTUAL || call.getOpcode() == INVOKEINTERFACE)) {
+        weaveCall(method, call, hierarchy);
+      }
+    }
+    int access = method.access & (ACC_SYNCHRONIZED | ACC_STATIC);
+    if (access == ACC_SYNCHRONIZED) {
+      method.instructions.insert(Code.listOf(new VarInsnNode(ALOAD, 0), hook("entering")));
+    } else if (access == (ACC_SYNCHRONIZED | ACC_STATIC) && (node.version & 0xFFFF) >= V1_5) {
+      weaveClassLock(method.instructions, Type.getObjectType(node.name));
+    }
+  }
+
+  private static void weaveBlock(InsnList code, AbstractInsnNode start) {
+    if (start.getOpcode() == DUP || start.getOpcode() == ALOAD) {
+      code.insertBefore(start, Code.listOf(start.clone(Map.of()), hook("entering")));
+    }
+  }
+
+  private static void weaveClassLock(InsnList code, Type owner) {
+    for (AbstractInsnNode instruction : code.toArray()) {
+      if (instruction.getOpcode() >= IRETURN && instruction.getOpcode() <= RETURN) {
+        code.insertBefore(instruction, Code.listOf(new LdcInsnNode(owner), hook("writing")));
+      }
+    }
+    code.insert(Code.listOf(new LdcInsnNode(owner), hook("read")));
+  }
+
+  /** An object stands for all its volatile fields, and a name for one that is never shared. */
+  private static void weaveField(MethodNode method, FieldInsnNode access, Hierarchy hierarchy) {
+    Outline declarer = PauseWeaver.declarerIfVolatile(access, hierarchy);
+    int opcode = access.getOpcode();
+    if (declarer == null || (opcode == PUTFIELD && method.name.equals("<init>"))) {
+      return;
+    }
+    boolean isByName =
+        (opcode != GETFIELD && opcode != PUTFIELD)
+            || (declarer.shareable()
+                && !declarer.isShared(
+                    Objects.requireNonNull(declarer.field(access.name, access.desc))));
+    InsnList code = method.instructions;
+    LdcInsnNode name = new LdcInsnNode(declarer.name() + "." + access.name);
+    boolean reads = opcode == GETFIELD || opcode == GETSTATIC;
+    if (isByName && reads) {
+      code.insert(access, Code.listOf(name, hook("read")));
+    } else if (isByName) {
+      code.insertBefore(access, Code.listOf(name, hook("writing")));
+    } else if (reads) {
+      Temporary owner = Temporary.in(method, Code.OBJECT);
+      code.insertBefore(access, Code.listOf(new InsnNode(DUP), owner.store()));
+      code.insert(access, Code.listOf(owner.load(), hook("read")));
+    } else {
+      Temporary value = Temporary.in(method, Type.getType(access.desc));
+      code.insertBefore(
+          access, Code.listOf(value.store(), new InsnNode(DUP), hook("writing"), value.load()));
+    }
+  }
+
+  private static void weaveCall(MethodNode method, MethodInsnNode call, Hierarchy hierarchy) {
+    boolean isState = call.owner.startsWith(ATOMICS) || call.owner.equals(STAMPED_LOCK);
+    boolean writes = isState && WRITES.matcher(call.name).matches();
+    boolean reads =
+        isState ? READS.matcher(call.name).matches() : PauseWeaver.polls(call, hierarchy);
+    boolean takesObject = call.owner.endsWith("FieldUpdater") && call.desc.startsWith("(L");
+    SignalWeaver.hookAround(
+        method,
+        call,
+        takesObject ? 1 : 0,
+        writes ? hook("writing") : null,
+        reads ? hook("read") : null);
+  }
+
+  private static MethodInsnNode hook(String name) {
+    return Code.hook(SignalHooks.class, name, Type.VOID_TYPE, Code.OBJECT);
+  }
+}

@@ -1,0 +1,110 @@
+package io.oneheap.node.tasks;
+
+import io.oneheap.node.link.Memberships;
+import io.oneheap.node.moments.Moments;
+import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Ticks;
+import io.oneheap.node.strand.Parents;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.Teller;
+import io.oneheap.protocol.Mode;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Has a thread see the writes of the {@link Teller}s that it has heard. A read of one waits until
+ * it is saved, and so shows no part of a batch. But the teller may be waiting for the reader, which
+ * therefore becomes its task after a while, and reads the draft.
+ */
+public final class TellerWaits {
+  private static final long PATIENCE_TICKS = 1_000_000_000 / Ticks.NANOS;
+
+  private final Set<Teller> awaited = new LinkedHashSet<>();
+  private final Memberships memberships;
+  private final Moments moments;
+  private final TaskMoments taskMoments;
+
+  public TellerWaits(Memberships memberships, Moments moments, TaskMoments taskMoments) {
+    this.memberships = memberships;
+    this.moments = moments;
+    this.taskMoments = taskMoments;
+  }
+
+  /** Returns whether the strand may read this slot now; if not, it is woken to ask again. */
+  public boolean mayRead(Strand reader, Handle handle, int slot) {
+    reader.heard.isWaiting = false;
+    if (reader.heard.isEmpty() || slot == Parents.NO_SLOT || reader.isInSnapshot()) {
+      return true;
+    }
+    for (Teller teller : reader.heard.all()) {
+      if (!isPastDraft(reader, teller, handle, slot) || !isPastBatch(reader, teller, handle)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  private boolean isPastDraft(Strand reader, Teller teller, Handle handle, int slot) {
+    Strand writer = teller.strand();
+    Edit draft = writer == null ? null : writer.drafts.get(handle);
+    if (writer == null || draft == null || !draft.changes(slot) || isTaskOf(reader, writer)) {
+      return true;
+    } else if (isAway(writer)
+        || !(teller.ticksAwaited >= PATIENCE_TICKS || blocks(reader, writer))) {
+      reader.heard.isWaiting = true;
+      awaited.add(teller);
+      teller.wakeAtChange(reader);
+      return false;
+    }
+    reader.parents.links(reader.parents.withItem(List.of(new Parents.Link(teller.asParent()))));
+    taskMoments.begin(reader, null);
+    return true;
+  }
+
+  private boolean isPastBatch(Strand reader, Teller teller, Handle handle) {
+    Teller.Publication written = teller.latestOf(handle);
+    Batch batch = written == null ? null : written.unsettled();
+    if (batch != null) {
+      if (reader.shownBatches().contains(batch) || isTaskOf(reader, teller.strand())) {
+        return true;
+      } else if (reader.dependencies.contains(batch)) {
+        reader.restartMoment(); // A rendering has kept its moment behind that batch.
+        return true;
+      }
+      batch.wakeWhenSettled(reader.waiter);
+      return false;
+    } else if (written != null && !reader.inherited.has(handle.id(), written.stamp())) {
+      moments.reach(reader, written.stamp());
+    }
+    return true;
+  }
+
+  private static boolean isTaskOf(Strand reader, @Nullable Strand writer) {
+    return reader.parents.any(parent -> parent == writer);
+  }
+
+  private static boolean blocks(Strand reader, Strand writer) {
+    Handle lock = writer.waiter.queuedFor == Mode.NONE ? null : writer.waiter.awaited;
+    return lock != null && reader.holds.on(lock) != null;
+  }
+
+  /** Returns whether the writer is waiting for servers. Its drafts may have gone with a call. */
+  private boolean isAway(Strand writer) {
+    return writer.stall.isWaiting()
+        && ((writer.waiter.queuedFor == Mode.NONE && !writer.heard.isWaiting)
+            || !memberships.areServing(writer.holds.stripes()));
+  }
+
+  /** Ticks measure the wait, so that a pause of the JVM does not count. */
+  public void tick() {
+    for (Teller teller : awaited) {
+      teller.ticksAwaited++;
+      teller.wakeReaders();
+    }
+    awaited.clear();
+  }
+}
