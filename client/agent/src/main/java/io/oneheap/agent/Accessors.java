@@ -207,8 +207,8 @@ final class Accessors {
       code.returnValue();
       return;
     }
-    String suffix = type.equals(Type.getType(String.class)) ? "String" : Code.suffix(type);
-    code.invokeStatic(RUNTIME, new Method("get" + suffix, Code.erased(type), parameters));
+    code.invokeStatic(
+        RUNTIME, new Method("get" + Code.suffix(type), Code.erased(type), parameters));
     if (Code.isReference(type)) {
       code.checkCast(type);
     }

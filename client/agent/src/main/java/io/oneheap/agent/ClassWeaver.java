@@ -142,11 +142,11 @@ final class ClassWeaver {
       MonitorWeaver.weave(method);
     }
     CollectionWeaver.weave(method);
-    ComparisonWeaver.weave(method);
     IdentityHashWeaver.weave(method, hierarchy);
     if (outline.reach() == Reach.INSTANCES && method.name.equals("<clinit>")) {
       ConstantWeaver.weave(outline, method);
     }
+    ComparisonWeaver.weave(method);
   }
 
   /** Replaces a method's body with a throw, and so leaves the rest of its class usable. */

@@ -8,6 +8,7 @@ import static org.objectweb.asm.Opcodes.PUTSTATIC;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Outline;
+import io.oneheap.runtime.sharing.Sentinels;
 import io.oneheap.runtime.sharing.StaticConstants;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -15,9 +16,13 @@ import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
+import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 
-/** Shows {@link StaticConstants} each object that an initializer puts in a static final field. */
+/**
+ * Shows {@link StaticConstants} or {@link Sentinels} each object that an initializer puts in a
+ * static final field.
+ */
 final class ConstantWeaver {
   private static final Type STRING = Type.getType(String.class);
 
@@ -28,7 +33,8 @@ final class ConstantWeaver {
     for (AbstractInsnNode step : initializer.instructions.toArray()) {
       if (step instanceof FieldInsnNode put
           && put.getOpcode() == PUTSTATIC
-          && isConstant(put, outline)) {
+          && isConstant(put, outline)
+          && (isSentinel(put) || !put.desc.equals(STRING.getDescriptor()))) {
         initializer.instructions.insertBefore(
             put,
             Code.listOf(
@@ -36,7 +42,7 @@ final class ConstantWeaver {
                 new LdcInsnNode(declarer),
                 new LdcInsnNode(put.name),
                 Code.hook(
-                    StaticConstants.class,
+                    isSentinel(put) ? Sentinels.class : StaticConstants.class,
                     "note",
                     Type.VOID_TYPE,
                     OBJECT,
@@ -46,13 +52,21 @@ final class ConstantWeaver {
     }
   }
 
+  /** Tells whether a field gets a box, or a copy of a string, straight from its constructor. */
+  private static boolean isSentinel(FieldInsnNode put) {
+    return put.getPrevious() instanceof MethodInsnNode call
+        && (ComparisonWeaver.constructsBox(call)
+            || (call.owner.equals(STRING.getInternalName())
+                && call.name.equals("<init>")
+                && (call.desc.equals("()V") || call.desc.equals("(Ljava/lang/String;)V"))));
+  }
+
   private static boolean isConstant(FieldInsnNode put, Outline outline) {
     Type type = Type.getType(put.desc);
     FieldNode field = put.owner.equals(outline.name()) ? outline.field(put.name, put.desc) : null;
     return field != null
         && (field.access & (ACC_FINAL | ACC_SYNTHETIC)) == ACC_FINAL
         && Code.isReference(type)
-        && !type.equals(STRING)
         && !(outline.isEnum() && type.getInternalName().equals(outline.name()));
   }
 }

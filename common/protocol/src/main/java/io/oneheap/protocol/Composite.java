@@ -30,8 +30,14 @@ public final class Composite {
     return instance;
   }
 
-  public void instance(Object made) {
+  /** Returns the first instance that this was ever given. */
+  public synchronized Object instance(Object made) {
+    Object first = instance;
+    if (first != null) {
+      return first;
+    }
     instance = made;
+    return made;
   }
 
   @Override

@@ -30,7 +30,7 @@ public final class Boxes {
   }
 
   /** Returns a box of the same class as {@code model}. */
-  static Object like(@Nullable Object model, long bits) {
+  public static Object like(@Nullable Object model, long bits) {
     if (model instanceof Long) {
       return bits;
     } else if (model instanceof Integer) {

@@ -37,6 +37,14 @@ final class RaggedLeaves {
     return leaves[leaf][slot - starts[leaf]];
   }
 
+  /** See {@link SlotSource#prefer}. */
+  void prefer(int slot, String read, String equal) {
+    if (slot < starts[leaves.length]) {
+      int leaf = leafOf(slot);
+      Slots.replace(leaves[leaf], slot - starts[leaf], read, equal);
+    }
+  }
+
   /** Returns a copy of the first slots. There must be no more than half a leaf of them. */
   @Nullable Object[] leading(int count) {
     return Arrays.copyOf(leaves[0], count);

@@ -172,6 +172,24 @@ public final class Slots implements SlotSource {
   }
 
   @Override
+  public void prefer(int slot, String read, String equal) {
+    replace(first, slot, read, equal);
+    if (root instanceof WireLeaf leaf) {
+      replace(leaf.decoded(), slot, read, equal);
+    } else if (root instanceof RaggedLeaves ragged) {
+      ragged.prefer(slot, read, equal);
+    } else if (slot < length) {
+      replace((Object[]) node(0, slot), slot & MASK, read, equal);
+    }
+  }
+
+  static void replace(@Nullable Object[] values, int index, Object present, Object equal) {
+    if (index < values.length && values[index] == present) {
+      values[index] = equal;
+    }
+  }
+
+  @Override
   public @Nullable Object[] decodedValues() {
     return first;
   }
@@ -198,7 +216,7 @@ public final class Slots implements SlotSource {
     }
   }
 
-  /** Returns whether each read of a string or a number decodes it. */
+  /** Returns whether the first read of a string or a number decodes it. */
   public boolean isEncoded() {
     return root instanceof WireLeaf;
   }
@@ -403,14 +421,14 @@ public final class Slots implements SlotSource {
     }
   }
 
-  /** A reference counts for the handle that it keeps alive. */
+  /** A reference counts for its handle, and a value for its place in the runtime's table too. */
   static long weigh(@Nullable Object value) {
     if (value instanceof String text) {
       return 44L + text.length();
     } else if (value instanceof Ref) {
       return Handle.WEIGHT_BYTES;
     } else if (value instanceof Composite composite) {
-      return 96 + composite.parts().stream().mapToLong(Slots::weigh).sum();
+      return 192 + composite.parts().stream().mapToLong(Slots::weigh).sum();
     }
     return value == null ? 0 : 24;
   }

@@ -103,7 +103,8 @@ class SlotsTest {
     assertThat(slots.get(2)).isSameAs(child);
     assertThat(slots.get(3)).isSameAs(slots.get(3));
     assertThat(contents(slots.decoded())).containsExactly(values);
-    assertThat(slots.decoded().weightBytes()).isGreaterThan(slots.weightBytes());
+    assertThat(slots.get(0)).isSameAs(slots.get(0));
+    assertThat(slots.weightBytes()).isGreaterThan(slots.decoded().weightBytes());
     assertThat(slots.with(1, 2L).references()).containsExactly(child, child);
     assertThat(slots.with(2, null).references()).containsExactly(child);
   }

@@ -10,13 +10,14 @@ import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.CollectionCatalog;
 import io.oneheap.runtime.coordination.CoordinationCatalog;
 import io.oneheap.runtime.fields.LayoutCatalog;
-import io.oneheap.runtime.fields.StringCopies;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.jvm.JdkInternals;
 import io.oneheap.runtime.jvm.Packages;
 import io.oneheap.runtime.sharing.Constants;
 import io.oneheap.runtime.sharing.DroppedFrames;
+import io.oneheap.runtime.sharing.HeapStrings;
 import io.oneheap.runtime.sharing.Identities;
+import io.oneheap.runtime.sharing.Sentinels;
 import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.sharing.ValueInstances;
 import io.oneheap.runtime.shipping.CodeDigest;
@@ -58,6 +59,7 @@ public final class Boot {
         new JdkValues(),
         Constants.KIND,
         StaticConstants.KIND,
+        Sentinels.KIND,
         ValueInstances.KIND,
         new KotlinValues(),
         new Loggers(),
@@ -83,7 +85,7 @@ public final class Boot {
     if (heap != null) {
       return heap;
     }
-    StringCopies.start();
+    HeapStrings.start();
     Heap joined = start(Node.connect(NodeSettings.load()));
     if (Configuration.load().find(Setting.SHIPPING).orElse(true)) {
       Offers.enable();

@@ -1,17 +1,26 @@
 package io.oneheap.runtime.fields;
 
+import io.oneheap.runtime.sharing.HeapBoxes;
+import io.oneheap.runtime.sharing.HeapStrings;
 import io.oneheap.runtime.types.JoinedHeap;
 import org.jspecify.annotations.Nullable;
 
-/** What woven code calls in place of {@code ==}. See {@link StringCopies}. Not for programs. */
+/** What woven code calls in place of {@code ==}. Not for programs. */
 public final class Comparisons {
   private Comparisons() {}
 
   public static boolean isSame(@Nullable Object one, @Nullable Object other) {
     return one == other
-        || (one instanceof String text
-            && other instanceof String otherText
-            && JoinedHeap.exists()
-            && StringCopies.areCopies(text, otherText));
+        || ((one instanceof String || one instanceof Number || one instanceof Character)
+            && areInterchangeable(one, other));
+  }
+
+  private static boolean areInterchangeable(Object one, @Nullable Object other) {
+    if (!JoinedHeap.exists()) {
+      return false;
+    }
+    return one instanceof String text
+        ? other instanceof String otherText && HeapStrings.areInterchangeable(text, otherText)
+        : HeapBoxes.areInterchangeable(one, other);
   }
 }

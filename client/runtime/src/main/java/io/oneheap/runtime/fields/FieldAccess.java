@@ -9,6 +9,7 @@ import io.oneheap.node.strand.NotedReads;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.monitors.ExplicitHolds;
+import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
@@ -86,6 +87,9 @@ public final class FieldAccess {
     }
     Strand strand = Shared.writer(layout.label(number));
     Object encoded = Shared.encode(value, Ids.partition(handle.id()), layout.label(number));
+    if (HeapBoxes.isUncached(encoded) && !layout.isPrimitive(number)) {
+      handle.isReadWhole = true; // So that its copy keeps this box, and not just the number.
+    }
     Shared.node().set(strand, handle, layout.slot(number), encoded);
   }
 
@@ -106,12 +110,20 @@ public final class FieldAccess {
 
   public static @Nullable Object getObject(Handle handle, int number) {
     Object value = box(handle, number);
-    return Shared.load(value instanceof MutableCopy ? SlowRead.of(handle, number) : value);
+    if (value instanceof MutableCopy || HeapBoxes.isUncached(value)) {
+      value = keptBox(handle, number, value);
+    }
+    return value instanceof String
+        ? Shared.load(handle.cleanSource(), slotOf(handle, number), value)
+        : Shared.load(value);
   }
 
-  /** A string is stored as it is, so its reads need none of the code for references. */
-  public static @Nullable Object getString(Handle handle, int number) {
-    return box(handle, number);
+  /** A copy whose numbers change in place would make a new box for each read. */
+  private static @Nullable Object keptBox(Handle handle, int number, @Nullable Object found) {
+    handle.isReadWhole = true;
+    return found instanceof MutableCopy || handle.isMutable()
+        ? Shared.read(handle).get(slotOf(handle, number))
+        : found;
   }
 
   /**

@@ -187,6 +187,10 @@ public final class Layout implements KindWithFields {
     return number < fields.length && Modifier.isFinal(fields[number].getModifiers());
   }
 
+  boolean isPrimitive(int number) {
+    return fields[number].getType().isPrimitive();
+  }
+
   boolean isVolatile(int number) {
     return Modifier.isVolatile(fields[number].getModifiers());
   }

@@ -8,6 +8,7 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
 import io.oneheap.runtime.calls.SignalHooks;
 import io.oneheap.runtime.calls.TaskHooks;
+import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.concurrent.TimeUnit;
@@ -58,7 +59,7 @@ public final class Monitors {
       if (object != null && handle != null) {
         confirmHold(object, handle);
       }
-      return object;
+      return object == null ? null : HeapBoxes.monitorOf(object);
     }
     Node node = Shared.node();
     StandIn standIn = new StandIn(node, node.strand(), handle);
@@ -96,7 +97,8 @@ public final class Monitors {
   public static boolean holdsLock(Object object) {
     Handle handle = Shared.handleOf(object);
     boolean holds =
-        Thread.holdsLock(object) || (handle != null && Shared.node().strand().holds(handle));
+        Thread.holdsLock(HeapBoxes.monitorOf(object))
+            || (handle != null && Shared.node().strand().holds(handle));
     if (holds && handle != null) {
       confirmHold(object, handle);
     }
@@ -121,7 +123,7 @@ public final class Monitors {
     StackRoom.forOperation();
     Handle handle = Shared.handleOf(object);
     if (handle == null) {
-      EarlyWaits.awaitUnshared(object, millis, nanos);
+      EarlyWaits.awaitUnshared(HeapBoxes.monitorOf(object), millis, nanos);
       return;
     } else if (millis < 0 || nanos < 0 || nanos >= NANOS_PER_MILLI) {
       throw new IllegalArgumentException("Not a time-out: " + millis + " ms, " + nanos + " ns");
@@ -149,13 +151,13 @@ public final class Monitors {
 
   public static void signal(Object object) {
     if (!signalIfShared(object)) {
-      object.notify();
+      HeapBoxes.monitorOf(object).notify();
     }
   }
 
   public static void signalAll(Object object) {
     if (!signalIfShared(object)) {
-      object.notifyAll();
+      HeapBoxes.monitorOf(object).notifyAll();
     }
   }
 

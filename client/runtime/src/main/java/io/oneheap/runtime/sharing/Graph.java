@@ -134,6 +134,7 @@ final class Graph {
       if (plans[i] instanceof PendingValue pending) {
         Composite composite = new Composite(Kinds.typeOf(pending.kind), encode(pending.plans));
         composite.instance(pending.value);
+        HeapValues.storing(composite, pending.value);
         values[i] = composite;
       } else {
         values[i] = plans[i] instanceof Member member ? member.handle() : plans[i];
@@ -152,7 +153,7 @@ final class Graph {
 
   private @Nullable Object plan(
       @Nullable Object value, @Nullable Member referrer, int index, int depth, boolean inNumbered) {
-    if (value == null || Shared.isSlotValue(value)) {
+    if (value == null || Shared.storesAsItIs(value)) {
       return value;
     }
     Handle handle = Shared.handleOf(value);
@@ -200,7 +201,9 @@ final class Graph {
   }
 
   private static Object kindOf(Object value) {
-    if (Constants.contain(value)) {
+    if (Sentinels.contain(value)) {
+      return Sentinels.KIND;
+    } else if (Constants.contain(value)) {
       return Constants.KIND;
     }
     return StaticConstants.contain(value) ? StaticConstants.KIND : Kinds.of(value.getClass());

@@ -1,8 +1,11 @@
 package io.oneheap.runtime.sharing;
 
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.SlotSource;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
@@ -61,12 +64,24 @@ public final class Shared {
 
   /** Returns the Java value in a slot, for woven code: an array is not shown. */
   public static @Nullable Object load(Slots version, int slot) {
-    return load(version.get(slot));
+    return load(version, slot, version.get(slot));
+  }
+
+  /** Returns the Java value for what was read from a slot. The slot then holds that very string. */
+  public static @Nullable Object load(
+      @Nullable SlotSource source, int slot, @Nullable Object value) {
+    Object loaded = load(value);
+    if (loaded != value && source != null && value instanceof String text) {
+      source.prefer(slot, text, (String) requireNonNull(loaded));
+    }
+    return loaded;
   }
 
   public static @Nullable Object load(@Nullable Object value) {
     if (value instanceof Handle handle) {
       return instanceOf(handle);
+    } else if (value instanceof String text) {
+      return HeapStrings.read(text);
     }
     return value instanceof Composite composite ? instanceOf(composite) : value;
   }
@@ -92,7 +107,7 @@ public final class Shared {
       return ArrayMirror.handingOut(
           instanceOf(ref instanceof Handle handle ? handle : node().handle(ref.id())));
     }
-    return slotValue instanceof Composite composite ? instanceOf(composite) : slotValue;
+    return load(slotValue);
   }
 
   /**
@@ -103,13 +118,23 @@ public final class Shared {
    * @throws UnshareableException if any part cannot be shared
    */
   public static @Nullable Object encode(@Nullable Object value, int partition, String where) {
-    if (isSlotValue(value)) {
+    if (storesAsItIs(value)) {
       return value;
     }
     Handle handle = handleOf(value);
     return handle != null
         ? referenceTo(value, handle)
         : encodeAll(new @Nullable Object[] {value}, partition, where)[0];
+  }
+
+  /** Tells whether a value that is about to be stored is its own slot value. */
+  public static boolean storesAsItIs(@Nullable Object value) {
+    if (!isSlotValue(value) || (value != null && Sentinels.contain(value))) {
+      return false;
+    } else if (value instanceof String text) {
+      HeapStrings.storing(text);
+    }
+    return true;
   }
 
   /** Returns the slot value for a shared object. A tool can give its handle to another instance. */
@@ -239,8 +264,8 @@ public final class Shared {
     Object instance = composite.instance();
     if (instance == null) {
       @Nullable Object[] parts = partsOf(composite);
-      instance = Kinds.valueKindOf(composite.type()).make(parts);
-      composite.instance(instance);
+      Object made = Kinds.valueKindOf(composite.type()).make(parts);
+      instance = composite.instance(HeapValues.read(composite, made));
     }
     return reached(instance);
   }

@@ -4,15 +4,13 @@ import static java.util.Objects.requireNonNull;
 
 import io.oneheap.runtime.jvm.OwnCode;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
+import io.oneheap.runtime.jvm.WeakValueMap;
 import io.oneheap.runtime.spi.Catalog;
 import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.types.LambdaKind;
 import io.oneheap.runtime.types.RegisteredValue;
-import java.lang.ref.WeakReference;
 import java.security.SecureRandom;
 import java.util.Comparator;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +22,8 @@ import org.jspecify.annotations.Nullable;
 public final class ValueInstances implements ValueKind, Catalog {
   public static final ValueInstances KIND = new ValueInstances();
 
-  private static final Map<Long, WeakReference<Object>> INSTANCES = new ConcurrentHashMap<>();
-  private static final WeakIdentityMap<Long> NUMBERS =
-      new WeakIdentityMap<>(ValueInstances::forgetIfCollected);
+  private static final WeakValueMap INSTANCES = new WeakValueMap();
+  private static final WeakIdentityMap<Long> NUMBERS = new WeakIdentityMap<>(gone -> {});
 
   /** Starts at random, so that nodes need not agree. It is made on first use, which takes time. */
   private static final class Numbers {
@@ -51,16 +48,9 @@ public final class ValueInstances implements ValueKind, Catalog {
       return known;
     }
     long number = Numbers.NEXT.getAndIncrement();
-    INSTANCES.put(number, new WeakReference<>(value));
+    INSTANCES.offer(number, value);
     known = NUMBERS.putIfAbsent(value, number);
-    if (known != null) {
-      INSTANCES.remove(number);
-    }
     return known != null ? known : number;
-  }
-
-  private static void forgetIfCollected(Long number) {
-    INSTANCES.computeIfPresent(number, (same, kept) -> kept.refersTo(null) ? null : kept);
   }
 
   @Override
@@ -85,14 +75,6 @@ public final class ValueInstances implements ValueKind, Catalog {
     if (NUMBERS.putIfAbsent(fresh, number) != null) {
       return fresh; // Its class keeps one instance for each value by itself.
     }
-    Object[] winner = {fresh};
-    INSTANCES.compute(
-        number,
-        (same, kept) -> {
-          Object present = kept == null ? null : kept.get();
-          winner[0] = present != null ? present : fresh;
-          return present != null ? kept : new WeakReference<>(fresh);
-        });
-    return winner[0];
+    return INSTANCES.offer(number, fresh);
   }
 }

@@ -54,16 +54,6 @@ final class Identity {
             && Kinds.of(value.getClass()) instanceof ValueKind);
   }
 
-  /** Tells whether a value is a box that boxing gives only one instance of, in any JVM. */
-  static boolean isCachedBox(Object value) {
-    if (value instanceof Integer || value instanceof Long || value instanceof Short) {
-      return ((Number) value).longValue() == ((Number) value).byteValue();
-    }
-    return value instanceof Boolean
-        || value instanceof Byte
-        || (value instanceof Character letter && letter <= Byte.MAX_VALUE);
-  }
-
   /** Tells whether a value travels as a copy that would not even equal it. */
   static boolean isEqualOnlyToItself(Object value) {
     return !(value instanceof Enum) && (value instanceof Comparator || value.getClass().isHidden());

@@ -11,12 +11,16 @@ import io.oneheap.protocol.Limits;
 import io.oneheap.runtime.arrays.ArrayKind;
 import io.oneheap.runtime.fields.Layout;
 import io.oneheap.runtime.sharing.Constants;
+import io.oneheap.runtime.sharing.HeapBoxes;
+import io.oneheap.runtime.sharing.HeapStrings;
 import io.oneheap.runtime.sharing.PendingMapEntries;
+import io.oneheap.runtime.sharing.Sentinels;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.StaticConstants;
 import io.oneheap.runtime.spi.Kind;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.ValueKind;
+import io.oneheap.runtime.types.JdkConstants;
 import io.oneheap.runtime.types.JdkState;
 import io.oneheap.runtime.types.Kinds;
 import java.lang.reflect.Array;
@@ -130,7 +134,7 @@ final class Parcel {
     plain(value);
     if (depth > MAX_DEPTH) {
       throw new CannotSend("objects that nest too deep");
-    } else if (value == null || Identity.isCachedBox(value)) {
+    } else if (value == null || HeapBoxes.isCached(value)) {
       return value;
     }
     for (int number = 0; number < copies.size(); number++) {
@@ -180,10 +184,13 @@ final class Parcel {
   }
 
   private Object packCopy(Object value, int depth) throws CannotSend {
-    if (Shared.isSlotValue(value)) {
-      return value;
+    if (Shared.storesAsItIs(value)) {
+      return value; // The other end may store it.
     }
     Object kind = Constants.contain(value) ? Constants.KIND : Kinds.of(value.getClass());
+    if (Sentinels.contain(value)) {
+      kind = Sentinels.KIND;
+    }
     if (kind != Constants.KIND && StaticConstants.travelsByName(value)) {
       kind = StaticConstants.KIND;
     }
@@ -260,9 +267,10 @@ final class Parcel {
   }
 
   @Nullable Object unpack(@Nullable Object packed) {
-    if (packed != null && Shared.isSlotValue(packed) && !Identity.isCachedBox(packed)) {
-      copies.add(packed);
-      return packed;
+    if (packed != null && Shared.isSlotValue(packed) && !HeapBoxes.isCached(packed)) {
+      Object copy = packed instanceof String text ? unpackText(text) : packed;
+      copies.add(copy);
+      return copy;
     }
     if (!(packed instanceof Composite composite)) {
       return Shared.decode(packed);
@@ -280,7 +288,7 @@ final class Parcel {
       }
       copy =
           switch (mark) {
-            case LITERAL -> ((String) requireNonNull(parts.get(1))).intern();
+            case LITERAL -> HeapStrings.read((String) requireNonNull(parts.get(1)));
             case CONSTANT -> constantIn(parts).value();
             case PART_OF_CONSTANT -> constantIn(parts).part((Long) requireNonNull(parts.get(2)));
             case JDK_CONSTANT ->
@@ -293,6 +301,16 @@ final class Parcel {
     }
     copies.add(copy);
     return copy;
+  }
+
+  /** Two equal strings that travelled as two stay two, so that each can go back as itself. */
+  private Object unpackText(String text) {
+    Object own = HeapStrings.read(text);
+    if (copies.stream().noneMatch(copy -> copy == own)) {
+      return own;
+    }
+    HeapStrings.storing(text);
+    return text;
   }
 
   private static FinalField constantIn(List<@Nullable Object> parts) {

@@ -164,7 +164,7 @@ public final class Early {
   }
 
   private static boolean isImageOf(@Nullable Object value, @Nullable Object slotValue) {
-    return Shared.isSlotValue(value)
+    return Shared.isSlotValue(slotValue)
         ? Objects.equals(value, slotValue)
         : value == Shared.decode(slotValue);
   }

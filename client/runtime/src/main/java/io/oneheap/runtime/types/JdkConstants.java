@@ -1,4 +1,4 @@
-package io.oneheap.runtime.shipping;
+package io.oneheap.runtime.types;
 
 import java.lang.reflect.Field;
 import java.lang.reflect.Modifier;
@@ -7,7 +7,7 @@ import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The values that a JDK class keeps in public fields of its own, such as {@code Instant.MAX}. */
-final class JdkConstants {
+public final class JdkConstants {
   private static final ClassValue<Map<String, Object>> BY_NAME =
       new ClassValue<>() {
         @Override
@@ -27,7 +27,7 @@ final class JdkConstants {
   private JdkConstants() {}
 
   /** Returns the name of the field that holds this very instance, or null. */
-  static @Nullable String nameOf(Object value) {
+  public static @Nullable String nameOf(Object value) {
     for (Map.Entry<String, Object> constant : BY_NAME.get(value.getClass()).entrySet()) {
       if (constant.getValue() == value) {
         return constant.getKey();
@@ -36,8 +36,18 @@ final class JdkConstants {
     return null;
   }
 
+  /** Returns the constant that equals a value, or null. */
+  public static @Nullable Object equalTo(Object value) {
+    for (Object constant : BY_NAME.get(value.getClass()).values()) {
+      if (constant.equals(value)) {
+        return constant;
+      }
+    }
+    return null;
+  }
+
   /** Returns this JVM's own instance, or the copy if its version of Java has none. */
-  static Object named(String name, Object copy) {
+  public static Object named(String name, Object copy) {
     return BY_NAME.get(copy.getClass()).getOrDefault(name, copy);
   }
 

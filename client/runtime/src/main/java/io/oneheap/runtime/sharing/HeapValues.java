@@ -1,0 +1,63 @@
+package io.oneheap.runtime.sharing;
+
+import io.oneheap.protocol.Composite;
+import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Values;
+import io.oneheap.runtime.jvm.OwnCode;
+import io.oneheap.runtime.jvm.WeakValueMap;
+import io.oneheap.runtime.types.JdkConstants;
+import java.util.Arrays;
+
+/**
+ * Gives a node one instance of each value that comes from the heap, such as a date or a {@code
+ * List.of}: the JDK's constant, if there is one, or else the first that the node read or stored.
+ * Those with no {@code equals} are left to {@link ValueInstances}.
+ */
+final class HeapValues {
+  private static final WeakValueMap INSTANCES = new WeakValueMap();
+
+  /** A value as it is stored. Unlike a {@link Composite}, it keeps no handle or instance alive. */
+  private static final class Encoding {
+    private final byte[] bytes;
+
+    Encoding(Composite value) {
+      Output out = new Output();
+      Values.write(out, value);
+      bytes = out.toArray();
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Encoding that && Arrays.equals(bytes, that.bytes);
+    }
+
+    @Override
+    public int hashCode() {
+      return Arrays.hashCode(bytes);
+    }
+  }
+
+  private HeapValues() {}
+
+  /** Returns the instance that a program gets for a slot's value, given a new one. */
+  static Object read(Composite stored, Object made) {
+    if (hasOwnIdentity(made)) {
+      return made;
+    }
+    Object constant = JdkConstants.equalTo(made);
+    return constant != null ? constant : INSTANCES.offer(new Encoding(stored), made);
+  }
+
+  /** Precedes the store of a value. If the node has no equal one, later reads all give this one. */
+  static void storing(Composite stored, Object value) {
+    if (!hasOwnIdentity(value)) {
+      INSTANCES.offer(new Encoding(stored), value);
+    }
+  }
+
+  private static boolean hasOwnIdentity(Object value) {
+    return value instanceof Enum
+        || Shared.isSlotValue(value)
+        || OwnCode.comparesByIdentity(value.getClass());
+  }
+}

@@ -1,0 +1,30 @@
+# Two reads of one value were two objects
+
+This also tells of `library-sees-two-strings`.
+
+- **Showed:** `booking.id == booking.id` was false, a stored `BigDecimal.ZERO` was another zero, and two threads were inside `synchronized (booking.code)`. An `AtomicReference` or an `IdentityHashMap` told two reads of a string apart. A string from the heap was `==` to a `new String` sentinel.
+- **Cause:** a copy that is kept as bytes decoded each value at each read, and each fetch made new ones. Only `==` on strings in woven code made up for it.
+- **Fix:**
+  - `WireLeaf` keeps what it has decoded, and a copy with a boxed field no longer changes in place.
+  - `HeapStrings` interns a string when a program first reads or stores it.
+  - `HeapValues` keeps one weak instance for each other value, and prefers the JDK's constants.
+  - `HeapBoxes` treats equal boxes as one for `==` and monitors. JLS 5.1.7 lets boxing cache any number, so that is one JVM's behaviour. A box made with `new` stays distinct.
+  - `Sentinels` sends a static final `new String` or box with its field's name.
+- **Test:** `ValueIdentityIT`.
+- **Cost:** an `intern` for each string that is stored, or first read; a weak entry for each other value. What is read survives with its copy, so young collections move more. A copy kept as bytes is weighed as if it were all decoded too, so a cache holds fewer.
+
+## What is left
+
+The heap stores a value's content, and not which of two equal instances it was. So if a node stores a second instance, a later fetch gives the first: a library's `==` or a monitor can tell, and for values other than strings and boxes any `==`.
+A library also tells apart the equal boxes of two slots, or of two fetches. `ValueIdentityIT.aSecondEqualInstanceOutlastsAnEviction` shows it.
+
+The fix that is left is to store a number with every instance, as lambdas have. It was not built: it adds 12 bytes and two weak entries to each string and box, and cannot help what is already stored.
+
+## Not chosen
+
+| Option | Why not |
+|---|---|
+| Interning as a body is decoded | A large array's strings would all be interned on the thread that keeps the lease |
+| A weak table for boxes | It triples the memory of a `List<Long>`, and a store cannot tell a boxed field from a primitive one |
+| Locking the interned twin of a stored string | A program that locks its own instance and then stores it would lose its exclusion |
+| Throwing at `synchronized` on a value | It stops programs that are right on the node that stored it |

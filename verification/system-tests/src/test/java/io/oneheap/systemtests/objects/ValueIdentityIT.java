@@ -1,0 +1,206 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.api.BeforeAll;
+import io.oneheap.junit.TestNode;
+import io.oneheap.cluster.Await;
+import java.lang.ref.WeakReference;
+import java.math.BigDecimal;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+
+/** Values come from the heap as copies, yet two reads of one are the same object. */
+@SuppressWarnings({
+  "ReferenceEquality",
+  "StringEquality",
+  "BoxedPrimitiveEquality",
+  "BoxedPrimitiveConstructor",
+  "LockOnBoxedPrimitive",
+  "SynchronizeOnNonFinalField",
+  "removal",
+  "synchronization"
+})
+class ValueIdentityIT extends TwoNodes {
+  static final String UNSET = new String("unset");
+  static final String BLANK = new String("");
+  static final Long NO_ID = new Long(-1000);
+
+  private static TestNode small;
+
+  @BeforeAll
+  static void startSmallNode() {
+    small = CLUSTER.node("-Doneheap.cache.size=1m");
+  }
+
+  /** Large enough for a node to keep it as bytes. */
+  static final class Booking {
+    Long id = 4711L;
+    Double price = 12.5;
+    String state = "OPEN";
+    String code = "LARK-" + UUID.randomUUID();
+    UUID token = UUID.randomUUID();
+    Optional<Box> seat = Optional.of(new Box());
+    List<Object> constants = List.of(BigDecimal.ZERO, Instant.MAX, Locale.UK, Duration.ZERO);
+    List<Object> copied = new ArrayList<>(List.of(id, price, state, code, token, seat));
+    String note = UUID.randomUUID().toString();
+
+    List<Object> values() {
+      return List.of(id, price, state, code, token, seat);
+    }
+  }
+
+  /** AssertJ is not woven, so it compares as any library does. */
+  private static void assertSame(List<Object> some, List<Object> others) {
+    for (int i = 0; i < some.size(); i++) {
+      assertThat(some.get(i)).isSameAs(others.get(i));
+    }
+  }
+
+  private static void assertSameHere(List<Object> some, List<Object> others) {
+    for (int i = 0; i < some.size(); i++) {
+      assertThat(some.get(i) == others.get(i)).as("%s", some.get(i)).isTrue();
+    }
+  }
+
+  @Test
+  void twoReadsGiveOneInstance() {
+    share(Booking::new)
+        .on(
+            bob,
+            booking -> {
+              assertSame(booking.values(), booking.values());
+              assertSame(booking.copied, booking.copied);
+              assertSameHere(booking.values(), booking.copied);
+              assertSame(booking.values().subList(2, 6), booking.copied.subList(2, 6));
+            });
+  }
+
+  @Test
+  void literalsAndTheJdksConstantsStayThemselves() {
+    share(Booking::new)
+        .on(
+            bob,
+            booking -> {
+              assertThat(new AtomicReference<>(booking.state).compareAndSet("OPEN", "")).isTrue();
+              assertSame(
+                  booking.constants,
+                  List.of(BigDecimal.ZERO, Instant.MAX, Locale.UK, Duration.ZERO));
+            });
+  }
+
+  @Test
+  void aBoxThatKeepsChangingIsTheOneThatWasStored() {
+    share(Booking::new)
+        .on(
+            alice,
+            booking -> {
+              for (long number = 1000; number < 1050; number++) {
+                Long id = number;
+                synchronized (booking) {
+                  booking.id = id;
+                }
+                assertThat(booking.id).isSameAs(id);
+              }
+            });
+  }
+
+  @Test
+  void aWeakMapKeepsAKeyThatTheObjectStillHas() {
+    share(Booking::new)
+        .on(
+            bob,
+            booking -> {
+              Map<Object, String> notes = new WeakHashMap<>();
+              booking.values().forEach(value -> notes.put(value, "noted"));
+              System.gc();
+              assertThat(notes.keySet()).containsAll(booking.values());
+            });
+  }
+
+  @Test
+  void sentinelsStayApartFromEqualValues() {
+    share(() -> new Object[] {UNSET, "unset", BLANK, "", NO_ID, -1000L})
+        .on(
+            bob,
+            stored -> {
+              List<Object> sentinels = List.of(UNSET, BLANK, NO_ID);
+              for (int i = 0; i < sentinels.size(); i++) {
+                assertThat(stored[2 * i]).isSameAs(sentinels.get(i));
+                assertThat(stored[2 * i + 1] == sentinels.get(i)).isFalse();
+              }
+              assertThat(new Long(-1000) == stored[5]).isFalse();
+            });
+  }
+
+  @Test
+  void valuesAndTheirMonitorsOutlastAnEviction() {
+    share(Box::new)
+        .on(
+            small,
+            box -> {
+              box.set(Stream.generate(Booking::new).limit(20).toList());
+              List<?> bookings = (List<?>) box.get();
+              Booking booking = (Booking) bookings.get(0);
+              List<Object> before = booking.values();
+              evict(booking, box);
+              assertSameHere(booking.values(), before);
+              assertSame(booking.values().subList(2, 6), before.subList(2, 6));
+              synchronized (before.get(0)) {
+                assertThat(Thread.holdsLock(booking.id)).isTrue();
+                CompletableFuture.runAsync(() -> wake(booking));
+                before.get(0).wait();
+              }
+            });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "The heap does not say which of two equal instances a slot holds",
+      withExceptions = AssertionError.class)
+  void aSecondEqualInstanceOutlastsAnEviction() {
+    share(Box::new)
+        .on(
+            small,
+            box -> {
+              Booking booking = new Booking();
+              String second = new String(booking.state.toCharArray());
+              booking.state = second;
+              box.set(booking);
+              evict(booking, box);
+              assertThat(booking.state).isSameAs(second);
+            });
+  }
+
+  private static void wake(Booking booking) {
+    synchronized (booking.id) {
+      booking.id.notifyAll();
+    }
+  }
+
+  /** The object's copy is all that holds its note. */
+  private static void evict(Booking booking, Box box) {
+    WeakReference<String> note = new WeakReference<>(booking.note);
+    assertThat(
+            Await.within(
+                Duration.ofSeconds(30),
+                () -> {
+                  box.set(Stream.generate(() -> new byte[20_000]).limit(100).toList());
+                  System.gc();
+                  return note.refersTo(null);
+                }))
+        .isTrue();
+  }
+}
