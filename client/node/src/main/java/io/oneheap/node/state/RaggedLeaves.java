@@ -45,6 +45,16 @@ final class RaggedLeaves {
     }
   }
 
+  /** See {@link Slots#sharedRun}. */
+  int sharedRun(int slot, RaggedLeaves other, int otherSlot) {
+    int leaf = leafOf(slot);
+    int otherLeaf = other.leafOf(otherSlot);
+    return leaves[leaf] == other.leaves[otherLeaf]
+            && slot - starts[leaf] == otherSlot - other.starts[otherLeaf]
+        ? starts[leaf + 1] - slot
+        : 0;
+  }
+
   /** Returns a copy of the first slots. There must be no more than half a leaf of them. */
   @Nullable Object[] leading(int count) {
     return Arrays.copyOf(leaves[0], count);

@@ -257,6 +257,25 @@ public final class Slots implements SlotSource {
     }
   }
 
+  /**
+   * Returns how many slots from here on are the same as those of another version from a slot of its
+   * own, as far as one part that the two share shows that. Both slots must exist.
+   */
+  public int sharedRun(int slot, Slots other, int otherSlot) {
+    if (root instanceof RaggedLeaves ragged && other.root instanceof RaggedLeaves others) {
+      return ragged.sharedRun(slot, others, otherSlot);
+    }
+    for (int level = shift; level >= 0 && slot == otherSlot; level -= BITS) {
+      if (has(level, slot)
+          && other.has(level, slot)
+          && node(level, slot) == other.node(level, slot)) {
+        long span = (long) FAN << level;
+        return (int) Math.min(length - slot, span - slot % span);
+      }
+    }
+    return 0;
+  }
+
   public boolean isSameAt(int slot, Slots other) {
     return width == Body.VALUES
         ? Objects.equals(get(slot), other.get(slot))

@@ -16,7 +16,6 @@ import java.util.concurrent.PriorityBlockingQueue;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A sorted collection answers rightly or throws, once a release sorts its keys otherwise. */
 class EditedOrderIT extends TwoVersions {
@@ -66,9 +65,6 @@ class EditedOrderIT extends TwoVersions {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "Only a sample of the keys is compared",
-      withExceptions = AssertionError.class)
   void aSetNoticesThatOneKeyOfManyHasMoved() throws Exception {
     deployOrder(alice, "One", "id");
     deployOrder(bob, "One", "id == 7 ? -1 : id");
@@ -80,6 +76,47 @@ class EditedOrderIT extends TwoVersions {
           Throwable told = catchThrowable(() -> assertThat(keys.contains(key(7))).isTrue());
           assertThat(told == null || told instanceof UnshareableException).isTrue();
         });
+  }
+
+  /** The longer set is kept in another form. */
+  @ParameterizedTest
+  @ValueSource(ints = {KEYS, 5000})
+  void aSetNoticesAKeyThatAnOlderReleaseAddsLater(int keys) throws Exception {
+    deployOrder(alice, "Late" + keys, "id");
+    deployOrder(bob, "Late" + keys, "id == 7 ? -1 : id");
+    Root<NavigableSet<Object>> root = share(() -> new TreeSet<>());
+    root.locked(alice, set -> fillAllBut(7, keys, set));
+    root.locked(bob, set -> assertThat(set.remove(key(20))).isTrue());
+    root.locked(alice, set -> set.add(key(20)));
+    root.locked(bob, set -> assertThat(set.contains(key(20))).isTrue());
+    root.locked(alice, set -> set.add(key(7)));
+    root.locked(
+        bob,
+        set ->
+            assertThatThrownBy(() -> set.contains(key(7)))
+                .isInstanceOf(UnshareableException.class));
+  }
+
+  private static void fillAllBut(int absent, int count, Collection<Object> keys)
+      throws ReflectiveOperationException {
+    for (int id = 0; id < count; id++) {
+      if (id != absent) {
+        keys.add(key(id));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aQueueFindsOneLeastElementAmongMany(boolean concurrent) throws Exception {
+    deployOrder(alice, "Least" + concurrent, "id");
+    deployOrder(bob, "Least" + concurrent, "id == 100 || id == 150 ? -id : id");
+    Root<Queue<Object>> root =
+        share(() -> concurrent ? new PriorityBlockingQueue<>() : new PriorityQueue<>());
+    root.locked(alice, keys -> fillAllBut(150, KEYS, keys));
+    root.locked(bob, keys -> assertThat(keys.poll()).isEqualTo(key(100)));
+    root.locked(alice, keys -> keys.add(key(150)));
+    root.locked(bob, keys -> assertThat(keys.poll()).isEqualTo(key(150)));
   }
 
   @ParameterizedTest

@@ -1,5 +1,8 @@
 package io.oneheap.runtime.collections.lists;
 
+import java.util.function.Supplier;
+import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.contents.Orders;
 import io.oneheap.runtime.sharing.Shared;
 import java.util.AbstractQueue;
 import java.util.ArrayDeque;
@@ -22,16 +25,9 @@ import org.jspecify.annotations.Nullable;
  * not for programs.
  */
 public class BinaryHeap<E> extends AbstractQueue<E> {
-  /** A check of the order loads this many elements from each end. */
-  private static final int SAMPLE = 32;
-
   private final List<E> list;
   private final @Nullable Comparator<? super E> order;
-
-  private volatile boolean checked;
-
-  /** Whether this node has found the elements in another release's order. */
-  private volatile boolean disordered;
+  private final HeapOrder<E> storedOrder = new HeapOrder<>(this::isBefore);
 
   public BinaryHeap(List<E> list, @Nullable Comparator<? super E> order) {
     this.list = list;
@@ -66,45 +62,40 @@ public class BinaryHeap<E> extends AbstractQueue<E> {
 
   /** A stored heap may have been built by a release that compared its elements otherwise. */
   private boolean isDisordered() {
-    if (!checked && (list instanceof SlotList || Shared.handleOf(list) != null)) {
-      disordered = !seemsInOrder(list);
-      checked = true;
+    SlotList<?> stored = stored();
+    if (stored == null) {
+      return false;
     }
-    return disordered;
+    Iterator<E> oneVersion = list.iterator();
+    return oneVersion.hasNext()
+        && !Orders.isFixed(comparator(), oneVersion.next())
+        && !storedOrder.holds(stored);
   }
 
-  private boolean seemsInOrder(List<E> stored) {
-    List<E> top = new ArrayList<>();
-    ListIterator<E> each = stored.listIterator();
-    while (each.hasNext() && top.size() < SAMPLE) {
-      top.add(each.next());
-      if (top.size() > 1 && isBefore(top.get(top.size() - 1), top.get(parent(top.size() - 1)))) {
-        return false;
-      }
-    }
-    return top.size() < SAMPLE || noLeafIsBefore(stored, top.get(0));
+  private @Nullable SlotList<?> stored() {
+    Object backing = list instanceof Shell shell ? shell.oneheapBacking() : list;
+    return backing instanceof SlotList<?> slots ? slots : null;
   }
 
-  private boolean noLeafIsBefore(List<E> stored, E head) {
-    for (int back = 1; back <= SAMPLE; back++) {
-      E leaf;
-      try {
-        leaf = stored.get(stored.size() - back);
-      } catch (IndexOutOfBoundsException shrunk) {
-        return false; // Only a reader with no lock sees that, and doubt costs it only time.
-      }
-      if (isBefore(leaf, head)) {
-        return false;
-      }
+  /** Makes a change that keeps the order. Elements that a program changes in place stay put. */
+  private <T extends @Nullable Object> T keepingOrder(Supplier<T> change) {
+    SlotList<?> stored = stored();
+    boolean wasInOrder = stored != null && storedOrder.isKnown() && storedOrder.holds(stored);
+    T result = change.get();
+    if (stored != null && wasInOrder) {
+      storedOrder.assume(stored);
     }
-    return true;
+    return result;
   }
 
   private void heapify() {
     for (int index = list.size() / 2 - 1; index >= 0; index--) {
       sink(index, list.get(index));
     }
-    disordered = false;
+    SlotList<?> stored = stored();
+    if (stored != null && !list.isEmpty() && !Orders.isFixed(comparator(), list.get(0))) {
+      storedOrder.assume(stored);
+    }
   }
 
   @Override
@@ -112,6 +103,10 @@ public class BinaryHeap<E> extends AbstractQueue<E> {
     if (!(Objects.requireNonNull(element) instanceof Comparable) && comparator() == null) {
       throw new ClassCastException(element.getClass().getName() + " is not Comparable");
     }
+    return keepingOrder(() -> insert(element));
+  }
+
+  private boolean insert(E element) {
     // Comparing and storing can throw, so both come before anything moves.
     int place = placeAbove(list.size(), element);
     list.add(element);
@@ -148,8 +143,12 @@ public class BinaryHeap<E> extends AbstractQueue<E> {
     return first;
   }
 
-  /** Fills the gap with the last element. Returns that element if it ends up before the gap. */
   private @Nullable E removeAt(int gap) {
+    return this.<@Nullable E>keepingOrder(() -> fill(gap));
+  }
+
+  /** Fills the gap with the last element. Returns that element if it ends up before the gap. */
+  private @Nullable E fill(int gap) {
     E last = list.remove(list.size() - 1);
     if (gap == list.size()) {
       return null;
@@ -216,7 +215,7 @@ public class BinaryHeap<E> extends AbstractQueue<E> {
     return new Positions();
   }
 
-  private static int parent(int index) {
+  static int parent(int index) {
     return (index - 1) / 2;
   }
 

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.maps;
 
+import io.oneheap.runtime.collections.contents.Orders;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.collections.contents.Contents;
@@ -25,41 +26,35 @@ import org.jspecify.annotations.Nullable;
 public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable Object>
     extends SlotMap<K, V> implements NavigableMap<K, V>, Serializable {
   private static final int COMPARATOR = 0;
-  private static final int HEADER_SLOTS = 1;
-  private static final int ENTRY_SLOTS = 2;
+  static final int HEADER_SLOTS = 1;
+  static final int ENTRY_SLOTS = 2;
   private static final int OUT_OF_RANGE = Integer.MIN_VALUE;
 
-  /** A check of a large map's order loads about this many runs of neighbouring keys. */
-  private static final int RUNS = 32;
-
-  private static final int RUN_LENGTH = 3;
-
-  /** The map's size when this node last checked its order. Its views share this. */
-  private final AtomicInteger checkedAt;
+  /** Its views share this. */
+  private final KeyOrder keyOrder;
 
   private final KeyRange range;
   private final boolean descending;
-  private WeakReference<Slots> inOrder = new WeakReference<>(null);
 
   public SortedSlotMap(Contents contents) {
-    this(new AtomicInteger(), contents, KeyRange.ALL, false);
+    this(new KeyOrder(contents), contents, KeyRange.ALL, false);
   }
 
   private SortedSlotMap(
-      AtomicInteger checkedAt, Contents contents, KeyRange range, boolean descending) {
+      KeyOrder keyOrder, Contents contents, KeyRange range, boolean descending) {
     super(contents, HEADER_SLOTS, ENTRY_SLOTS);
-    this.checkedAt = checkedAt;
+    this.keyOrder = keyOrder;
     this.range = range;
     this.descending = descending;
   }
 
   @Override
   public SharedMap<K, V> oneVersion() {
-    return new SortedSlotMap<>(checkedAt, contents.oneVersion(), range, descending);
+    return new SortedSlotMap<>(keyOrder, contents.oneVersion(), range, descending);
   }
 
   SortedSlotMap<K, V> at(Slots version) {
-    return new SortedSlotMap<>(checkedAt, contents.at(version), range, descending);
+    return new SortedSlotMap<>(keyOrder, contents.at(version), range, descending);
   }
 
   @Override
@@ -75,11 +70,7 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
   /** Returns the first entry above a key, or at it if {@code orEqual}; or else the length. */
   private int above(Slots version, @Nullable Object key, boolean orEqual) {
     Comparator<@Nullable Object> order = order(version);
-    if (key instanceof Enum && version != inOrder.get()) {
-      requireInOrder(version, order, RUN_LENGTH);
-      inOrder = new WeakReference<>(version);
-    }
-    sampleOrder(version);
+    requireInOrder(version);
     int low = 0;
     for (int high = super.size(version); low < high; ) {
       int middle = (low + high) >>> 1;
@@ -93,34 +84,10 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
     return HEADER_SLOTS + low * ENTRY_SLOTS;
   }
 
-  /** Another release may have stored the keys. This looks at first, and as the size doubles. */
-  private void sampleOrder(Slots version) {
-    int size = super.size(version);
-    if (size > 1 && size / 2 >= checkedAt.get()) {
-      requireInOrder(version, order(version), Math.max(RUN_LENGTH, size / RUNS));
-      checkedAt.set(size);
-    }
-  }
-
-  /** Constants are stored by name, but sort by their places in this node's version of the enum. */
-  private void requireInOrder(Slots version, Comparator<@Nullable Object> order, int stride) {
-    int previous = 0;
-    for (int index = 1; index < super.size(version); index++) {
-      if (index % stride >= RUN_LENGTH) {
-        continue;
-      }
-      Object before = contents.get(version, HEADER_SLOTS + previous * ENTRY_SLOTS);
-      Object key = contents.get(version, HEADER_SLOTS + index * ENTRY_SLOTS);
-      previous = index;
-      // An order that keeps ties may call each of two keys the greater.
-      if (order.compare(before, key) >= 0 && order.compare(key, before) <= 0) {
-        throw new UnshareableException(
-            ("This %s has %s before %s, but this node sorts them otherwise, so it cannot search it."
-                    + " A key has changed in place, or a release has changed the order. Put the"
-                    + " comparison or the enum's constants back in their old order, or copy the entries one"
-                    + " by one into a new collection.")
-                .formatted(contents.name(), before, key));
-      }
+  private void requireInOrder(Slots version) {
+    Comparator<@Nullable Object> order = order(version);
+    if (super.size(version) > 1 && !Orders.isFixed(order, contents.get(version, HEADER_SLOTS))) {
+      keyOrder.require(version, order);
     }
   }
 
@@ -212,7 +179,7 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
 
   private Map.@Nullable Entry<K, V> atEnd(boolean first, boolean remove) {
     Slots version = contents.read();
-    sampleOrder(version);
+    requireInOrder(version);
     return copyOf(version, extreme(version, first != descending), remove);
   }
 
@@ -312,13 +279,13 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
 
   @Override
   public SortedSlotMap<K, V> descendingMap() {
-    return new SortedSlotMap<>(checkedAt, contents, range, !descending);
+    return new SortedSlotMap<>(keyOrder, contents, range, !descending);
   }
 
   private SortedSlotMap<K, V> within(@Nullable Bound from, @Nullable Bound to) {
     Comparator<@Nullable Object> order = order(contents.read());
     KeyRange part = descending ? range.within(to, from, order) : range.within(from, to, order);
-    return new SortedSlotMap<>(checkedAt, contents, part, descending);
+    return new SortedSlotMap<>(keyOrder, contents, part, descending);
   }
 
   @Override
