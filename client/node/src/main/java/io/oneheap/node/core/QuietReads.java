@@ -30,6 +30,24 @@ public final class QuietReads {
     return checks.finish(strand, checks.mayGoOn(strand, object) && node.moments.mayLock(strand));
   }
 
+  /** Precedes {@link #hasSounded}, outside a rendering. */
+  public void forgetSounding(Strand strand) {
+    strand.restartMoment();
+    strand.viewpoint().freshness.expire();
+  }
+
+  /**
+   * Returns whether the strand's next read will show all that the lock's stripe had saved at the
+   * first call. If not, this must be repeated. It waits for no other stripe that is away.
+   */
+  public boolean hasSounded(Strand strand, Handle lock) {
+    boolean done = checks.mayGoOn(strand, lock) && node.moments.sound(strand);
+    if (done) {
+      strand.viewpoint().freshness.expire(); // A later rendering must ask for itself.
+    }
+    return checks.finish(strand, done);
+  }
+
   /**
    * Does the work of taking a read lock, reading an object and releasing the lock, if none of them
    * would wait or leave a trace. Otherwise it returns null, and need not be repeated.

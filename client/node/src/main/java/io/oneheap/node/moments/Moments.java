@@ -68,6 +68,11 @@ public final class Moments {
     return !strand.viewpoint().mustSound() || soundings.sound(strand);
   }
 
+  /** See {@link Soundings#sound}. */
+  public boolean sound(Strand strand) {
+    return soundings.sound(strand);
+  }
+
   /** Returns whether the strand's snapshot is open, after asking for its stamp if need be. */
   public boolean openSnapshot(Strand strand) {
     Viewpoint view = strand.viewpoint();

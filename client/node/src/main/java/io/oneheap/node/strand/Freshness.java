@@ -55,7 +55,8 @@ public final class Freshness {
     due = 0;
   }
 
-  void expire() {
+  /** Forgets the last sounding. */
+  public void expire() {
     if (sounding != null) {
       sounding = null;
     }

@@ -84,7 +84,9 @@ public final class LookUps {
     }
     if (!acquireUnlessKept(strand, lock)) {
       // The writer has published nothing yet, so what is saved now is the latest.
-      return node.blocks.snapshot(strand, () -> node.read(strand, objects.apply(lock)));
+      runner.run(() -> core.quietReads.forgetSounding(strand));
+      runner.blockUntil(() -> core.quietReads.hasSounded(strand, lock));
+      return node.read(strand, objects.apply(lock));
     }
     try {
       return runner.block(() -> core.read(strand, objects.apply(lock), Parents.NO_SLOT));
@@ -94,7 +96,7 @@ public final class LookUps {
   }
 
   /**
-   * Takes a read lock, unless that takes long while a snapshot could be had. The JDK's reads take
+   * Takes a read lock, unless that takes long while its stripe is serving. The JDK's reads take
    * no lock, so a writer's function may be waiting for this very thread.
    */
   private boolean acquireUnlessKept(Strand strand, Handle lock) {
@@ -112,7 +114,7 @@ public final class LookUps {
     boolean mayGoRound =
         strand.shipped == null
             && strand.waiter.queuedFor != Mode.NONE
-            && stripes.areServing(stripes.everyStripe());
+            && stripes.areServing(stripes.of(lock.id()).bit());
     if (mayGoRound) {
       core.cancel(strand, lock);
     }

@@ -13,14 +13,12 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** A read goes past a writer by way of a snapshot, which needs every stripe. */
+/** A read goes past a writer though another stripe is down. */
 class ReadBesideWriterInOutageIT {
   @RegisterExtension final TestCluster cluster = Homes.cluster();
 
   @Test
-  @ExpectedToFail("lock-free-read-deadlocks, while another stripe is down")
   void theReadDoesNotWaitForTheWritersFunction() {
     TestNode node = cluster.node();
     Pending<Void> writer = node.start(heap -> list(heap).removeIf(item -> isGivenLater()));
