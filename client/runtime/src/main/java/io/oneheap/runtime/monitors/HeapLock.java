@@ -21,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * for programs.
  *
  * <p>A read-write lock's writers first take a <i>gate</i>, which tells their write holds from the
- * read holds that they take on top.
+ * read holds that they take on top. A fair lock's readers pass through it, to queue among them.
  */
 public final class HeapLock {
   /** One way to ask the node for a lock. */
@@ -115,7 +115,9 @@ public final class HeapLock {
 
   private <E extends Exception> boolean acquire(Strand strand, Mode mode, Attempt<E> attempt)
       throws E {
-    if (gate == null || mode == Mode.READ) {
+    if (gate != null && mode == Mode.READ && mustQueueAtGate(strand, attempt)) {
+      return readThrough(strand, gate, attempt);
+    } else if (gate == null || mode == Mode.READ) {
       return attempt.take(node, strand, handle, mode);
     } else if (isOnlyReading()) {
       throw cannotUpgrade();
@@ -126,6 +128,33 @@ public final class HeapLock {
     } finally {
       if (turn != null) {
         node.releaseUnchanged(strand, turn);
+      }
+    }
+  }
+
+  /** As in the JDK, a try and a thread that has the lock already need not wait their turn. */
+  private boolean mustQueueAtGate(Strand strand, Attempt<?> attempt) {
+    return handle.isFair
+        && !UNLESS_USED.equals(attempt)
+        && strand.depth(handle) == 0
+        && strand.shipped == null
+        && !(strand.isAtomic() || strand.isInSnapshot()); // They would not let go of the gate.
+  }
+
+  private <E extends Exception> boolean readThrough(Strand strand, Handle first, Attempt<E> attempt)
+      throws E {
+    if (!attempt.take(node, strand, first, Mode.READ)) {
+      return false;
+    }
+    boolean taken = false;
+    try {
+      taken = attempt.take(node, strand, handle, Mode.READ);
+      return taken;
+    } finally {
+      if (taken) {
+        node.releaseUnchanged(strand, first);
+      } else {
+        node.release(strand, first);
       }
     }
   }

@@ -36,9 +36,6 @@ class FairnessAndClocksIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A second writer waits at the gate, where readers do not see it",
-      withExceptions = AssertionError.class)
   void aFairLocksReaderQueuesBehindAWaitingWriter() {
     share(() -> new ReentrantReadWriteLock(true))
         .on(
