@@ -6,6 +6,8 @@
 
 **Fix.** `Drain` removes first, and puts the element back if the target refuses it. For a queue it holds both gauges, and for any other target with one lock it keeps that lock to the end, so the drain is one batch. It does not undo on an exception, as `atomically` would, since the JDK keeps what has moved.
 
-**Not done.** A concurrent set has a lock for each key, and two drains that kept them all could deadlock. A program's own target may wait. For those each element moves in a batch of its own, and is always in exactly one place.
+A concurrent set has a lock for each key, and two drains that kept them all could deadlock, so drains into one set take turns. Its keys stay locked until the drain ends.
 
-**Test.** `BulkQueueCases.aDrainIntoACollectionThatLocksItselfIsOneBatch` and `whatATargetRefusesStaysInTheSource`.
+A program's own target that takes a shared lock publishes each time it leaves it, as anywhere else. It may wait in `add`, so its lock cannot be kept. Each element is still always in exactly one place.
+
+**Test.** `BulkQueueCases.aDrainIntoACollectionThatLocksItselfIsOneBatch`, `aDrainIntoAConcurrentSetIsOneBatch` and `whatATargetRefusesStaysInTheSource`.

@@ -1,5 +1,7 @@
 package io.oneheap.runtime.coordination;
 
+import io.oneheap.protocol.Ids;
+import io.oneheap.node.state.Handle;
 import io.oneheap.HeapException;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.ConcurrentKeySet;
@@ -35,9 +37,9 @@ final class Drain<E> {
     boolean targetIsShared = Shared.handleOf(target) != null;
     try {
       if (queue != null) {
-        Gauge.underBoth(source.gauge, queue.gauge, () -> change(false));
+        Gauge.underBoth(source.gauge, queue.gauge, () -> change(null));
       } else {
-        change(targetIsShared && source.oneheapHandle() != null && hasOneLock(target));
+        change(source.oneheapHandle() == null ? null : locksForOneBatch());
       }
     } catch (HeapException e) {
       if (queue != null && targetIsShared && source.oneheapHandle() == null) {
@@ -52,20 +54,27 @@ final class Drain<E> {
     return moved.size();
   }
 
-  /** Two drains that each kept the locks of a concurrent set's keys could deadlock. */
-  private static boolean hasOneLock(Collection<?> target) {
-    return Proxy.isProxyClass(target.getClass())
-        || (target instanceof Shell && !(target instanceof ConcurrentKeySet));
+  /** Returns null unless the target is shared, and takes a lock of OneHeap's for each element. */
+  private @Nullable List<Handle> locksForOneBatch() {
+    Handle shared = Shared.handleOf(target);
+    if (shared == null) {
+      return null;
+    } else if (target instanceof ConcurrentKeySet) {
+      // Two drains that each kept some keys' locks could deadlock, so they take turns. A wait set
+      // is guarded by its monitor, which leaves its own lock free for this.
+      return List.of(Shared.node().handle(Ids.waits(shared.id())));
+    }
+    return target instanceof Shell || Proxy.isProxyClass(target.getClass()) ? List.of() : null;
   }
 
-  /** In one batch, the target's lock is kept until the end. */
-  private @Nullable Boolean change(boolean inOneBatch) {
+  /** Given any list of locks, this keeps those and the target's until the end of one batch. */
+  private @Nullable Boolean change(@Nullable List<Handle> locks) {
     return source.change(
         source::hasHeadToTake,
         () ->
-            inOneBatch
-                ? Shared.node().blocks.atomically(Shared.node().strand(), List.of(), this::move)
-                : move());
+            locks == null
+                ? move()
+                : Shared.node().blocks.atomically(Shared.node().strand(), locks, this::move));
   }
 
   /** As in the JDK, what the target took before it refused an element stays moved. */

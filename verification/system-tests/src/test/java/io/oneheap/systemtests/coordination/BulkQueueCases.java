@@ -7,6 +7,8 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
 import java.util.ArrayList;
@@ -163,6 +165,37 @@ abstract class BulkQueueCases {
             assertThat(source).isEmpty();
             assertThat(target).containsExactlyElementsOf(numbers(200));
           }
+        });
+  }
+
+  @Test
+  void aDrainIntoAConcurrentSetIsOneBatch() {
+    alice.run(
+        heap -> {
+          Set<Integer> target = ConcurrentHashMap.newKeySet();
+            Scene.share(target);
+            target.add(7);
+            BlockingQueue<Integer> source = shareIf(true, new LinkedBlockingQueue<>(numbers(200)));
+            long before = batches();
+            assertThat(source.drainTo(target)).isEqualTo(200);
+            assertThat(batches() - before).isEqualTo(1);
+            assertThat(target).containsExactlyInAnyOrderElementsOf(numbers(200));
+        });
+  }
+
+  @Test
+  void twoDrainsIntoOneSetMayMeetItsKeysInOppositeOrders() {
+    alice.run(
+        heap -> {
+          Set<Integer> target = ConcurrentHashMap.newKeySet();
+          Scene.share(target);
+          List<Integer> backwards = new ArrayList<>(numbers(200));
+          Collections.reverse(backwards);
+          BlockingQueue<Integer> up = shareIf(true, new LinkedBlockingQueue<>(numbers(200)));
+          BlockingQueue<Integer> down = shareIf(true, new LinkedBlockingQueue<>(backwards));
+          CompletableFuture<Integer> other = CompletableFuture.supplyAsync(() -> up.drainTo(target));
+          assertThat(down.drainTo(target) + other.join()).isEqualTo(400);
+          assertThat(target).hasSize(200);
         });
   }
 
