@@ -96,8 +96,8 @@ public final class LookUps {
   }
 
   /**
-   * Takes a read lock, unless that takes long while its stripe is serving. The JDK's reads take
-   * no lock, so a writer's function may be waiting for this very thread.
+   * Takes a read lock, unless that takes long while its stripe is serving. The JDK's reads take no
+   * lock, so a writer's function may be waiting for this very thread.
    */
   private boolean acquireUnlessKept(Strand strand, Handle lock) {
     Supplier<@Nullable Boolean> attempt = () -> core.acquire(strand, lock, Mode.READ) ? true : null;

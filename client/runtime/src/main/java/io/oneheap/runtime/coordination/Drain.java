@@ -1,8 +1,8 @@
 package io.oneheap.runtime.coordination;
 
-import io.oneheap.protocol.Ids;
-import io.oneheap.node.state.Handle;
 import io.oneheap.HeapException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.protocol.Ids;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.ConcurrentKeySet;
 import io.oneheap.runtime.collections.contents.Shell;

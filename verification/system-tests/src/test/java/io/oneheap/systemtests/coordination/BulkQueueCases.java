@@ -7,8 +7,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import io.oneheap.Heap;
 import io.oneheap.UnshareableException;
 import java.util.ArrayList;
@@ -23,6 +21,8 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedDeque;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -173,13 +173,13 @@ abstract class BulkQueueCases {
     alice.run(
         heap -> {
           Set<Integer> target = ConcurrentHashMap.newKeySet();
-            Scene.share(target);
-            target.add(7);
-            BlockingQueue<Integer> source = shareIf(true, new LinkedBlockingQueue<>(numbers(200)));
-            long before = batches();
-            assertThat(source.drainTo(target)).isEqualTo(200);
-            assertThat(batches() - before).isEqualTo(1);
-            assertThat(target).containsExactlyInAnyOrderElementsOf(numbers(200));
+          Scene.share(target);
+          target.add(7);
+          BlockingQueue<Integer> source = shareIf(true, new LinkedBlockingQueue<>(numbers(200)));
+          long before = batches();
+          assertThat(source.drainTo(target)).isEqualTo(200);
+          assertThat(batches() - before).isEqualTo(1);
+          assertThat(target).containsExactlyInAnyOrderElementsOf(numbers(200));
         });
   }
 
@@ -193,7 +193,8 @@ abstract class BulkQueueCases {
           Collections.reverse(backwards);
           BlockingQueue<Integer> up = shareIf(true, new LinkedBlockingQueue<>(numbers(200)));
           BlockingQueue<Integer> down = shareIf(true, new LinkedBlockingQueue<>(backwards));
-          CompletableFuture<Integer> other = CompletableFuture.supplyAsync(() -> up.drainTo(target));
+          CompletableFuture<Integer> other =
+              CompletableFuture.supplyAsync(() -> up.drainTo(target));
           assertThat(down.drainTo(target) + other.join()).isEqualTo(400);
           assertThat(target).hasSize(200);
         });

@@ -2,10 +2,8 @@ package io.oneheap.systemtests.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.junit.jupiter.api.BeforeAll;
-import io.oneheap.junit.TestNode;
 import io.oneheap.cluster.Await;
+import io.oneheap.junit.TestNode;
 import java.lang.ref.WeakReference;
 import java.math.BigDecimal;
 import java.time.Duration;
@@ -20,7 +18,9 @@ import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Values come from the heap as copies, yet two reads of one are the same object. */
 @SuppressWarnings({

@@ -1,12 +1,9 @@
 package io.oneheap.runtime.collections.lists;
 
-import java.util.function.Supplier;
-import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.contents.Orders;
-import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.collections.contents.Shell;
 import java.util.AbstractQueue;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.Iterator;
@@ -16,6 +13,7 @@ import java.util.Objects;
 import java.util.Queue;
 import java.util.Spliterator;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,10 @@
 package io.oneheap.runtime.collections.maps;
 
-import io.oneheap.runtime.collections.contents.Orders;
-import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.collections.contents.Orders;
 import io.oneheap.runtime.collections.maps.KeyRange.Bound;
 import java.io.Serializable;
-import java.lang.ref.WeakReference;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Map;
@@ -15,7 +13,6 @@ import java.util.NavigableSet;
 import java.util.SortedMap;
 import java.util.Spliterator;
 import java.util.TreeMap;
-import java.util.concurrent.atomic.AtomicInteger;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -40,8 +37,7 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
     this(new KeyOrder(contents), contents, KeyRange.ALL, false);
   }
 
-  private SortedSlotMap(
-      KeyOrder keyOrder, Contents contents, KeyRange range, boolean descending) {
+  private SortedSlotMap(KeyOrder keyOrder, Contents contents, KeyRange range, boolean descending) {
     super(contents, HEADER_SLOTS, ENTRY_SLOTS);
     this.keyOrder = keyOrder;
     this.range = range;
