@@ -36,6 +36,9 @@ final class Sender {
   private boolean finished;
   private boolean prodded;
 
+  /** How much of the first frame has been gathered. */
+  private int takenBytes;
+
   /** {@code seal} turns frames into the bytes for the socket. */
   Sender(
       NioSocketChannel channel, UnaryOperator<ByteBuf> seal, Executor writer, Runnable onFailure) {
@@ -95,24 +98,39 @@ final class Sender {
     return !full && !finished;
   }
 
+  /** A long frame leaves in pieces, or the peer would hear nothing while all of it is encrypted. */
   private ByteBuf gather() {
-    int count = 0;
     int bytes = 0;
+    int from = takenBytes;
     for (byte[] frame : frames) {
-      count++;
-      bytes += FRAME_HEADER_BYTES + frame.length;
+      bytes += (from == 0 ? FRAME_HEADER_BYTES : 0) + pieceOf(frame, from);
+      from = 0;
       if (bytes >= Limits.FRAME_TARGET_BYTES) {
         break;
       }
     }
     ByteBuf buffer = channel.alloc().ioBuffer(bytes);
-    for (; count > 0; count--) {
-      byte[] frame = frames.remove();
-      buffer.writeInt(frame.length).writeBytes(frame);
+    while (buffer.readableBytes() < bytes) {
+      byte[] frame = frames.element();
+      if (takenBytes == 0) {
+        buffer.writeInt(frame.length);
+      }
+      int piece = pieceOf(frame, takenBytes);
+      buffer.writeBytes(frame, takenBytes, piece);
+      takenBytes += piece;
+      if (takenBytes == frame.length) {
+        frames.remove();
+        takenBytes = 0;
+      }
     }
     ByteBuf sealed = seal.apply(buffer);
     queuedBytes.addAndGet(sealed.readableBytes() - bytes);
     return sealed;
+  }
+
+  /** A piece that does not end its frame fills the buffer, so no other frame cuts in. */
+  private static int pieceOf(byte[] frame, int from) {
+    return Math.min(frame.length - from, Limits.FRAME_TARGET_BYTES);
   }
 
   private void offer(ByteBuf buffer) throws IOException {
