@@ -13,8 +13,10 @@ The simulator now excuses the exception only after 1.5 s of trouble on the node'
 
 **Cost.** A node that starts while a stripe is down starts 3 s later.
 
-**Limits.** The wait also ends at `connect.timeout`. If that is shorter than the failover, the node starts with the leases that it has, and the exception is possible as before.
-So it is if a failover leaves a node without a lease for over 3 s.
+**A slow failover** still showed it, since 3 s without a lease counted as an outage, and the wait also ended at `connect.timeout`. Now that limit covers only the first lease,
+and a stripe of which two servers answer gets 10 s (`aNodeThatJoinsDuringASlowFailoverKeepsItsMoment`).
+
+**Limits.** A stripe that serves nobody for over 10 s counts as down, whatever the cause. A node that never started would break `spared`.
 
 **Not chosen.** Having the first moment wait would stall calls that need only healthy stripes.
 

@@ -275,6 +275,29 @@ class StripeMomentScenariosTest extends StripesStory {
   }
 
   @Test
+  void aNodeThatJoinsDuringASlowFailoverKeepsItsMoment() {
+    for (int i = 0; i < 20; i++) {
+      succeeds(a.thread().increment(two.detail()));
+    }
+    die(a); // So no renewal tells stripe 0 of those stamps.
+    sim.world.after(5 * SECOND, holdSaves(1));
+    sim.faults.stop(stripe(1).active(), FakeProcess.Death.POWER_LOSS);
+    var reader = beginCall(sim.node("joining"), one.detail(), two.detail());
+
+    succeeds(b.thread().increment(one.detail()));
+
+    sees(reader, two.detail(), 20);
+  }
+
+  @Test
+  void aNodeStartsThoughAStripeNeverEndsItsFailover() {
+    holdSaves(1);
+    sim.faults.stop(stripe(1).active(), FakeProcess.Death.POWER_LOSS);
+
+    succeeds(sim.node("joining").thread().increment(one.detail()));
+  }
+
+  @Test
   void aNodeStartsThoughAStripeIsDown() {
     SimulatedNode joining = sim.startNode("joining", SimulatedNode.ROOMY_CACHE_BYTES);
     sim.await("the list of stripes", () -> joining.core.memberships().count() == 2);

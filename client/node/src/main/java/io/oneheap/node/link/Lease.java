@@ -14,6 +14,9 @@ public final class Lease {
   /** A stripe that renews nothing for this long is in an outage. A failover is shorter. */
   public static final long AWAY_NANOS = 3_000_000_000L;
 
+  /** Even a failover on overloaded machines is shorter than this. */
+  private static final long LONG_AWAY_NANOS = 10_000_000_000L;
+
   /** The node's clock may run this much slower than a server's: one part in ten. */
   private static final int DRIFT_SHARE = 10;
 
@@ -94,6 +97,10 @@ public final class Lease {
 
   public boolean isAway() {
     return unrenewedNanos >= AWAY_NANOS;
+  }
+
+  boolean isLongAway() {
+    return unrenewedNanos >= LONG_AWAY_NANOS;
   }
 
   void tick() {

@@ -242,9 +242,18 @@ public final class Memberships {
     return leased() != 0;
   }
 
-  /** Returns whether each stripe has leased the node, or has not for longer than a failover. */
+  /**
+   * Returns whether each stripe has leased the node, or has not for longer than a failover. One may
+   * be slow, so a stripe that has enough servers for it gets more time.
+   */
   public boolean areLeasedOrAway() {
-    return all().stream().allMatch(member -> member.lease.isValid() || member.lease.isAway());
+    return all().stream()
+        .allMatch(
+            member ->
+                member.lease.isValid()
+                    || (member.link.hearsTwoServers()
+                        ? member.lease.isLongAway()
+                        : member.lease.isAway()));
   }
 
   /** Returns when the first of these stripes' leases lapsed or will lapse. */

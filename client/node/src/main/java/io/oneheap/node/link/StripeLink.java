@@ -82,6 +82,11 @@ public final class StripeLink {
     return active != null;
   }
 
+  /** Returns whether as many servers answer as it takes to choose an active. */
+  boolean hearsTwoServers() {
+    return servers.stream().filter(server -> server.role != null).count() >= 2;
+  }
+
   /** Returns the largest batch that all the stripe's servers have memory for. */
   public long batchBytes() {
     return batchBytes;

@@ -33,6 +33,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Node implements AutoCloseable {
   private static final Duration LEAVE_LIMIT = Duration.ofSeconds(2);
+  private static final Duration FAILOVER_LIMIT = Duration.ofSeconds(10);
   private static final int MAX_WARMED = 16;
 
   public final LookUps lookUps;
@@ -72,8 +73,7 @@ public final class Node implements AutoCloseable {
 
   private static Node join(Node node, NodeSettings settings) {
     node.runner.start();
-    if (!node.runner.await(NodeCore::isReady, settings.connectLimit())
-        && !node.runner.call(node.core::hasAnyLease)) {
+    if (!node.runner.await(NodeCore::hasAnyLease, settings.connectLimit())) {
       String servers = node.runner.call(node.core::describeServers);
       node.runner.close();
       throw new HeapSetupException(
@@ -84,6 +84,7 @@ public final class Node implements AutoCloseable {
               + "). Start a cluster with `oneheap up`, or name a running one with"
               + " -Doneheap.servers=host:port.");
     }
+    node.runner.await(NodeCore::isReady, FAILOVER_LIMIT);
     Inspector.start(node.runner);
     LeftLocks.start(node.runner, node.skippedReleases);
     return node;
