@@ -169,12 +169,6 @@ final class StripeReceiver implements ToNode {
   }
 
   @Override
-  public void cutShort(long lock, String site) {
-    link.expectActive();
-    node.sections.cutShort.put(lock, site);
-  }
-
-  @Override
   public void lent(long lock) {
     link.expectActive();
     node.grants.onLent(lock);

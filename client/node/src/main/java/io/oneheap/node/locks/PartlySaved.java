@@ -1,6 +1,5 @@
 package io.oneheap.node.locks;
 
-import io.oneheap.protocol.Ids;
 import io.oneheap.node.link.Memberships;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.CallSite;
@@ -36,9 +35,7 @@ public final class PartlySaved {
       strand.section.inPlaceSite = null;
     }
     Hold outer = outerHold(strand, inner);
-    // Under a lock of the program's own, such as a seat map's in a session's, a split is normal.
-    boolean isHidden = Ids.isBucket(inner.id()) || inner.guarded != null;
-    if (isHidden && outer != null && outer.splitAt == null && strand.wouldPublish(inner)) {
+    if (outer != null && outer.splitAt == null && strand.wouldPublish(inner)) {
       outer.splitAt = textOf(known != null ? known : new CallSite());
     }
   }

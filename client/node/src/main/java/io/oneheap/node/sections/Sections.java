@@ -1,8 +1,5 @@
 package io.oneheap.node.sections;
 
-import io.oneheap.HeapUnavailableException;
-import java.util.HashMap;
-import java.util.Map;
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.commit.Batches;
@@ -27,9 +24,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Takes and leaves a strand's locks. A release publishes its drafts, and waits for the result. */
 public final class Sections {
-  /** By lock, where a block that a dead node left half saved had got to. */
-  public final Map<Long, String> cutShort = new HashMap<>();
-
   private final Memberships memberships;
   private final SectionChecks checks;
   private final Stalls stalls;
@@ -64,16 +58,6 @@ public final class Sections {
    */
   public boolean enter(Strand strand, Handle handle, Mode mode) {
     cache.use(handle);
-    String site = cutShort.remove(handle.id());
-    if (site != null) {
-      throw checks.fail(
-          strand,
-          () ->
-              new HeapUnavailableException(
-                  "A node died inside this lock, and may have saved only the work up to "
-                      + site
-                      + ". Check that data. heap.atomically keeps such work in one batch."));
-    }
     if (strand.holds.count() == 0) {
       strand.section.expiries = memberships.expiries();
     }

@@ -21,7 +21,6 @@ public final class LockCodec {
   private static final int LENT = Tags.LOCK + 11;
   private static final int GUESS = Tags.LOCK + 12;
   private static final int RECALL_IF_IDLE = Tags.LOCK + 13;
-  private static final int CUT_SHORT = Tags.LOCK + 14;
 
   private LockCodec() {}
 
@@ -117,11 +116,6 @@ public final class LockCodec {
     }
 
     @Override
-    default void cutShort(long lock, String site) {
-      begin(CUT_SHORT).writeVar(lock).writeText(site);
-    }
-
-    @Override
     default void probe(long lock, long ticket) {
       begin(PROBE).writeVar(lock).writeVar(ticket);
     }
@@ -137,7 +131,6 @@ public final class LockCodec {
       case GRANT -> to.grant(Ids.read(in), Mode.read(in), in.readVar(), in.readVar());
       case RECALL -> to.recall(Ids.read(in), Mode.read(in));
       case RECALL_IF_IDLE -> to.recallIfIdle(Ids.read(in));
-      case CUT_SHORT -> to.cutShort(Ids.read(in), in.readText());
       case LENT -> to.lent(Ids.read(in));
       case PROBE -> to.probe(Ids.read(in), in.readVar());
       case BUSY -> to.busy(Ids.read(in), in.readInt(Integer.MAX_VALUE));

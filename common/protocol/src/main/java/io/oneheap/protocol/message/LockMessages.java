@@ -80,9 +80,6 @@ public final class LockMessages {
     /** Follows a grant: its lender expects it back once it is idle. This is only a hint. */
     void lent(long lock);
 
-    /** Precedes a grant of a lock whose holder's node ended after saving part of its block. */
-    default void cutShort(long lock, String site) {}
-
     /** Asks, after a recall, whether a thread is the reason that the grant has not come back. */
     void probe(long lock, long ticket);
 

@@ -55,9 +55,6 @@ public final class LockTable {
   public final Holders holders = new Holders();
   public final Probes probes = new Probes(holders);
 
-  /** Where each lock's last holder had got to, if its node ended in a partly saved block. */
-  public final Long2ObjectOpenHashMap<String> cutShort = new Long2ObjectOpenHashMap<>();
-
   private final LongSupplier tokens;
   private final Clock clock;
   private final SavedParts parts;
@@ -407,10 +404,6 @@ public final class LockTable {
     holders.grant(node, lock, mode, token);
     counters.grants++;
     copies.fetchUnlessFollowed(node.stream(), wants);
-    String site = cutShort.remove(lock);
-    if (site != null) {
-      node.stream().outbox.now().cutShort(lock, site);
-    }
     node.sendGrant(lock, mode, token, stamps.get(lock));
   }
 

@@ -280,7 +280,6 @@ final class Admissions {
       node.session.endWith(to -> tellExpired(to, incarnation.id));
     }
     node.unfinished.report(node.member, active.notices, active.meters);
-    node.unfinished.markLocks(active.locks);
     active.calls.expired(incarnation.id);
     node.batches.close();
     active.locks.batchSaved(node.locks, 0);

@@ -1,6 +1,5 @@
 package io.oneheap.stripe.session;
 
-import io.oneheap.stripe.locks.LockTable;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.metrics.Meters;
 import io.oneheap.stripe.metrics.ThrottledLog;
@@ -19,11 +18,6 @@ final class UnfinishedSections {
     } else if (sitesByLock.size() < MAX_SECTIONS) {
       sitesByLock.put(lock, site);
     }
-  }
-
-  /** Has each lock's next holder told. */
-  void markLocks(LockTable locks) {
-    locks.cutShort.putAll(sitesByLock);
   }
 
   /** A check-in declares them afresh. */
