@@ -112,10 +112,6 @@ public final class Moments {
     if (strand.viewpoint().isOpening() && !soundings.mayOpen(strand, handle)) {
       return null;
     }
-    boolean asksFirst = strand.viewpoint().needsFreshWord();
-    if (asksFirst && !soundings.sound(strand)) {
-      return null;
-    }
     if (!strand.viewpoint().isInMoment()) {
       takeFloorOnce(strand);
       Slots latest = known(strand, handle);
@@ -132,8 +128,6 @@ public final class Moments {
     }
     if (version == null) {
       askFor(strand, handle);
-    } else if (asksFirst) {
-      strand.viewpoint().freshness.expire();
     }
     return version;
   }

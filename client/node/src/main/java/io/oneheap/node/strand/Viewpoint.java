@@ -234,11 +234,6 @@ public final class Viewpoint {
     moveTo(freshness.due);
   }
 
-  /** Returns whether the next read rests on no lock, and on no moment that is open. */
-  public boolean needsFreshWord() {
-    return holds.count() == 0 && !isOpen() && !inRendering[0];
-  }
-
   private boolean isRendering() {
     return inRendering[0] && !inSnapshot;
   }
@@ -506,8 +501,6 @@ public final class Viewpoint {
   private long throughOf(Membership owner) {
     if (section.owed != null) {
       return NOT_OPEN; // The thread must first learn what became of its last batch.
-    } else if (needsFreshWord()) {
-      return NOT_OPEN;
     } else if (!isInMoment()) {
       reads.catchUp();
       takeFloor();
