@@ -9,15 +9,15 @@ Fixed for connections that close. If servers vanish in silence, only time can te
 - **Cost:** cached reads stall for the length of a failover, and the node walks its cache once more for each.
 - **Not chosen:** ending the lease at the close. That would start the time limit up to 2.7 s earlier, and make every failover look like an outage to moments.
 
-## No fix is possible for a silent loss
+## The silent loss: one attempt failed
 
-A node has a cached copy, and has just heard from the active. In one run nothing else happens, and the next frame is merely not due. In the other, a change is saved, and the servers vanish before its invalidation leaves.
-The node's state is the same in both, so a read that it answers from the cache is stale in the second. That leaves two ways out:
+A node has a cached copy, and has just heard from the active. In one run nothing else happens. In the other, a change is acknowledged, and the servers vanish before its invalidation leaves.
+The node's state is the same in both, so a read that it answers from the cache is stale in the second. So either readers wait for a server, or writers wait for readers.
 
-| Way | Why it is no fix |
+| Way | Result |
 |---|---|
-| Every unlocked read asks a server first | Then there is no cache. And the servers may vanish just after the answer, so the read still returns after they are gone |
-| A write is acknowledged only once every node that caches its object has confirmed the invalidation, or lost its lease | One frozen node stalls every writer for a lease, and each write waits for up to 200 nodes. A copy is then never stale, with or without servers |
+| Every unlocked read asks the stripes first | Built in "Ask the stripes before every unlocked read", and removed in the next commit. The story passed. A cached field took 810 µs, and not 49 ns, on a busy machine. That is no cache, which is far worse than the bug |
+| A write is acknowledged only once every node that caches its object has confirmed the invalidation, or lost its lease | Not built. One frozen node would stall every writer for a lease, and each write would wait for up to 200 nodes. That is the brief's failure by fan-out |
 
-The second is sound, but it is another design: the brief has a change saved once the active and a mirror hold it, and lets unlocked reads be stale. The value that such a node gives is one that it could also have given with the servers alive.
-So within the brief the window can only be shortened, and it is 2 s. Locked reads are never stale. `LostLinkScenariosTest.norIsItServedIfTheServersVanishInSilence` is expected to fail. No fix is left to try.
+No fix is possible while unlocked reads come from a cache and no writer waits for them, and none is left to try. The value that such a node gives for up to 2 s is one that it could also have given with the servers alive,
+as the brief allows. Locked reads are never stale. `LostLinkScenariosTest.norIsItServedIfTheServersVanishInSilence` is expected to fail.
