@@ -65,7 +65,7 @@ public final class Moments {
 
   /** Returns whether the strand may take a lock, which a rendering may only after a round trip. */
   public boolean mayLock(Strand strand) {
-    return !strand.viewpoint().mustSound() || soundings.sound(strand);
+    return !strand.viewpoint().freshness.mustSound() || soundings.sound(strand);
   }
 
   /** See {@link Soundings#sound}. */
@@ -109,7 +109,7 @@ public final class Moments {
     strand.fetched = null;
     cache.use(handle);
     copies.refresh(handle);
-    if (strand.viewpoint().isOpening() && !soundings.mayOpen(strand, handle)) {
+    if (strand.viewpoint().freshness.isOpening() && !soundings.mayOpen(strand, handle)) {
       return null;
     }
     if (!strand.viewpoint().isInMoment()) {
@@ -363,7 +363,7 @@ public final class Moments {
     if (moveOn(strand) && view.awaitedStamp != 0 && view.awaitedStamp <= view.shown.lowest()) {
       view.pin(); // The object changes faster than the other stripes can catch up with it.
     }
-    if (view.isOverdue()) {
+    if (view.freshness.isOverdue()) {
       if (!isTooNew(view, handle)) {
         return null;
       }

@@ -124,7 +124,7 @@ public final class Scans {
   private Moment pin(Strand strand) {
     Viewpoint view = strand.viewpoint();
     view.pin();
-    if (view.isOverdue()) {
+    if (view.freshness.isOverdue()) {
       view.giveWay();
     }
     return moments.pin(strand);

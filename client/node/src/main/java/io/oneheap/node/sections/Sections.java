@@ -73,7 +73,7 @@ public final class Sections {
       strand.holds.keepMoment(handle);
     }
     if (entered) {
-      view.synchronizes();
+      view.freshness.synchronizes();
     }
     return entered;
   }

@@ -7,8 +7,8 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>A rendering <i>sounds</i> the stripes for their latest stamps: as it opens if it is likely to
  * lock, and otherwise before its first lock. From then on it reads, under any lock, nothing older
- * than those. So it takes effect as if it had held all its locks at that time. A pause may tell it
- * of later changes, so it sounds again before its next lock.
+ * than those. So it takes effect as if it had held all its locks at that time. A <i>pause</i> is
+ * whatever may tell it of later changes, and then it sounds again before its next lock.
  */
 public final class Freshness {
   /** What is known of the renderings that begin with one type of object. */
@@ -45,6 +45,44 @@ public final class Freshness {
   /** Whether later locks leave that as it is. */
   private boolean isSettled;
 
+  private final Viewpoint view;
+  private final Holds holds;
+
+  Freshness(Viewpoint view, Holds holds) {
+    this.view = view;
+    this.holds = holds;
+  }
+
+  /** Notes a pause, if the thread is rendering. */
+  public void paused() {
+    if (view.isRendering()) {
+      expire();
+    }
+  }
+
+  /** Returns whether a rendering must hear from the stripes before it takes a lock. */
+  public boolean mustSound() {
+    return view.isRendering() && !hasSounded;
+  }
+
+  /** Returns whether the node must see a rendering's first read, to sound the stripes for it. */
+  public boolean isOpening() {
+    return view.stamp == Viewpoint.NOT_OPEN
+        && mustSound()
+        && (habit == null || soundsFirst)
+        && !view.servesCalls();
+  }
+
+  /** Returns whether a rendering is reading under a lock that it took without a new moment. */
+  boolean isUnderLock() {
+    return view.isRendering() && (isAsIfLocked || holds.keepsMoment());
+  }
+
+  /** Returns whether the moment may have only those copies to show there that are the latest. */
+  public boolean isOverdue() {
+    return view.stamp < due && isUnderLock();
+  }
+
   void reset() {
     expire();
     if (habit != null) {
@@ -64,11 +102,15 @@ public final class Freshness {
     isSettled = false;
   }
 
-  void locked(long floor) {
-    if (habit != null && !habit.hasLocked) {
-      habit.hasLocked = true;
+  /** Notes that the thread has taken a lock, or is about to read volatile state. */
+  public void synchronizes() {
+    if (view.isRendering()) {
+      if (habit != null && !habit.hasLocked) {
+        habit.hasLocked = true;
+      }
+      settle(view.floor());
+      view.recheckStripes();
     }
-    settle(floor);
   }
 
   /** Fixes {@link #due} at this, if the stripes have been sounded. */
@@ -79,11 +121,11 @@ public final class Freshness {
     }
   }
 
-  void copy(Freshness other, boolean isUnderLock) {
+  void copy(Freshness other) {
     sounding = null;
     habit = other.habit;
     hasSounded = other.hasSounded;
-    isAsIfLocked = isUnderLock;
+    isAsIfLocked = other.isUnderLock();
     due = other.due;
     isSettled = other.isSettled;
   }

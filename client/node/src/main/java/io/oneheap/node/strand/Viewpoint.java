@@ -71,18 +71,12 @@ public final class Viewpoint {
   public @Nullable Dependencies shownBatches;
 
   /** What a rendering's locks ask of its moment. */
-  public final Freshness freshness = new Freshness();
+  public final Freshness freshness;
 
   /** Rises when the moments so far become of no use to forks that have yet to start. */
   int generation;
 
-  /** In a fork, the viewpoint of the call that it is a part of. */
-  public @Nullable Viewpoint caller;
-
-  /**
-   * Whether a fork of this call has left its moment, and so may have written or seen later state.
-   */
-  private volatile boolean forkHasMovedOn;
+  public final Forks forks = new Forks(this);
 
   Viewpoint(Memberships memberships, NotedUses uses, Reads reads, Holds holds, Section section) {
     inCall = reads.noted.inCall;
@@ -93,6 +87,7 @@ public final class Viewpoint {
     this.shown = new ShownStripes(memberships.count());
     this.holds = holds;
     this.section = section;
+    freshness = new Freshness(this, holds);
   }
 
   /** Returns the floor for whoever is ordered after this thread. */
@@ -103,6 +98,12 @@ public final class Viewpoint {
   /** Precedes a read. Any thread of the node may have told this one of what it has seen. */
   public void takeFloor() {
     raiseFloor(floor());
+  }
+
+  /** Has the next read of each stripe check it against the node's floor. */
+  void recheckStripes() {
+    takeFloor();
+    reads.noted.forgetStripes();
   }
 
   /** Begins a call that the strand runs for another thread. */
@@ -167,9 +168,7 @@ public final class Viewpoint {
   }
 
   private void beginOutermost() {
-    if (forkHasMovedOn) {
-      forkHasMovedOn = false;
-    }
+    forks.forgetMoves();
     generation++;
     close();
   }
@@ -181,47 +180,8 @@ public final class Viewpoint {
     }
   }
 
-  /** Follows a sleep or a wait, in which the thread may have learnt of any change. */
-  public void paused() {
-    if (inRendering[0]) {
-      freshness.expire();
-    }
-  }
-
-  /** Returns whether a rendering must hear from the stripes before it takes a lock. */
-  public boolean mustSound() {
-    return isRendering() && !freshness.hasSounded;
-  }
-
-  /** Returns whether the node must see a rendering's first read, to sound the stripes for it. */
-  public boolean isOpening() {
-    return stamp == NOT_OPEN
-        && mustSound()
-        && (freshness.habit == null || freshness.soundsFirst)
-        && !servesCalls;
-  }
-
-  /** Notes that the thread has taken a lock, or is about to read volatile state. */
-  public void synchronizes() {
-    if (isRendering()) {
-      freshness.locked(floor());
-      takeFloor();
-      reads.noted.forgetStripes();
-    }
-  }
-
-  /** Returns whether a rendering is reading under a lock that it took without a new moment. */
-  public boolean isUnderLock() {
-    return isRendering() && (freshness.isAsIfLocked || holds.keepsMoment());
-  }
-
-  /** Returns whether the moment may have only those copies to show there that are the latest. */
-  public boolean isOverdue() {
-    return stamp < freshness.due && isUnderLock();
-  }
-
   /**
-   * Replaces a moment that {@link #isOverdue} with the oldest that is not. All that the rendering
+   * Replaces a moment that {@link Freshness#isOverdue} with the oldest that is not. All that the rendering
    * has read under a lock is a part of that one too.
    */
   public void giveWay() {
@@ -234,17 +194,8 @@ public final class Viewpoint {
     moveTo(freshness.due);
   }
 
-  private boolean isRendering() {
+  boolean isRendering() {
     return inRendering[0] && !inSnapshot;
-  }
-
-  /** Follows a parallel stream, after which the call must see what its forks have seen and done. */
-  public void afterForks() {
-    Viewpoint whole = caller == null ? this : caller;
-    if (whole.forkHasMovedOn && !inSnapshot) {
-      forkHasMovedOn = false;
-      close();
-    }
   }
 
   /** Returns whether even volatile state is read as of the moment, and so with no lock. */
@@ -329,16 +280,6 @@ public final class Viewpoint {
     return inRendering[0] || inSnapshot;
   }
 
-  /** Returns whether this thread's forks can still read one of its moments. Any thread may ask. */
-  public boolean stillShares(Moment own) {
-    return isInMoment() && own.generation == generation;
-  }
-
-  /** Returns whether the thread is reading that moment, as its own or as a fork's. */
-  public boolean reads(Moment shared) {
-    return isInMoment() && moment != null && moment.origin.equals(shared);
-  }
-
   /** Reads as another thread does in its moment, until {@link #leave}. */
   public void join(Moment shared) {
     Viewpoint other = shared.strand.viewpoint();
@@ -346,7 +287,7 @@ public final class Viewpoint {
     inCall[0] = other.inCall[0];
     inRendering[0] = other.inRendering[0];
     inSnapshot = other.inSnapshot;
-    freshness.copy(other.freshness, other.isUnderLock());
+    freshness.copy(other.freshness);
     openedNanos = other.openedNanos;
     leased = shared.leased;
     absent = other.absent;
@@ -450,7 +391,7 @@ public final class Viewpoint {
    * floor, or a copy whose invalidation is on its way would pass for the latest.
    */
   public long needed() {
-    return isUnderLock() ? floor : limit();
+    return freshness.isUnderLock() ? floor : limit();
   }
 
   /** Returns the newest stamp that a read may show with no more ado. */
@@ -472,13 +413,11 @@ public final class Viewpoint {
 
   /** Closes the moment in the midst of a call, which a fork's caller must then do too. */
   private void moveOn() {
-    if (caller != null) {
-      caller.forkHasMovedOn = true;
-    }
+    forks.movedOn();
     close();
   }
 
-  private void close() {
+  void close() {
     reads.noted.forget();
     stamp = NOT_OPEN;
     reads.noted.shown = 0;
@@ -506,7 +445,7 @@ public final class Viewpoint {
       takeFloor();
       return hasLease(owner) && !reads.isEarlyDue() ? owner.timeline.through() : NOT_OPEN;
     } else if (stamp == NOT_OPEN) {
-      if (reads.isEarlyDue() || isOpening()) {
+      if (reads.isEarlyDue() || freshness.isOpening()) {
         return NOT_OPEN;
       }
       open();

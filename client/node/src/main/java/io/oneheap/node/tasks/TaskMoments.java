@@ -39,9 +39,9 @@ public final class TaskMoments {
     if (!view.isInMoment()) {
       task.restartMoment();
     }
-    if (shared == null || !shared.strand.viewpoint().stillShares(shared)) {
+    if (shared == null || !shared.strand.viewpoint().forks.stillShare(shared)) {
       return false;
-    } else if (view.keepsItsMoment() || view.reads(shared)) {
+    } else if (view.keepsItsMoment() || view.forks.reads(shared)) {
       return false; // The thread runs a part of its own work.
     }
     view.join(shared);

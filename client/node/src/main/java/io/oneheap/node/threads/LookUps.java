@@ -54,10 +54,10 @@ public final class LookUps {
 
   private Slots readInMoment(Strand strand, Handle object) {
     Viewpoint view = strand.viewpoint();
-    if (view.mustSound()) {
+    if (view.freshness.mustSound()) {
       runner.blockUntil(() -> core.quietReads.mayRender(strand, object));
     }
-    view.synchronizes();
+    view.freshness.synchronizes();
     boolean wasAsIfLocked = view.freshness.isAsIfLocked;
     view.freshness.isAsIfLocked = true;
     try {

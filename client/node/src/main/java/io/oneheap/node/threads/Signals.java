@@ -155,7 +155,7 @@ public final class Signals {
       long shown = memberships.count() == 1 && !view.isPinned ? view.shown.lowest() : view.stamp;
       if (stamps.get(entryOf(place)) > shown) {
         view.renew();
-        view.paused();
+        view.freshness.paused();
       }
     }
   }

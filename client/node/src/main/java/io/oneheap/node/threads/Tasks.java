@@ -65,10 +65,10 @@ public final class Tasks {
     Strand strand = current.get();
     handOver(strand, task);
     Viewpoint view = strand.viewpoint();
-    if (view.isInMoment() || view.caller != null) {
+    if (view.isInMoment() || view.forks.caller != null) {
       Moment moment =
           view.isInMoment() ? runner.block(() -> runner.core().taskMoments().share(strand)) : null;
-      Fork fork = new Fork(view.caller == null ? view : view.caller, moment);
+      Fork fork = new Fork(view.forks.whole(), moment);
       forked.merge(task, fork, (earlier, later) -> later);
     }
   }
@@ -193,18 +193,18 @@ public final class Tasks {
   private static boolean wouldDisturb(Strand strand, Fork fork) {
     Viewpoint view = strand.viewpoint();
     return view.keepsItsMoment()
-        && !fork.caller.equals(view.caller == null ? view : view.caller)
-        && (fork.moment == null || !view.reads(fork.moment));
+        && !fork.caller.equals(view.forks.whole())
+        && (fork.moment == null || !view.forks.reads(fork.moment));
   }
 
   private Runnable begin(Strand strand, List<Link> links, @Nullable Fork fork) {
     Viewpoint view = strand.viewpoint();
     List<Link> outer = strand.parents.links();
-    Viewpoint outerCaller = view.caller;
+    Viewpoint outerCaller = view.forks.caller;
     boolean wasInCall = view.isInCall();
     Runnable end =
         () -> {
-          view.caller = outerCaller;
+          view.forks.caller = outerCaller;
           resume(strand, outer);
         };
     Runnable endWithMoment =
@@ -212,16 +212,16 @@ public final class Tasks {
           view.leave(wasInCall);
           end.run();
         };
-    view.caller = null; // Beginning a task is no news to its caller.
+    view.forks.caller = null; // Beginning a task is no news to its caller.
     boolean joined =
         inherit(strand, Parents.union(outer, links), fork == null ? null : fork.moment);
-    view.caller = fork == null ? outerCaller : fork.caller.equals(view) ? null : fork.caller;
+    view.forks.caller = fork == null ? outerCaller : fork.caller.equals(view) ? null : fork.caller;
     return joined ? endWithMoment : end;
   }
 
   /** Follows a task that the current thread has invoked, and so waited for with all its forks. */
   public void invoked() {
-    current.get().viewpoint().afterForks();
+    current.get().viewpoint().forks.joined();
   }
 
   /** Returns whether the strand has entered the moment. */

@@ -108,7 +108,7 @@ public final class CallMoments {
   public static void meet() {
     Node joined = node;
     if (joined != null && mayBeRendering()) {
-      joined.strand().viewpoint().paused();
+      joined.strand().viewpoint().freshness.paused();
     }
   }
 

@@ -1,0 +1,56 @@
+package io.oneheap.node.strand;
+
+import org.jspecify.annotations.Nullable;
+
+/** Links a call's moment with those of its forks, such as the parts of a parallel stream. */
+public final class Forks {
+  /** In a fork, the viewpoint of the call that it is a part of. */
+  public @Nullable Viewpoint caller;
+
+  private final Viewpoint view;
+
+  /**
+   * Whether a fork of this call has left its moment, and so may have written or seen later state.
+   */
+  private volatile boolean anyHasMovedOn;
+
+  Forks(Viewpoint view) {
+    this.view = view;
+  }
+
+  /** Returns the viewpoint of the call that the thread works for, which may be its own. */
+  public Viewpoint whole() {
+    return caller == null ? view : caller;
+  }
+
+  /** Follows a parallel stream, after which the call must see what its forks have seen and done. */
+  public void joined() {
+    if (whole().forks.anyHasMovedOn && !view.inSnapshot) {
+      anyHasMovedOn = false;
+      view.close();
+    }
+  }
+
+  /** Returns whether this thread's forks can still read one of its moments. Any thread may ask. */
+  public boolean stillShare(Moment own) {
+    return view.isInMoment() && own.generation == view.generation;
+  }
+
+  /** Returns whether the thread is reading that moment, as its own or as a fork's. */
+  public boolean reads(Moment shared) {
+    return view.isInMoment() && view.moment != null && view.moment.origin.equals(shared);
+  }
+
+  /** Notes that the thread has left its moment in the midst of a call. */
+  void movedOn() {
+    if (caller != null) {
+      caller.forks.anyHasMovedOn = true;
+    }
+  }
+
+  void forgetMoves() {
+    if (anyHasMovedOn) {
+      anyHasMovedOn = false;
+    }
+  }
+}
