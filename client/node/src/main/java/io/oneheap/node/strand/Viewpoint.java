@@ -181,8 +181,8 @@ public final class Viewpoint {
   }
 
   /**
-   * Replaces a moment that {@link Freshness#isOverdue} with the oldest that is not. All that the rendering
-   * has read under a lock is a part of that one too.
+   * Replaces a moment that {@link Freshness#isOverdue} with the oldest that is not. All that the
+   * rendering has read under a lock is a part of that one too.
    */
   public void giveWay() {
     Dependencies batches = shownBatches;

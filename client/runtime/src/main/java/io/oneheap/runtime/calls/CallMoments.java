@@ -113,8 +113,11 @@ public final class CallMoments {
   }
 
   static boolean mayBeRendering() {
+    if (node == null) {
+      return false;
+    }
     NotedReads noted = ThreadReads.current();
-    return noted == null ? node != null : noted.isInRendering();
+    return noted == null || noted.isInRendering();
   }
 
   /** Does {@link #renew} if the thread is about to poll a concurrent queue, or to close a pool. */
