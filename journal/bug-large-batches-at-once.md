@@ -4,13 +4,14 @@
 
 **Cause.** Unsaved bytes were bounded for each node only.
 
-**Fix.** While much is unsaved, a node's large frame stays in the network's buffer, off the Java heap. And a frame of 1 MB or more is read only
-while few others are arriving. A socket that waits is not read, and its node counts as alive, as it does behind any long frame.
+**Fix.** While much is unsaved, a node's large frame stays in the network's buffer, off the Java heap. And frames of 1 MB or more are read only
+until their bytes fill a budget, and then one at a time. Shorter ones among them have a reserve. A socket that waits is not read, and its node counts as alive, as it does behind any long frame.
 
 **Tests.** `JavaHeapTest`, `SocketNetworkTest`.
 
 **Wrong guess.** That the first bound was enough. Sixteen frames of 50 MB then used up the direct memory instead.
+Then, that frames could be counted by their declared lengths: two slow senders stalled a healthy node's 1.5 MB for 28 s.
 
-**Cost.** Nodes on slow links that send 64 MB between them hold up other nodes' long frames meanwhile.
+**Cost.** Nodes on slow links that have filled the budget between them hold up other nodes' longest frames meanwhile.
 
 **Left.** Undecided parts, and batches held back behind them, are not counted: waiting on those could keep out the very part that decides them.

@@ -1,8 +1,9 @@
 package io.oneheap;
 
 /**
- * A batch was refused after an inner release or a delegated call had saved the thread's earlier
- * work under the same outer lock. That stays saved, so look before repeating the work.
+ * A batch was refused after an inner release, a wait, a write to something atomic or concurrent, or
+ * a delegated call had saved the thread's earlier work under the same outer lock. That stays saved,
+ * so look before repeating the work.
  */
 public final class LaterBatchRefusedException extends BatchRefusedException {
   private static final long serialVersionUID = 1;

@@ -1,9 +1,10 @@
 package io.oneheap;
 
 /**
- * The thread lost its lease or the heap while it held a lock, after an inner release or a delegated
- * call had saved some of its work, or all of it. That stays saved and the rest is dropped, so look
- * before repeating the work. The cause is what a thread that had saved nothing would get.
+ * The thread lost its lease or the heap while it held a lock, after an inner release, a wait, a
+ * write to something atomic or concurrent, or a delegated call had saved some of its work, or all
+ * of it. That stays saved and the rest is dropped, so look before repeating the work. The cause is
+ * what a thread that had saved nothing would get.
  */
 public final class PartlySavedException extends OutcomeUnknownException {
   private static final long serialVersionUID = 1;

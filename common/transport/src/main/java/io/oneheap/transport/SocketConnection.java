@@ -280,9 +280,6 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
 
   /** Cuts the input into frames, and buffers no more than this caller has earned. */
   private final class Frames extends LengthFieldBasedFrameDecoder {
-    /** Whether the listener has let the present large frame begin. */
-    private boolean mayRead;
-
     private boolean isWaiting;
     private boolean isRetryDue;
 
@@ -310,12 +307,9 @@ final class SocketConnection extends SimpleChannelInboundHandler<ByteBuf>
       if (bytes < LARGE_FRAME_BYTES) {
         return false;
       }
-      mayRead = mayRead || listener.mayReadLargeFrame(SocketConnection.this, bytes);
-      if (!mayRead || in.readableBytes() < FRAME_HEADER_BYTES + bytes) {
-        return !mayRead;
-      }
-      mayRead = !listener.hasRoomForLargeFrame(SocketConnection.this); // The next must ask anew.
-      return mayRead;
+      int arrived = in.readableBytes() - FRAME_HEADER_BYTES;
+      boolean mayRead = listener.mayReadLargeFrame(SocketConnection.this, bytes, arrived);
+      return arrived < bytes ? !mayRead : !listener.hasRoomForLargeFrame(SocketConnection.this);
     }
 
     private void setWaiting(ChannelHandlerContext context, boolean waits) {

@@ -273,7 +273,7 @@ class SocketNetworkTest {
     }
 
     @Override
-    public boolean mayReadLargeFrame(Connection connection, long bytes) {
+    public boolean mayReadLargeFrame(Connection connection, long bytes, long arrivedBytes) {
       refusals.release(mayRead ? 0 : 1);
       return mayRead;
     }

@@ -41,8 +41,8 @@ final class CertificateCheck implements Connection.Listener {
   }
 
   @Override
-  public boolean mayReadLargeFrame(Connection connection, long bytes) {
-    return inner.mayReadLargeFrame(connection, bytes);
+  public boolean mayReadLargeFrame(Connection connection, long bytes, long arrivedBytes) {
+    return inner.mayReadLargeFrame(connection, bytes, arrivedBytes);
   }
 
   @Override

@@ -158,8 +158,8 @@ final class CoreLoop implements Executor, AutoCloseable {
     }
 
     @Override
-    public boolean mayReadLargeFrame(Connection connection, long bytes) {
-      return core == null || listener.mayReadLargeFrame(connection, bytes);
+    public boolean mayReadLargeFrame(Connection connection, long bytes, long arrivedBytes) {
+      return core == null || listener.mayReadLargeFrame(connection, bytes, arrivedBytes);
     }
 
     @Override

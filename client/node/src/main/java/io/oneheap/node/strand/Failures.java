@@ -21,7 +21,8 @@ public final class Failures {
   private static final String LOOK = " Take the lock again and look before repeating the work.";
 
   private static final String PARTLY_SAVED =
-      " An inner release or a delegated call had already saved some or all of the thread's changes"
+      " An inner release, a wait, a write to something atomic or concurrent, or a delegated call"
+          + " had already saved some or all of the thread's changes"
           + " under its outermost lock. Those stay saved, and any later ones are dropped."
           + LOOK;
 

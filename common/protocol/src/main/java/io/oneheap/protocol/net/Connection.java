@@ -45,10 +45,10 @@ public interface Connection {
     void opened(Connection connection);
 
     /**
-     * Returns whether the next frame, which is large, may begin to arrive. If not, reading stops,
+     * Returns whether more of the next frame, which is large, may arrive. If not, reading stops,
      * {@link #reads} goes on rising, and this is soon asked again.
      */
-    default boolean mayReadLargeFrame(Connection connection, long bytes) {
+    default boolean mayReadLargeFrame(Connection connection, long bytes, long arrivedBytes) {
       return true;
     }
 

@@ -65,9 +65,6 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   static final long SILENCE_LIMIT_NANOS = 10_000_000_000L;
   private static final long HEARD_LATELY_NANOS = 1_500_000_000;
 
-  /** A shorter frame never waits behind another node's, which may be on a slow link. */
-  private static final long COUNTED_FRAME_BYTES = 1 << 20;
-
   private static final Logger LOG = LoggerFactory.getLogger(ServerCore.class);
 
   /** The far end of an accepted connection. Once it has greeted, it is one of four things. */
@@ -78,9 +75,6 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     @Nullable OperatorSession operator;
     boolean isOtherStripe;
     boolean isDismissed;
-
-    /** The size of the long frame that it has been let to send, or 0. */
-    long arrivingBytes;
   }
 
   private final ServerSettings settings;
@@ -94,14 +88,13 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private final Map<Connection, Caller> callers = new LinkedHashMap<>();
   private final AcceptedLinks links =
       new AcceptedLinks(this::role, this::stripesInUse, this::peerSession);
+  private final ArrivingFrames arriving = new ArrivingFrames();
   private final Replica replica;
   private @Nullable ActiveView active;
   private OptionalLong announcedInUse = OptionalLong.empty();
   private Supplier<List<String>> otherWarnings = List::of;
   private Role role;
   private long tickedAtNanos;
-  private long arrivingBytes;
-  private long maxArrivingBytes = Long.MAX_VALUE;
 
   /**
    * Reads the directory, blocking, and starts to recover.
@@ -152,7 +145,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   public void received(Connection connection, byte[] frame) {
     Caller caller = Objects.requireNonNull(callers.get(connection));
     caller.silence.heard();
-    setArriving(caller, 0);
+    arriving.ended(connection);
     if (caller.node != null) {
       counters.nodeBytesReceived += Connection.FRAME_HEADER_BYTES + frame.length;
       caller.node.received(frame);
@@ -164,20 +157,11 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   }
 
   @Override
-  public boolean mayReadLargeFrame(Connection connection, long bytes) {
+  public boolean mayReadLargeFrame(Connection connection, long bytes, long arrivedBytes) {
     Caller caller = callers.get(connection);
-    if (caller == null || caller.node == null || bytes < COUNTED_FRAME_BYTES) {
-      return true;
-    } else if (arrivingBytes >= maxArrivingBytes) {
-      return false;
-    }
-    setArriving(caller, bytes);
-    return true;
-  }
-
-  private void setArriving(Caller caller, long bytes) {
-    arrivingBytes += bytes - caller.arrivingBytes;
-    caller.arrivingBytes = bytes;
+    return caller == null
+        || caller.node == null
+        || arriving.mayGoOn(connection, bytes, arrivedBytes);
   }
 
   /** Each node's unsaved batches are bounded, but many nodes' would still fill the Java heap. */
@@ -192,9 +176,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   @Override
   public void closed(Connection connection) {
     Caller caller = callers.remove(connection);
-    if (caller != null) {
-      setArriving(caller, 0);
-    }
+    arriving.ended(connection);
     if (caller != null && caller.node != null) {
       caller.node.close();
     } else if (caller != null && caller.peer != null) {
@@ -288,9 +270,9 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     role = role.withBatchBytes(bytes);
   }
 
-  /** Says how many bytes of nodes' long frames may be arriving before the next must wait. */
+  /** Says how many bytes of nodes' long frames may have arrived before they must wait. */
   public void limitArrivals(long bytes) {
-    maxArrivingBytes = bytes;
+    arriving.setBudget(bytes);
   }
 
   /** Adds to the status what only the owner knows. */

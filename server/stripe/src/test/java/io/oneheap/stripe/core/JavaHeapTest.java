@@ -126,21 +126,38 @@ class JavaHeapTest {
   }
 
   @Test
-  void aLongFrameWaitsUntilAnotherHasArrivedOrIsLost() {
+  void pastTheBudgetOneLongFrameGoesOnAtATime() {
     ServerCore core = stripe.active().core;
     core.limitArrivals(10 << 20);
-    List<Connection> nodes = Stream.generate(() -> greeted(core)).limit(4).toList();
-    assertThat(core.mayReadLargeFrame(nodes.get(0), 8 << 20)).isTrue();
-    assertThat(core.mayReadLargeFrame(nodes.get(1), 8 << 20)).isTrue();
-    assertThat(core.mayReadLargeFrame(nodes.get(2), 8 << 20)).isFalse();
-    assertThat(core.mayReadLargeFrame(nodes.get(3), 300_000)).isTrue();
+    List<Connection> nodes = Stream.generate(() -> greeted(core)).limit(5).toList();
+    assertThat(core.mayReadLargeFrame(nodes.get(0), 8 << 20, 6 << 20)).isTrue();
+    assertThat(core.mayReadLargeFrame(nodes.get(1), 8 << 20, 4 << 20)).isTrue();
+    assertThat(core.mayReadLargeFrame(nodes.get(0), 8 << 20, 7 << 20)).isFalse();
+    assertThat(core.mayReadLargeFrame(nodes.get(2), 8 << 20, 3 << 20)).isFalse();
+    assertThat(core.mayReadLargeFrame(nodes.get(3), 8 << 20, 0)).isFalse();
+    assertThat(core.mayReadLargeFrame(nodes.get(4), 300_000, 0)).isTrue();
 
-    core.closed(nodes.get(0));
-    assertThat(core.mayReadLargeFrame(nodes.get(2), 8 << 20)).isTrue();
-    assertThat(core.mayReadLargeFrame(nodes.get(3), 8 << 20)).isFalse();
+    core.closed(nodes.get(1));
+    assertThat(core.mayReadLargeFrame(nodes.get(0), 8 << 20, 7 << 20)).isTrue();
+    assertThat(core.mayReadLargeFrame(nodes.get(2), 8 << 20, 3 << 20)).isFalse();
 
-    core.received(nodes.get(1), new byte[0]);
-    assertThat(core.mayReadLargeFrame(nodes.get(3), 8 << 20)).isTrue();
+    core.received(nodes.get(0), new byte[0]);
+    assertThat(core.mayReadLargeFrame(nodes.get(2), 8 << 20, 3 << 20)).isTrue();
+    assertThat(core.mayReadLargeFrame(nodes.get(3), 8 << 20, 0)).isTrue();
+  }
+
+  @Test
+  void slowSendersOfLongFramesDoNotKeepOthersOut() {
+    ServerCore core = stripe.active().core;
+    core.limitArrivals(64 << 20);
+    List<Connection> slow = Stream.generate(() -> greeted(core)).limit(4).toList();
+    Connection fast = greeted(core);
+    slow.forEach(node -> core.mayReadLargeFrame(node, 35 << 20, 5 << 20));
+    assertThat(core.mayReadLargeFrame(fast, 35 << 20, 34 << 20)).isTrue();
+    core.received(fast, new byte[0]);
+
+    slow.forEach(node -> core.mayReadLargeFrame(node, 35 << 20, 20 << 20));
+    assertThat(core.mayReadLargeFrame(greeted(core), 2 << 20, 1 << 20)).isTrue();
   }
 
   private static Connection greeted(ServerCore core) {
