@@ -9,4 +9,10 @@
 **Why the garbage stays.** The plan was to free what was made after the other stripe went down. It was worked through, and not built, because it is unsafe.
 A stripe cannot tell one that is down from one that is only cut off from it, and a batch stores a reference to a saved foreign object without that object's stripe.
 So a node can link a new object from the absent stripe, drop it here, and die. This stripe then sees exactly what it sees when the object is garbage.
-A safe fix must have nodes save, on the owner, that an object is about to be stored elsewhere. That is a new step in every such release.
+
+**Two safe designs, neither built.**
+- Nodes save, on the owner, that an object is about to be stored elsewhere. Storing a reference then needs the owner's stripe, which breaks `spared` in another way, and every older object would count as stored elsewhere.
+- During an outage, each node remembers which of the stripe's new objects it stores elsewhere, and reports them as held. The stripe then frees new objects alone, with all older ones as roots.
+  Every node that leaves or dies takes its list along, and so does a failover, after which all objects count as old. A node's list also grows for as long as the outage lasts.
+
+The second would pass the case, but not end the fault, and a mistake in it frees live objects. The fault itself loses nothing: the write is refused whole, with its cause and remedy.

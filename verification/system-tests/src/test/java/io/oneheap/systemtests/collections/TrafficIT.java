@@ -89,13 +89,15 @@ class TrafficIT {
   @ParameterizedTest
   @EnumSource(names = {"LARGE_ENUM_SET", "ENUM_MAP"})
   void oneConstantAmongAllShipsAlone(Species species) {
+    // An id takes five bytes on the first stripe, and eight on the others.
+    long limit = CLUSTER.servers().stripes() == 1 ? 48 : 48 + 3;
     writer.run(
         heap -> {
           Object shared = species.create();
           IntConsumer add = number -> species.add(shared, number);
           IntStream.range(TRIES, species == Species.ENUM_MAP ? 12 : 150).forEach(add);
           Shelf.of(heap, species.name()).share(shared);
-          assertThat(bytesSent(heap, shared, add)).isBetween(1L, 48L);
+          assertThat(bytesSent(heap, shared, add)).isBetween(1L, limit);
         });
   }
 

@@ -34,6 +34,12 @@ class ChaosIT {
             "fresh",
             "exclusive",
             "queued",
+            "clean",
+            "recent",
+            "entries",
+            "fenced",
+            "truthful",
+            "intact",
             "woken",
             "quiet",
             "recovering")) {

@@ -18,7 +18,8 @@ import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantReadWriteLock;
-import java.util.function.Function;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -88,10 +89,10 @@ class LeaseIT {
   void anAtomicBodyThrowsOnlyIfItsBatchWasNotSaved() {
     assertTruthfulWhenTheLeaseEndsAfterTheSave(
         "atomic",
-        heap ->
+        (heap, name) ->
             heap.atomically(
-                List.of(Tally.of(heap, "atomic"), Tally.of(heap, "second lock")),
-                () -> writeOnCue(heap, "atomic")));
+                List.of(Tally.of(heap, name), Tally.of(heap, "second lock")),
+                () -> writeOnCue(heap, name)));
   }
 
   /** The body keeps the locks that it leaves, and they are released after the batch too. */
@@ -99,13 +100,13 @@ class LeaseIT {
   void anAtomicBodyWithNestedLocksThrowsOnlyIfItsBatchWasNotSaved() {
     assertTruthfulWhenTheLeaseEndsAfterTheSave(
         "nested",
-        heap ->
+        (heap, name) ->
             heap.atomically(
-                List.of(Tally.of(heap, "nested"), Tally.of(heap, "second lock")),
+                List.of(Tally.of(heap, name), Tally.of(heap, "second lock")),
                 () -> {
                   Tally.of(heap, "third lock").add(1);
-                  synchronized (Tally.of(heap, "nested")) {
-                    return writeOnCue(heap, "nested");
+                  synchronized (Tally.of(heap, name)) {
+                    return writeOnCue(heap, name);
                   }
                 }));
   }
@@ -114,11 +115,11 @@ class LeaseIT {
   void aWriteLockThrowsOnlyIfItsBatchWasNotSaved() {
     assertTruthfulWhenTheLeaseEndsAfterTheSave(
         "read-write",
-        heap -> {
+        (heap, name) -> {
           Lock lock = heap.root("lock", () -> new ReentrantReadWriteLock()).writeLock();
           lock.lock();
           try {
-            return writeOnCue(heap, "read-write");
+            return writeOnCue(heap, name);
           } finally {
             lock.unlock();
           }
@@ -132,15 +133,22 @@ class LeaseIT {
     return Await.within(PATIENCE, () -> Cue.isGiven(name + " publish"));
   }
 
-  private interface Section extends Function<Heap, Boolean>, Serializable {}
+  private interface Section extends BiFunction<Heap, String, Boolean>, Serializable {}
 
   /** The batch is saved while its node is frozen, and the lease is gone before the node hears. */
   private static void assertTruthfulWhenTheLeaseEndsAfterTheSave(String name, Section section) {
+    // The freeze may come before the batch has left, and such a round misses the case.
+    assertThat(IntStream.range(0, 5).anyMatch(round -> isSavedTruthfully(name + round, section)))
+        .as("a batch was saved")
+        .isTrue();
+  }
+
+  private static boolean isSavedTruthfully(String name, Section section) {
     Pending<Boolean> returned =
         first.submit(
             heap -> {
               try {
-                return section.apply(heap);
+                return section.apply(heap, name);
               } catch (LeaseExpiredException e) {
                 return false;
               }
@@ -170,6 +178,7 @@ class LeaseIT {
     first.process().thaw();
 
     assertThat(returned.get()).isEqualTo(saved == 1);
+    return saved == 1;
   }
 
   /** A node that is killed stays a member until its lease runs out. */

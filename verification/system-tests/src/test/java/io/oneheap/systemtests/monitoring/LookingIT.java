@@ -10,6 +10,7 @@ import io.oneheap.admin.inspect.Browser;
 import io.oneheap.admin.inspect.Browser.Entry;
 import io.oneheap.admin.inspect.Browser.Reference;
 import io.oneheap.admin.inspect.Browser.Value;
+import io.oneheap.admin.inspect.LockSurvey;
 import io.oneheap.admin.inspect.Nodes;
 import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
@@ -24,6 +25,7 @@ import java.util.Optional;
 import java.util.concurrent.locks.Lock;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -41,6 +43,12 @@ class LookingIT {
     operator = new Operator(CLUSTER.servers());
     a = CLUSTER.node("-Doneheap.node.name=alpha");
     b = CLUSTER.node("-Doneheap.node.name=beta");
+  }
+
+  /** A test that fails must leave no holder behind, to take the next one's permit. */
+  @AfterEach
+  void letHoldersGo() {
+    a.run(heap -> Depot.GO_ON.release(Depot.GO_ON.getQueueLength()));
   }
 
   @Test
@@ -73,7 +81,7 @@ class LookingIT {
   }
 
   @Test
-  void aThreadWhoseCallIsAtTheHolderIsTheWaiter() {
+  void aThreadWhoseCallIsAtTheHolderIsTheWaiter() throws IOException {
     Pending<Void> holding = a.start(heap -> Depot.named(heap, "shed").keep("keeper"));
     operator.await(seen -> seen.out().contains("held"), "locks", "shed");
     Pending<Void> calling =
@@ -82,6 +90,11 @@ class LookingIT {
               Thread.currentThread().setName("courier");
               Depot.named(heap, "shed").deliver();
             });
+    // The stripe declines the call after 3 s, and a command may take that long to start.
+    assertThat(firstWaitersOf("shed"))
+        .singleElement()
+        .matches(waiter -> waiter.thread().equals("courier"))
+        .matches(waiter -> waiter.stack().get(0).contains("Depot.deliver"));
     Outcome first = operator.await(seen -> seen.out().contains("awaited"), "locks", "shed");
     assertThat(first.out())
         .containsPattern("awaited .* by \"courier\" #\\d+ on beta .*\\R.*Depot.deliver")
@@ -183,6 +196,24 @@ class LookingIT {
         .containsExactly(new Entry(new Value("java.time.DayOfWeek", List.of("MONDAY")), "v"));
   }
 
+  private static List<LockSurvey.User> firstWaitersOf(String root) throws IOException {
+    try (Actives actives = actives()) {
+      Browser browser = new Browser(actives);
+      long lock = idOf(browser.root(root).orElseThrow());
+      long endNanos = System.nanoTime() + Operator.PATIENCE.toNanos();
+      List<LockSurvey.User> waiters;
+      do {
+        Nodes nodes = Nodes.ask(actives, true, Duration.ofSeconds(2));
+        waiters = new LockSurvey(actives, browser, nodes).state(lock).waiters();
+      } while (waiters.isEmpty() && System.nanoTime() - endNanos < 0);
+      return waiters;
+    }
+  }
+
+  private static long idOf(Entry referrer) {
+    return Long.parseLong(((Reference) referrer.value()).id().substring(1));
+  }
+
   private static Actives actives() {
     var servers = CLUSTER.servers();
     List<Optional<Address>> addresses =
@@ -193,8 +224,7 @@ class LookingIT {
   }
 
   private static List<Entry> entriesOf(Browser browser, Entry referrer) throws IOException {
-    long id = Long.parseLong(((Reference) referrer.value()).id().substring(1));
-    return browser.object(id, 100).orElseThrow().entries();
+    return browser.object(idOf(referrer), 100).orElseThrow().entries();
   }
 
   private static JsonObject field(List<JsonObject> fields, String name) {
