@@ -1,6 +1,6 @@
 # A thread that was told of a write from inside the writer's block read the old value
 
-Fixed for the application's synchronizers, and for all futures.
+Partly fixed: for the application's synchronizers, and for all the JDK's futures.
 
 **How it showed.** `synchronized (order) { order.status = "paid"; latch.countDown(); }`, and the waiting thread then read "new". Likewise with a volatile flag, a monitor or a derived future.
 
@@ -17,6 +17,9 @@ Only waiting fails whenever the writer waits for the reader. Waiting at the sign
 
 **Cost.** A hook at each such use in the application. A section that has passed one takes the node's mutex for each further write. A writer that waits for its reader waits 1 s.
 
-**What remains.** A library's own lock or volatile field, and a `VarHandle`, pass nothing on. With those, every log line in a block would order all threads after it, and a slow block would show its drafts to all of them.
+**What remains.** Each has a test that is expected to fail.
 
-**Test.** `SignalsIT`, `OrderingsIT`.
+- A library's own lock or volatile field passes nothing on. Nothing tells it from a logger's, so every log line in a block would order all threads after it, and a slow block would show half its batch to all of them.
+- A told thread's shipped section or delegated call stays in place only if it is given the written object. Keeping all in place would move a hot lock for each request. A fix is left to try: send the written ids with the call, and have the holder decline if it has read one.
+
+**Test.** `SignalsIT`, `OrderingsIT`, `ToldCallersIT`.

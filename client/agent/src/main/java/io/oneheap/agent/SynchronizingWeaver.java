@@ -40,7 +40,9 @@ import org.objectweb.asm.tree.VarInsnNode;
 final class SynchronizingWeaver {
   private static final String ATOMICS = "java/util/concurrent/atomic/";
   private static final String STAMPED_LOCK = "java/util/concurrent/locks/StampedLock";
+  private static final String VAR_HANDLE = "java/lang/invoke/VarHandle";
 
+  private static final Pattern ORDERED = Pattern.compile(".*(Volatile|Release|Acquire|And).*");
   private static final Pattern WRITES =
       Pattern.compile(".*([sS]et|And|[uU]nlock|Convert).*|add|accumulate|(in|de)crement");
   private static final Pattern READS = Pattern.compile(".*([gG]et|And|Value|Lock|Read|sum).*");
@@ -113,11 +115,16 @@ final class SynchronizingWeaver {
   }
 
   private static void weaveCall(MethodNode method, MethodInsnNode call, Hierarchy hierarchy) {
-    boolean isState = call.owner.startsWith(ATOMICS) || call.owner.equals(STAMPED_LOCK);
+    boolean takesObject =
+        (call.desc.startsWith("(L") || call.desc.startsWith("(["))
+            && (call.owner.equals(VAR_HANDLE)
+                ? ORDERED.matcher(call.name).matches()
+                : call.owner.startsWith(ATOMICS) && call.owner.endsWith("FieldUpdater"));
+    boolean isState =
+        takesObject || call.owner.startsWith(ATOMICS) || call.owner.equals(STAMPED_LOCK);
     boolean writes = isState && WRITES.matcher(call.name).matches();
     boolean reads =
         isState ? READS.matcher(call.name).matches() : PauseWeaver.polls(call, hierarchy);
-    boolean takesObject = call.owner.endsWith("FieldUpdater") && call.desc.startsWith("(L");
     SignalWeaver.hookAround(
         method,
         call,

@@ -401,6 +401,9 @@ public final class Node implements AutoCloseable {
   /** See {@link NodeCore#call}. */
   public @Nullable Object[] delegate(Handle lock, @Nullable Object[] arguments) {
     Strand strand = strand();
+    if (!strand.heard.isEmpty() && runner.call(() -> strand.heard.haveUnsaved(arguments))) {
+      return new Object[0]; // Only here could the body see what the thread has been told of.
+    }
     return runner.block(() -> core.call(strand, lock, arguments));
   }
 

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -32,11 +34,13 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Java orders one thread after another by something unshared, which wakes nobody. */
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class OrderingsIT {
   @RegisterExtension static final TestCluster cluster = new TestCluster();
+  private static final VarHandle ELEMENTS = MethodHandles.arrayElementVarHandle(int[].class);
   private static TestNode node;
 
   static final class Payment {
@@ -94,6 +98,7 @@ class OrderingsIT {
     VOLATILE_FIELD,
     STATIC_FIELD,
     FIELD_UPDATER,
+    VAR_HANDLE,
     ATOMIC,
     COUNTER,
     BLOCK,
@@ -130,6 +135,24 @@ class OrderingsIT {
             order.shipped = 1;
           }
           assertThat(reader.result.get()).isEqualTo(List.of(1, 1));
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "handover-inside-lock: only the application's own synchronizers are followed",
+      withExceptions = AssertionError.class)
+  void soDoesOneThatIsToldThroughALibrarysMonitor() {
+    node.run(
+        heap -> {
+          Order order = heap.root("library", Order::new);
+          List<Boolean> told = new Vector<>();
+          Reader reader = new Reader(new Signal(() -> {}, () -> !told.isEmpty()), () -> order.paid);
+          synchronized (order) {
+            order.paid = 1;
+            told.add(true);
+            assertThat(reader.result.get()).isEqualTo(1);
+          }
         });
   }
 
@@ -363,6 +386,7 @@ class OrderingsIT {
 
   private static Signal signal(Way way) {
     Flag flag = new Flag();
+    int[] array = {0};
     AtomicBoolean atomic = new AtomicBoolean();
     AtomicInteger counter = new AtomicInteger();
     ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -378,6 +402,10 @@ class OrderingsIT {
       case VOLATILE_FIELD -> new Signal(() -> flag.count = 1, () -> flag.count > 0);
       case STATIC_FIELD -> new Signal(() -> Flag.last = flag, () -> Flag.last == flag);
       case FIELD_UPDATER -> new Signal(() -> Flag.COUNT.set(flag, 1), () -> flag.count > 0);
+      case VAR_HANDLE ->
+          new Signal(
+              () -> ELEMENTS.setRelease(array, 0, 1),
+              () -> (int) ELEMENTS.getAcquire(array, 0) > 0);
       case ATOMIC -> new Signal(() -> atomic.set(true), () -> atomic.get());
       case COUNTER -> new Signal(() -> counter.incrementAndGet(), () -> counter.get() > 0);
       case BLOCK -> new Signal(() -> inBlock(flag, true), () -> inBlock(flag, false));
