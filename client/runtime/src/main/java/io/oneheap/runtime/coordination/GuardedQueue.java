@@ -2,6 +2,7 @@ package io.oneheap.runtime.coordination;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.Deque;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.lists.BinaryHeap;
@@ -56,6 +57,11 @@ final class GuardedQueue<E> extends QueueEnds<E> implements Assembly {
   @Override
   public int remainingCapacity() {
     return elements instanceof BinaryHeap ? capacity : capacity - size();
+  }
+
+  /** Tells whether the program can add at either end. */
+  boolean isDeque() {
+    return substitute instanceof Deque;
   }
 
   public @Nullable Comparator<? super E> comparator() {

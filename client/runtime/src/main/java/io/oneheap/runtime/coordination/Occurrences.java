@@ -27,7 +27,10 @@ final class Occurrences<E> {
   /** Only for a queue that has no places. */
   private final BitSet removed = new BitSet();
 
+  /** The gauge and the size, as they would be if nothing but this had changed the queue. */
   private long changesSeen;
+
+  private int sizeSeen;
 
   Occurrences(GuardedQueue<E> queue) {
     this.queue = queue;
@@ -43,6 +46,7 @@ final class Occurrences<E> {
     } else {
       seen.addAll(queue.elements);
     }
+    sizeSeen = seen.size();
     return true;
   }
 
@@ -80,7 +84,8 @@ final class Occurrences<E> {
       queue.elements.removeIf(any -> found.get(position[0]++));
     }
     removed.or(indexes);
-    changesSeen++;
+    changesSeen += found.cardinality();
+    sizeSeen -= found.cardinality();
     return true;
   }
 
@@ -105,23 +110,30 @@ final class Occurrences<E> {
       if (wanted.containsKey(key) && wanted.merge(key, -1, Integer::sum) >= 0) {
         found.set(position);
         if (!isHeap) {
-          requireUnique(key, now);
+          requireSame(key, now, position, moved);
         }
       }
     }
     return found;
   }
 
-  /** A queue that an earlier release stored as one deque cannot tell equal elements apart. */
-  private void requireUnique(Object key, List<E> now) {
+  /**
+   * A queue that an earlier release stored as one deque cannot tell equal elements apart. So the
+   * one that was met must be the only one, and be too far from the ends to have been put back.
+   */
+  private void requireSame(Object key, List<E> now, int position, int moved) {
+    long changes = queue.gauge.value() - moved - changesSeen;
+    long added = (changes + now.size() - sizeSeen + 1) / 2;
+    boolean mayBeBack =
+        changes > added && (position >= now.size() - added || (queue.isDeque() && position < added));
     long before =
         IntStream.range(0, seen.size())
             .filter(index -> !removed.get(index) && keyOf(seen.get(index)).equals(key))
             .count();
-    if (before > 1 || now.stream().map(this::keyOf).filter(key::equals).count() > 1) {
+    if (mayBeBack || before > 1 || now.stream().map(this::keyOf).filter(key::equals).count() > 1) {
       throw new ConcurrentModificationException(
-          "Nothing was removed. This queue has changed, and holds equal elements, which the release"
-              + " that stored it could not tell apart. Drain it into a new queue.");
+          "Nothing was removed. This queue has changed, and the release that stored it kept nothing"
+              + " that tells this element from an equal one. Drain it into a new queue.");
     }
   }
 

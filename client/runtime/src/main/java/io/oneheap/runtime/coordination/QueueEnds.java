@@ -64,8 +64,23 @@ abstract class QueueEnds<E> extends AbstractQueue<E> implements BlockingDeque<E>
         possible,
         () -> {
           gauge.add(1);
-          return change.get();
+          return isOneDeque() ? countingElements(change) : change.get();
         });
+  }
+
+  /** Tells whether an earlier release stored this queue, with no number for each element. */
+  final boolean isOneDeque() {
+    return !(elements instanceof ChunkedDeque || elements instanceof BinaryHeap);
+  }
+
+  /** Moves the gauge once for each element that comes or goes. See {@link Occurrences}. */
+  private <T> T countingElements(Supplier<T> change) {
+    int before = elements.size();
+    try {
+      return change.get();
+    } finally {
+      gauge.add(Math.max(0, Math.abs(elements.size() - before) - 1));
+    }
   }
 
   private @Nullable Boolean insert(E element, BiPredicate<Queue<E>, E> atEnd) {

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.early;
 
+import io.oneheap.runtime.collections.maps.AccessedMap;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.maps.SharedMap;
@@ -101,7 +102,9 @@ public final class EarlyEntries<K, V> extends EarlyView.OfSet<Map.Entry<K, V>> {
 
     @Override
     public V getValue() {
-      return shell.oneheapBacking() instanceof Map<?, ?> shared && shared.containsKey(getKey())
+      Object backing = shell.oneheapBacking();
+      Object quiet = backing instanceof AccessedMap<?, ?> map ? map.quiet() : backing;
+      return quiet instanceof Map<?, ?> shared && shared.containsKey(getKey())
           ? Contents.cast(shared.get(getKey()))
           : plain.getValue();
     }

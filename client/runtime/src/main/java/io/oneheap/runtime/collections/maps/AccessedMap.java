@@ -39,6 +39,11 @@ public final class AccessedMap<K extends @Nullable Object, V extends @Nullable O
     return version.get(ACCESS_ORDER) != null;
   }
 
+  /** Returns the same map, for a read that does not count as an access. */
+  public LinkedMap<K, V> quiet() {
+    return quiet;
+  }
+
   @Override
   public LinkedMap<K, V> turned() {
     return new AccessedMap<>(quiet.turned());

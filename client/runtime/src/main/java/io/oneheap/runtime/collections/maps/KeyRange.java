@@ -28,6 +28,16 @@ record KeyRange(@Nullable Bound low, @Nullable Bound high) {
     return new KeyRange(from != null ? from : low, to != null ? to : high);
   }
 
+  /**
+   * Does {@link #within} as a skip list does, which lets a new lower bound be the old upper one,
+   * and the other way round.
+   */
+  KeyRange withinOrEmpty(@Nullable Bound from, @Nullable Bound to, Comparator<@Nullable Object> order) {
+    Bound newLow = new KeyRange(low, null).within(from, null, order).low;
+    Bound newHigh = new KeyRange(null, high).within(null, to, order).high;
+    return ALL.within(newLow, newHigh, order);
+  }
+
   private boolean admits(Bound bound, Comparator<@Nullable Object> order) {
     return (low == null || isInside(order.compare(bound.key, low.key), low, bound))
         && (high == null || isInside(order.compare(high.key, bound.key), high, bound));

@@ -2,6 +2,7 @@ package io.oneheap.runtime.collections.maps;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.runtime.collections.maps.KeyRange.Bound;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
@@ -111,6 +112,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   @Override
   public @Nullable V replace(K key, V value) {
     requireNonNull(value);
+    range.requireInRange(requireNonNull(key));
     return containsKey(key) ? this.<@Nullable V>change(() -> range.replace(key, value)) : null;
   }
 
@@ -118,6 +120,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   public boolean replace(K key, V expected, V value) {
     requireNonNull(expected);
     requireNonNull(value);
+    range.requireInRange(requireNonNull(key));
     return containsKey(key) && change(() -> range.replace(key, expected, value));
   }
 
@@ -213,7 +216,11 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
   @Override
   public LockingSortedMap<K, V> subMap(K from, boolean fromInclusive, K to, boolean toInclusive) {
     return new LockingSortedMap<>(
-        range.subMap(requireNonNull(from), fromInclusive, requireNonNull(to), toInclusive));
+        range.withinOrEmpty(bound(from, fromInclusive), bound(to, toInclusive)));
+  }
+
+  private static Bound bound(Object key, boolean inclusive) {
+    return new Bound(requireNonNull(key), inclusive);
   }
 
   @Override
@@ -223,7 +230,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public LockingSortedMap<K, V> headMap(K to, boolean inclusive) {
-    return new LockingSortedMap<>(range.headMap(requireNonNull(to), inclusive));
+    return new LockingSortedMap<>(range.withinOrEmpty(null, bound(to, inclusive)));
   }
 
   @Override
@@ -233,7 +240,7 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
 
   @Override
   public LockingSortedMap<K, V> tailMap(K from, boolean inclusive) {
-    return new LockingSortedMap<>(range.tailMap(requireNonNull(from), inclusive));
+    return new LockingSortedMap<>(range.withinOrEmpty(bound(from, inclusive), null));
   }
 
   @Override

@@ -284,6 +284,19 @@ public final class SortedSlotMap<K extends @Nullable Object, V extends @Nullable
     return new SortedSlotMap<>(keyOrder, contents, part, descending);
   }
 
+  /** Returns a range by a skip list's rules. */
+  SortedSlotMap<K, V> withinOrEmpty(@Nullable Bound from, @Nullable Bound to) {
+    Comparator<@Nullable Object> order = order(contents.read());
+    KeyRange part = range.withinOrEmpty(descending ? to : from, descending ? from : to, order);
+    return new SortedSlotMap<>(keyOrder, contents, part, descending);
+  }
+
+  void requireInRange(K key) {
+    if (!range.contains(key, order(contents.read()))) {
+      throw new IllegalArgumentException("key out of range");
+    }
+  }
+
   @Override
   public SortedSlotMap<K, V> subMap(K from, boolean fromInclusive, K to, boolean toInclusive) {
     return within(new Bound(from, fromInclusive), new Bound(to, toInclusive));
