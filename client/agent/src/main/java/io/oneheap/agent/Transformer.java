@@ -52,7 +52,9 @@ final class Transformer implements ClassFileTransformer {
       @Nullable Class<?> redefined,
       @Nullable ProtectionDomain domain,
       byte[] classFile) {
-    if (given != null && Reach.isNeverWoven(given) && !reflectsForBeans(given)) {
+    if (given != null && given.startsWith(ProxyWeaver.PREFIX)) {
+      return ProxyWeaver.weave(classFile);
+    } else if (given != null && Reach.isNeverWoven(given) && !reflectsForBeans(given)) {
       return redefined == null ? null : weaveJdk(redefined, classFile);
     } else if (redefined != null && early.contains(redefined)) {
       return null; // The retransformer comes next, and weaves it.

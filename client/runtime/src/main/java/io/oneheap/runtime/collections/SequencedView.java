@@ -28,6 +28,9 @@ record SequencedView(LinkedMap<?, ?> map, Function<LinkedMap<?, ?>, Object> part
     implements InvocationHandler {
   private static final String PREFIX = "java.util.Sequenced";
 
+  /** Puts the proxy in this package, where the agent lets its exceptions through. */
+  interface Own {}
+
   static boolean isSequenced(Class<?> type) {
     return type.getName().startsWith(PREFIX);
   }
@@ -52,7 +55,7 @@ record SequencedView(LinkedMap<?, ?> map, Function<LinkedMap<?, ?>, Object> part
         };
     Object target = view.part.apply(map);
     String shape = target instanceof Map ? "Map" : target instanceof Set ? "Set" : "Collection";
-    Class<?>[] interfaces = {Class.forName(Map.class.getModule(), PREFIX + shape)};
+    Class<?>[] interfaces = {Class.forName(Map.class.getModule(), PREFIX + shape), Own.class};
     return Proxy.newProxyInstance(Shell.class.getClassLoader(), interfaces, view);
   }
 

@@ -3,6 +3,11 @@ package io.oneheap.systemtests.collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.util.TreeSet;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Collection;
+import java.io.IOException;
 import io.oneheap.Heap;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
@@ -70,6 +75,27 @@ class SmallDifferencesIT {
           share(heap, map);
           assertThat(eldest.getValue()).isEqualTo(1);
           assertThat(map.keySet()).containsExactly(1, 2);
+        });
+  }
+
+  @SuppressWarnings("unchecked")
+  private static <T extends Throwable> void failAsKotlinCan(Object any) throws T {
+    throw (T) new IOException("full");
+  }
+
+  @Test
+  void aCheckedExceptionPassesThroughAWrapperOrAView() {
+    node.run(
+        heap -> {
+          for (Collection<Integer> each :
+              List.of(
+                  share(heap, Collections.synchronizedList(new ArrayList<>(List.of(1)))),
+                  Collections.synchronizedList(new ArrayList<>(List.of(1))),
+                  new TreeSet<>(List.of(1)).tailSet(0))) {
+            assertThatThrownBy(
+                    () -> each.forEach(SmallDifferencesIT::<RuntimeException>failAsKotlinCan))
+                .isInstanceOf(IOException.class);
+          }
         });
   }
 

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.contents;
 
+import java.util.Objects;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
@@ -48,10 +49,10 @@ public final class ReflectiveCalls {
     }
   }
 
-  private static RuntimeException causeOf(InvocationTargetException e) {
-    if (e.getCause() instanceof Error error) {
-      throw error;
-    }
-    return e.getCause() instanceof RuntimeException thrown ? thrown : new IllegalStateException(e);
+  /** A program's function may throw a checked exception that it does not declare. */
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  private static <T extends Throwable> RuntimeException causeOf(InvocationTargetException e)
+      throws T {
+    throw (T) Objects.requireNonNull(e.getCause());
   }
 }
