@@ -2,13 +2,13 @@ package io.oneheap.runtime.coordination;
 
 import static java.util.Objects.requireNonNull;
 
-import java.util.Deque;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.calls.TaskHooks;
 import io.oneheap.runtime.collections.lists.BinaryHeap;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
+import java.util.Deque;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;

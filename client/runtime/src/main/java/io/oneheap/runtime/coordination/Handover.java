@@ -9,6 +9,7 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.Passes;
+import io.oneheap.runtime.sharing.Shared;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.locks.Lock;
@@ -23,13 +24,17 @@ final class Handover implements Passes.Issuer {
   private final LockCore core;
   private final Handle handle;
   private final CompletableFuture<Handover> ended = new CompletableFuture<>();
+
+  /** Whether the lock was shared after all. */
+  private final CompletableFuture<Boolean> isNeeded = new CompletableFuture<>();
+
   private volatile @Nullable Strand proxy;
   private volatile @Nullable HeapException failure;
 
   /** Lets the holder write. Guarded by the plain write lock. */
   private @Nullable Handle pass;
 
-  Handover(Node node, LockCore core, Handle handle) {
+  private Handover(Node node, LockCore core, Handle handle) {
     this.node = node;
     this.core = core;
     this.handle = handle;
@@ -44,31 +49,48 @@ final class Handover implements Passes.Issuer {
     return holds;
   }
 
-  /** Takes the shared lock, which nobody else knows yet, and then runs {@code reveal}. */
-  void start(Runnable reveal) {
-    CompletableFuture<Handover> started = new CompletableFuture<>();
-    Background.start(
-        () -> {
-          Strand strand = node.strand();
-          try {
-            node.acquire(strand, handle, Mode.WRITE);
-          } catch (HeapException e) {
-            failure = e;
-          }
-          proxy = strand;
-          Passes.add(this);
-          reveal.run();
-          started.complete(this);
-          try {
-            finish(strand);
-          } finally {
-            ended.complete(this);
-          }
-        });
-    started.join();
+  /**
+   * Takes the shared lock, which nobody else knows yet. That may wait for the node's lease. Call
+   * {@link #start} or {@link #cancel} next.
+   */
+  static Handover prepare(LockCore core, Handle handle) {
+    Handover handover = new Handover(Shared.node(), core, handle);
+    CompletableFuture<Handover> ready = new CompletableFuture<>();
+    Background.start(() -> handover.standIn(ready));
+    return ready.join();
   }
 
-  private void finish(Strand strand) {
+  /** Runs {@code reveal}, which lets other threads ask for the shared lock. */
+  void start(Runnable reveal) {
+    Passes.add(this);
+    reveal.run();
+    isNeeded.complete(true);
+  }
+
+  void cancel() {
+    isNeeded.complete(false);
+  }
+
+  private void standIn(CompletableFuture<Handover> ready) {
+    Strand strand = node.strand();
+    try {
+      node.acquire(strand, handle, Mode.WRITE);
+    } catch (HeapException e) {
+      failure = e;
+    }
+    proxy = strand;
+    ready.complete(this);
+    try {
+      if (isNeeded.join()) {
+        awaitPlainLock();
+      }
+      release(strand);
+    } finally {
+      ended.complete(this);
+    }
+  }
+
+  private void awaitPlainLock() {
     Lock plain = core.plain(Mode.WRITE);
     plain.lock();
     try {
@@ -77,6 +99,9 @@ final class Handover implements Passes.Issuer {
     } finally {
       plain.unlock();
     }
+  }
+
+  private void release(Strand strand) {
     try {
       strand.viewpoint().afterWait(); // The next holder must see what was written under a pass.
       if (strand.holds(handle)) {

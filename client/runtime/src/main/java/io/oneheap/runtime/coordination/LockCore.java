@@ -14,8 +14,10 @@ import io.oneheap.runtime.monitors.Waiters;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadLocks;
 import io.oneheap.runtime.shipping.Traps;
+import io.oneheap.runtime.spi.Holdable;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.Condition;
 import java.util.concurrent.locks.Lock;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
  * <p>Threads that hold the plain lock when it is shared keep to it until they leave, under a {@link
  * Handover}. A thread that gets the plain lock after that drops it, and takes the shared one.
  */
-final class LockCore implements Assembly {
+final class LockCore implements Assembly, Holdable {
   /** One way to ask for the plain lock. */
   private interface PlainAttempt<E extends Exception> {
     boolean take(Lock plain) throws E;
@@ -42,6 +44,9 @@ final class LockCore implements Assembly {
 
   private volatile @Nullable HeapLock shared;
   private volatile @Nullable Handover handover;
+
+  /** By their handles, those that are ready for the lock to be shared. */
+  private static final Map<Handle, Handover> PREPARED = new ConcurrentHashMap<>();
 
   /** How many threads wait on each plain condition. Guarded by the plain write lock. */
   private @Nullable Map<Condition, Integer> awaited;
@@ -336,13 +341,32 @@ final class LockCore implements Assembly {
   }
 
   @Override
+  public Runnable prepareFor(Handle handle) {
+    boolean isHeld =
+        exclusive != null
+            ? exclusive.isLocked()
+            : requireNonNull(readWrite).isWriteLocked() || hasPlainReaders();
+    if (!isHeld) {
+      return () -> {};
+    }
+    PREPARED.put(handle, Handover.prepare(this, handle));
+    return () -> {
+      Handover unused = PREPARED.remove(handle);
+      if (unused != null) {
+        unused.cancel();
+      }
+    };
+  }
+
+  @Override
   public void oneheapHandle(@Nullable Handle handle) {
     HeapLock lock = new HeapLock(requireNonNull(handle), readWrite != null);
     if (isFair()) {
       lock.makeFair();
     }
     Lock plain = plain(Mode.WRITE);
-    if (plainHolds() == 0 && plain.tryLock()) {
+    Handover prepared = PREPARED.remove(handle);
+    if (prepared == null && plainHolds() == 0 && plain.tryLock()) {
       try {
         shared = lock;
         wakePlainWaiters();
@@ -350,7 +374,8 @@ final class LockCore implements Assembly {
         plain.unlock();
       }
     } else {
-      Handover started = new Handover(Shared.node(), this, handle);
+      // If none is ready, a thread has taken the lock in the instant since the sharer looked.
+      Handover started = prepared != null ? prepared : Handover.prepare(this, handle);
       started.start(
           () -> {
             handover = started;

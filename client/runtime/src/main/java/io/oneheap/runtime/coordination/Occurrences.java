@@ -125,7 +125,8 @@ final class Occurrences<E> {
     long changes = queue.gauge.value() - moved - changesSeen;
     long added = (changes + now.size() - sizeSeen + 1) / 2;
     boolean mayBeBack =
-        changes > added && (position >= now.size() - added || (queue.isDeque() && position < added));
+        changes > added
+            && (position >= now.size() - added || (queue.isDeque() && position < added));
     long before =
         IntStream.range(0, seen.size())
             .filter(index -> !removed.get(index) && keyOf(seen.get(index)).equals(key))

@@ -6,6 +6,7 @@ import io.oneheap.node.threads.Carriers;
 import io.oneheap.protocol.Mode;
 import io.oneheap.runtime.jvm.Background;
 import io.oneheap.runtime.sharing.Graph.Member;
+import io.oneheap.runtime.spi.Holdable;
 import java.lang.invoke.VarHandle;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -63,12 +64,18 @@ public final class InheritedMonitor {
     /** Those that no thread has been given, and so are this one's to release. */
     private final List<InheritedMonitor> unused = new ArrayList<>();
 
+    /** What the graph's explicit locks have left to do. */
+    private final List<Runnable> afterwards = new ArrayList<>(0);
+
     Reserve(List<Member> members) {
       this.members = members;
     }
 
     void take(Runnable checkUnchanged) {
       for (Member member : members) {
+        if (member.instance instanceof Holdable lock) {
+          afterwards.add(lock.prepareFor(member.handle()));
+        }
         if (mayBeLocked(member)) {
           boolean isOwn = HeldMonitors.current().contains(member.instance);
           Strand holder = isOwn ? Shared.node().strand() : Shared.node().newStrand();
@@ -117,6 +124,7 @@ public final class InheritedMonitor {
     @Override
     public void close() {
       try {
+        afterwards.forEach(Runnable::run);
         unused.forEach(InheritedMonitor::release);
       } catch (Error e) {
         throw Shared.node().breakDown(e); // Nothing else would release the rest.

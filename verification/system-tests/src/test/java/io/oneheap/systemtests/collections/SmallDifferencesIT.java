@@ -3,15 +3,14 @@ package io.oneheap.systemtests.collections;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.util.TreeSet;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Collection;
-import java.io.IOException;
 import io.oneheap.Heap;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.io.IOException;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
 import java.util.ConcurrentModificationException;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -28,8 +28,7 @@ import org.junit.jupiter.api.extension.RegisterExtension;
 
 /** Corners in which a shared collection does as the JDK's does, or throws. */
 class SmallDifferencesIT {
-  @RegisterExtension
-  static final TestCluster CLUSTER = new TestCluster(spec -> spec.withSize(1));
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster(spec -> spec.withSize(1));
 
   private static TestNode node;
 
@@ -106,8 +105,7 @@ class SmallDifferencesIT {
     Queue<String> model = new LinkedBlockingQueue<>();
     Object[] parts = (Object[]) model.getClass().getMethod("oneheapParts").invoke(model);
     parts[1] = new ArrayDeque<>(List.of(elements));
-    return share(
-        heap, model.getClass().getConstructor(Object[].class).newInstance((Object) parts));
+    return share(heap, model.getClass().getConstructor(Object[].class).newInstance((Object) parts));
   }
 
   @Test

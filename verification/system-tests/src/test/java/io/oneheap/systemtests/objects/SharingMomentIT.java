@@ -7,11 +7,16 @@ import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.Lock;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Threads that only use monitors neither hide a sharing's race nor wait for its servers. */
 class SharingMomentIT {
@@ -70,13 +75,15 @@ class SharingMomentIT {
     }
   }
 
-  @Test
-  void aLocalMonitorIsFreeWhileASharerWaitsForItsLease() {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aLocalMonitorIsFreeWhileASharerWaitsForItsLease(boolean sharesHeldLock) {
     TestNode node = CLUSTER.node();
     node.run(
         heap -> {
           Box box = heap.root("box", Box::new);
-          box.set(new Object());
+          box.set(List.of(new Object(), new ReentrantLock()));
+          Object stored = sharesHeldLock ? heldLock() : new Object();
           useLocalMonitor();
           CompletableFuture<Boolean> inside = new CompletableFuture<>();
           onNewThread(
@@ -85,7 +92,7 @@ class SharingMomentIT {
                   sharer = Thread.currentThread();
                   inside.complete(true);
                   GO.join();
-                  box.value = new Object();
+                  box.value = stored;
                 }
               });
           inside.join();
@@ -106,6 +113,13 @@ class SharingMomentIT {
       CLUSTER.servers().startAll();
       CLUSTER.servers().awaitServing();
     }
+  }
+
+  /** Returns a lock that another thread has taken, and will never leave. */
+  private static Lock heldLock() {
+    Lock lock = new ReentrantLock();
+    onNewThread(lock::lock).join();
+    return lock;
   }
 
   private static boolean isWaitingToShare() {

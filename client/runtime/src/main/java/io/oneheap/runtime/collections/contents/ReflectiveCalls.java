@@ -1,9 +1,9 @@
 package io.oneheap.runtime.collections.contents;
 
-import java.util.Objects;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /** Reflective calls that fail as direct ones would. */

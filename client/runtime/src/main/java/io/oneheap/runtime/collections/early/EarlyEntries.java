@@ -1,8 +1,8 @@
 package io.oneheap.runtime.collections.early;
 
-import io.oneheap.runtime.collections.maps.AccessedMap;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.Shell;
+import io.oneheap.runtime.collections.maps.AccessedMap;
 import io.oneheap.runtime.collections.maps.SharedMap;
 import java.util.Comparator;
 import java.util.Iterator;

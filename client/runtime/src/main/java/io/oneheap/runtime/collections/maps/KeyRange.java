@@ -32,7 +32,8 @@ record KeyRange(@Nullable Bound low, @Nullable Bound high) {
    * Does {@link #within} as a skip list does, which lets a new lower bound be the old upper one,
    * and the other way round.
    */
-  KeyRange withinOrEmpty(@Nullable Bound from, @Nullable Bound to, Comparator<@Nullable Object> order) {
+  KeyRange withinOrEmpty(
+      @Nullable Bound from, @Nullable Bound to, Comparator<@Nullable Object> order) {
     Bound newLow = new KeyRange(low, null).within(from, null, order).low;
     Bound newHigh = new KeyRange(null, high).within(null, to, order).high;
     return ALL.within(newLow, newHigh, order);

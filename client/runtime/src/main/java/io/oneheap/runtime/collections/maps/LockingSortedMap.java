@@ -2,10 +2,10 @@ package io.oneheap.runtime.collections.maps;
 
 import static java.util.Objects.requireNonNull;
 
-import io.oneheap.runtime.collections.maps.KeyRange.Bound;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
+import io.oneheap.runtime.collections.maps.KeyRange.Bound;
 import java.io.Serializable;
 import java.util.AbstractCollection;
 import java.util.AbstractMap;
