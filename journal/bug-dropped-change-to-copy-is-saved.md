@@ -18,6 +18,10 @@ A release may come while an object is half built. So this write copies new parts
 done again at the request's save. Tests: `aSynchronizedBlockSaves…`, `aBlockThatChangesAnOutdatedCopy…`, `aCopyMayBeHalfBuilt…`.
 It costs a look at the copies for each batch, and a second packing of those that changed.
 
-**Left.** A thread of the program's own, which nothing ties to the request, and a `Callable` that cannot get the session within 250 ms:
-it holds the program's lock, so waiting on could deadlock. Tying a pool's thread to the last session that it read was rejected by
-reasoning: a later task's `atomically` would then undo a stranger's change. Passing the request along with each task is left to try.
+**Tasks.** `Errands` passes the request on with each task and thread that it starts, so their releases do the same. Restoring copies after
+a task's `atomically` could undo another thread's change in silence, so `TaskCopies` refuses instead. Tests: `aBlockInARequestsTask…`, `…ThatThrowsInATask…`.
+A request that has changed a copy and then waits for a task that writes is held up once, for 250 ms.
+
+**Left.** A thread that the request did not start, such as a queue's worker (`aBlockOnAQueuesWorker…`). And a task that cannot get the session within 250 ms:
+it holds the program's lock, so waiting on could deadlock, and refusing would stop every request that waits for a task. Passing the request on with a queue's item
+is left to try. Nothing marks the end of the work on an item, so a worker's later failure could drop a stranger's change.

@@ -20,6 +20,7 @@ The starter sees only `Heap`, which was not enough for these things. `FrameworkH
 | Taking part in `atomically` | Wrapping the `Heap` bean misses `Heap.connect()` |
 | A word before each batch leaves | A block would save its shared writes without its change to a copy |
 | A last call before a lock is recalled | Another node would have to ask each node that once served the session |
+| Which request a task works for | Only Spring's own `Callable` would be known |
 | Whether the dispatcher has unsaved writes | All output of other threads would be held back, which stalls a stream |
 | Renames | The starter would read the same file with a second parser |
 | What a view wraps, and access order | The JDK's fields are closed. Serialization shows a replacement, and a probe runs `removeEldestEntry` |

@@ -19,7 +19,7 @@ public interface FrameworkHooks {
     /** The body has returned. What this writes joins its batch. */
     void write();
 
-    /** The call has thrown. */
+    /** The call has thrown. What this throws takes the place of that. */
     void undo();
   }
 
@@ -80,6 +80,12 @@ public interface FrameworkHooks {
 
   /** Returns the number of the stripe that has a shared lock. */
   int stripeOf(Lock lock);
+
+  /** Returns what this thread works for, or what the thread that handed it its task did. */
+  @Nullable Object errand();
+
+  /** Sets the {@link #errand}, and returns the one before. */
+  @Nullable Object swapErrand(@Nullable Object errand);
 
   boolean isShared(Object object);
 

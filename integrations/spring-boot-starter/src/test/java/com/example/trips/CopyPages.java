@@ -1,5 +1,19 @@
 package com.example.trips;
 
+import org.springframework.util.function.ThrowingSupplier;
+
+import java.util.stream.IntStream;
+
+import java.util.concurrent.atomic.AtomicInteger;
+
+import java.util.concurrent.LinkedBlockingQueue;
+
+import java.util.concurrent.BlockingQueue;
+
+import java.util.concurrent.Executors;
+
+import java.util.concurrent.ExecutorService;
+
 import static com.example.trips.TripSite.note;
 import static com.example.trips.TripSite.pause;
 
@@ -29,11 +43,14 @@ import org.springframework.web.servlet.mvc.method.annotation.SseEmitter;
 class CopyPages {
   private final Heap heap;
   private final OneHeapSessionRepository sessions;
+  private final ExecutorService pool = Executors.newSingleThreadExecutor();
+  private final BlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
   private volatile SseEmitter stream;
 
   CopyPages(Heap heap, OneHeapSessionRepository sessions) {
     this.heap = heap;
     this.sessions = sessions;
+    new Thread(() -> ThrowingSupplier.of(queue::take).get().run()).start();
   }
 
   @GetMapping("/begin")
@@ -164,8 +181,46 @@ class CopyPages {
   }
 
   @GetMapping("/acceptElsewhere")
-  CompletableFuture<Void> acceptElsewhere(HttpSession session, String gate) {
-    return CompletableFuture.runAsync(() -> accept(session, gate, true));
+  CompletableFuture<Void> acceptElsewhere(HttpSession session, String gate, String on) {
+    CompletableFuture<Void> done = new CompletableFuture<>();
+    Runnable work =
+        () -> {
+          accept(session, gate, true);
+          done.complete(null);
+        };
+    switch (on) {
+      case "future" -> CompletableFuture.runAsync(work);
+      case "pool" -> pool.execute(work);
+      case "thread" -> new Thread(work).start();
+      default -> queue.add(work);
+    }
+    return done;
+  }
+
+  @GetMapping("/declineElsewhere")
+  CompletableFuture<String> declineElsewhere(HttpSession session, boolean takes) {
+    Runnable body =
+        () -> {
+          if (takes) {
+            Trip.of(session).take(Trip.train(session), "2B");
+          }
+          throw new IllegalStateException("The card was declined");
+        };
+    return CompletableFuture.runAsync(
+            () -> {
+              add(session, "1A");
+              heap.atomically(List.of(Trip.train(session)), body);
+            })
+        .handle((none, declined) -> "declined");
+  }
+
+  @GetMapping("/addAndCount")
+  int addAndCount(HttpSession session) {
+    AtomicInteger count = heap.root(session.getId(), AtomicInteger::new);
+    add(session, "1A");
+    CompletableFuture.runAsync(() -> IntStream.range(0, 400).forEach(i -> count.incrementAndGet()))
+        .join();
+    return count.get();
   }
 
   @GetMapping("/takeLater")

@@ -92,10 +92,30 @@ class CopiesIT extends OnTripSite {
     assertThat(savedDuring(path)).isEqualTo("9 1A");
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"future", "pool", "thread"})
+  void aBlockInARequestsTaskSavesACopyInItsBatch(String on) {
+    assertThat(savedDuring("/acceptElsewhere?on=" + on)).isEqualTo("9 1A");
+  }
+
   @Test
-  @ExpectedToFail("Nothing ties a pool's thread to the request")
-  void aBlockOnAThreadOfTheProgramsOwnSavesACopyInItsBatch() {
-    assertThat(savedDuring("/acceptElsewhere")).isIn("9 1A", "10 ");
+  @ExpectedToFail("Nothing ties a queue's worker to the request")
+  void aBlockOnAQueuesWorkerSavesACopyInItsBatch() {
+    assertThat(savedDuring("/acceptElsewhere?on=queue")).isIn("9 1A", "10 ");
+  }
+
+  @Test
+  void aBodyOfAtomicallyThatThrowsInATaskIsRefusedOnlyIfItChangedACopy() {
+    assertThat(send(a, "/declineElsewhere?takes=true").join().statusCode()).isEqualTo(500);
+    assertEverywhere("10 ");
+    assertThat(user.get(a, "/declineElsewhere?takes=false")).isEqualTo("declined");
+    assertEverywhere("10 1A");
+  }
+
+  @Test
+  void aRequestThatHasChangedACopyMayWaitForTasksThatWrite() {
+    assertThat(user.get(a, "/addAndCount")).isEqualTo("400");
+    assertEverywhere("10 1A");
   }
 
   @Test

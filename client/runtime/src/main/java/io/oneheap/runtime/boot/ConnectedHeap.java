@@ -1,5 +1,7 @@
 package io.oneheap.runtime.boot;
 
+import io.oneheap.runtime.calls.Errands;
+
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.FrameworkHooks;
@@ -88,6 +90,16 @@ final class ConnectedHeap implements Heap, FrameworkHooks {
   @Override
   public void beforeRecall(Lock lock, Runnable work) {
     node.guests.beforeRecall(LockOperations.handleOf(lock), work);
+  }
+
+  @Override
+  public @Nullable Object errand() {
+    return Errands.current();
+  }
+
+  @Override
+  public @Nullable Object swapErrand(@Nullable Object errand) {
+    return Errands.swap(errand);
   }
 
   @Override

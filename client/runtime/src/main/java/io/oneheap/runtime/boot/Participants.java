@@ -39,7 +39,12 @@ final class Participants {
             return result;
           });
     } catch (Throwable e) {
-      joined.forEach(Participant::undo);
+      try {
+        joined.forEach(Participant::undo);
+      } catch (RuntimeException refusal) {
+        refusal.addSuppressed(e);
+        throw refusal;
+      }
       throw e;
     }
   }

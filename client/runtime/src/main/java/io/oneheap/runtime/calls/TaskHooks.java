@@ -23,6 +23,7 @@ public final class TaskHooks {
     Tasks tasks = joined;
     if (tasks != null && task != null && !schedulesVirtualThreads(taker) && !servesOthers(task)) {
       tasks.handOver(task);
+      Errands.handOver(task);
     }
   }
 
@@ -70,6 +71,7 @@ public final class TaskHooks {
     Tasks tasks = joined;
     if (tasks != null) {
       tasks.fork(task);
+      Errands.handOver(task);
     }
   }
 
@@ -101,7 +103,7 @@ public final class TaskHooks {
   public static Runnable begin(Object task) {
     Tasks tasks = joined;
     Runnable end = tasks == null ? null : tasks.begin(task);
-    return end == null ? TaskHooks::nothing : end;
+    return Errands.begin(task, end == null ? TaskHooks::nothing : end);
   }
 
   private static void nothing() {}
@@ -112,7 +114,12 @@ public final class TaskHooks {
     if (tasks == null) {
       task.run();
     } else {
-      tasks.runInPool(task);
+      Errands.swap(Errands.of(task)); // The thread keeps nothing from whoever started it.
+      try {
+        tasks.runInPool(task);
+      } finally {
+        Errands.swap(null);
+      }
     }
   }
 }

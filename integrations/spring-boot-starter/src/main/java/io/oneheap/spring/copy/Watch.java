@@ -73,6 +73,15 @@ public final class Watch {
     }
   }
 
+  /** Watches the same objects from now on. Returns this if another thread is changing them. */
+  public Watch anew() {
+    try {
+      return new Watch(root, objects.stream().map(it -> new Seen(it.object, it.shape)).toList());
+    } catch (ConcurrentModificationException changingNow) {
+      return this;
+    }
+  }
+
   /** Gives every object the parts that it had. Returns false if some object does not allow it. */
   public boolean restore() {
     // Sets and maps come last, since they hash their keys.

@@ -88,7 +88,7 @@ final class Copies {
     Leftovers left = left();
     left.tidy(copy -> !namesOf(copy).isEmpty());
     for (Loan loan : loans) {
-      if (loan.heir == null || equals(loan.heir)) {
+      if (isOwn(loan)) {
         loan.heir = null;
         left.add(loan);
       }
@@ -224,7 +224,26 @@ final class Copies {
 
   /** Needs no lock. */
   boolean haveChanged() {
-    return loans.stream().anyMatch(Loan::hasChanged);
+    return loans.stream().anyMatch(this::isOwnChange);
+  }
+
+  private boolean isOwnChange(Loan loan) {
+    return isOwn(loan) && loan.hasChanged();
+  }
+
+  private boolean isOwn(Loan loan) {
+    Copies heir = loan.heir;
+    return heir == null || equals(heir);
+  }
+
+  /** Returns a test of whether any object has changed since this call, and is not yet saved. */
+  BooleanSupplier changedFromNow() {
+    Map<Loan, Watch> now = new HashMap<>();
+    loans.stream().filter(this::isOwnChange).forEach(it -> now.put(it, it.graph.watch().anew()));
+    return () ->
+        loans.stream()
+            .filter(this::isOwnChange)
+            .anyMatch(it -> !now.containsKey(it) || now.get(it).hasChanged());
   }
 
   boolean needSaving() {
@@ -254,10 +273,10 @@ final class Copies {
    */
   void writeEarly() {
     // An outdated one is refused before anything is written.
-    loans.stream().filter(it -> !it.isGood() && it.hasChanged()).forEach(it -> save(List.of(it)));
+    loans.stream().filter(it -> !it.isGood() && isOwnChange(it)).forEach(it -> save(List.of(it)));
     for (Loan loan : loans) {
       try {
-        if (loans.contains(loan) && loan.hasChanged()) {
+        if (loans.contains(loan) && isOwnChange(loan)) {
           save(loan.graph.loans(), true);
         }
       } catch (RuntimeException e) {
@@ -356,7 +375,7 @@ final class Copies {
   }
 
   void dropChanged() {
-    loans.stream().filter(Loan::hasChanged).forEach(this::drop);
+    loans.stream().filter(this::isOwnChange).forEach(this::drop);
   }
 
   private void drop(Loan loan) {

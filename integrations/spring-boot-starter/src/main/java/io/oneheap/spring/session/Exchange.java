@@ -146,11 +146,11 @@ final class Exchange {
 
   /** Runs work of this request on another thread. */
   void help(Runnable work) {
-    Visit outer = store.visits().enter(visit);
+    Runnable leave = store.visits().enter(visit);
     try {
       work.run();
     } finally {
-      store.visits().leave(outer);
+      leave.run();
     }
   }
 

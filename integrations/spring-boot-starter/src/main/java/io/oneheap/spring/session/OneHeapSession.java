@@ -175,7 +175,13 @@ public final class OneHeapSession implements Session {
 
   private @Nullable Object attribute(String name) {
     Object value = attributes.get(name);
-    return value instanceof StoredCopy copy ? copies.lend(copy, visit) : value;
+    if (!(value instanceof StoredCopy copy)) {
+      return value;
+    }
+    // A program may use a kept session in a later request of that session.
+    Visit now = visit == null || visit.isOpen() ? null : store.visits().current();
+    Copies later = now == null ? null : now.copiesOf(stored);
+    return later == null ? copies.lend(copy, visit) : later.lend(copy, now);
   }
 
   /** Returns what changes whenever the attribute is set, or its copy is saved. */
@@ -310,13 +316,13 @@ public final class OneHeapSession implements Session {
 
   /** Joins the batch that this thread is about to publish, unless another has the session. */
   void writeCopiesEarly() {
-    if (!copies.haveChanged()) {
+    if (visit == null || !copies.haveChanged()) {
       return;
     }
     Lock lock = stored.lock();
     int saves = copies.saves();
     try {
-      if (SessionLocks.isSoonTaken(lock)) {
+      if (visit.takeSoon(lock)) {
         try {
           copies.writeEarly();
         } finally {

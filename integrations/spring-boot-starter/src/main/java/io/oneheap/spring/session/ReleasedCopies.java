@@ -27,8 +27,8 @@ final class ReleasedCopies implements Releases {
   }
 
   private void forEachSession(Consumer<OneHeapSession> action) {
-    Visit visit = visits.current();
-    if (visit != null && visit.isOpen() && !writing.get()) {
+    Visit visit = visits.currentOrParent();
+    if (visit != null && !writing.get()) {
       writing.set(true);
       try {
         visit.allSessions().forEach(action);

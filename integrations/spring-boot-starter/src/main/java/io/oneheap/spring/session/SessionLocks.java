@@ -156,7 +156,6 @@ final class SessionLocks {
     }
   }
 
-  /** For a thread that may hold other locks: waits only until a dispatch can have ended. */
   static boolean isSoonTaken(Lock lock) {
     try {
       return lock.tryLock(SOON.toNanos(), TimeUnit.NANOSECONDS);

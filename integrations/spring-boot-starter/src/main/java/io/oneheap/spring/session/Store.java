@@ -55,15 +55,9 @@ record Store(
     touches.start(chores);
     LateChanges lateChanges = new LateChanges();
     lateChanges.start(chores);
-    Visits visits = new Visits();
+    Visits visits = new Visits(nodesHooks());
     chores.atClose(nodesHooks().listen(new ReleasedCopies(visits)));
-    chores.atClose(
-        nodesHooks()
-            .joinAtomically(
-                () -> {
-                  Visit visit = visits.current();
-                  return visit == null ? null : new AtomicCopies(visit);
-                }));
+    chores.atClose(nodesHooks().joinAtomically(visits::joinAtomically));
     return new Store(
         table,
         new SessionLocks(heap, nodesHooks(), lockTimeout),

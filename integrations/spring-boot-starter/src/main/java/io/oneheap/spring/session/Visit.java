@@ -33,6 +33,9 @@ final class Visit {
   private volatile @Nullable RuntimeException failure;
   private volatile boolean over;
 
+  /** Set once a task has waited in vain for this dispatch, which may be waiting for its tasks. */
+  private volatile boolean isLingering;
+
   /** Asks after the dispatcher's writes, from its first lock until it has left its last. */
   private volatile @Nullable BooleanSupplier unsaved;
 
@@ -44,7 +47,7 @@ final class Visit {
 
   private int stripe;
   private @Nullable SessionBusyException busy;
-  private @Nullable Visit interrupted;
+  private Runnable leave = () -> {};
 
   private record Held(StoredSession session, Runnable release) {}
 
@@ -94,7 +97,8 @@ final class Visit {
 
   void beginDispatch() {
     dispatcher = Thread.currentThread();
-    interrupted = store.visits().enter(this);
+    isLingering = false;
+    leave = store.visits().enter(this);
   }
 
   /** Saves, and releases the locks. */
@@ -116,7 +120,7 @@ final class Visit {
           });
     } finally {
       unsaved = null;
-      store.visits().leave(interrupted);
+      leave.run();
     }
   }
 
@@ -179,6 +183,18 @@ final class Visit {
       }
     }
     return true;
+  }
+
+  /** Takes the lock for a thread that holds others, and so waits only for a dispatch to end. */
+  boolean takeSoon(Lock session) {
+    if (isLingering && dispatcher != null && !isDispatching()) {
+      return false;
+    }
+    boolean taken = SessionLocks.isSoonTaken(session);
+    if (!taken) {
+      isLingering = true;
+    }
+    return taken;
   }
 
   /** Returns whether only another thread, which runs a dispatch, can save this request now. */

@@ -1,5 +1,9 @@
 package io.oneheap.spring.session;
 
+import io.oneheap.FrameworkHooks.Participant;
+
+import io.oneheap.FrameworkHooks;
+
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
 import org.springframework.web.context.request.RequestAttributes;
@@ -15,19 +19,42 @@ final class Visits {
   @SuppressWarnings("ThreadLocalUsage") // One for each store, and emptied after each use.
   private final ThreadLocal<Visit> entered = new ThreadLocal<>();
 
-  /** Returns what to give to {@link #leave}. */
-  @Nullable Visit enter(Visit visit) {
-    Visit outer = entered.get();
-    entered.set(visit);
-    return outer;
+  private final FrameworkHooks hooks;
+
+  Visits(FrameworkHooks hooks) {
+    this.hooks = hooks;
   }
 
-  void leave(@Nullable Visit outer) {
-    if (outer == null) {
-      entered.remove();
-    } else {
-      entered.set(outer);
+  /** Returns what leaves it again. */
+  Runnable enter(Visit visit) {
+    Visit outer = entered.get();
+    entered.set(visit);
+    Object errand = hooks.swapErrand(visit);
+    return () -> {
+      hooks.swapErrand(errand);
+      if (outer == null) {
+        entered.remove();
+      } else {
+        entered.set(outer);
+      }
+    };
+  }
+
+  /** Returns the {@link #current} request, or else the one that started this thread's task. */
+  @Nullable Visit currentOrParent() {
+    Visit visit = current();
+    if (visit == null && hooks.errand() instanceof Visit parent && parent.isIn(this)) {
+      return parent;
     }
+    return visit;
+  }
+
+  @Nullable Participant joinAtomically() {
+    Visit visit = currentOrParent();
+    if (visit == null) {
+      return null;
+    }
+    return current() == null ? new TaskCopies(visit) : new AtomicCopies(visit);
   }
 
   @Nullable Visit current() {
