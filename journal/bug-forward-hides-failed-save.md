@@ -6,4 +6,6 @@
 
 **Fix.** The failure stays with the request. Every later save throws it, until the error page.
 
-**Test.** `ContainersIT.aForwardHidesNoFailedSave`.
+**Test.** `ContainersIT.neitherAForwardNorAnEarlyCompletionHidesAFailedSave`.
+
+**The same after `complete()`.** Jetty also answered 200 if a servlet completed its request and then made a change that could not be saved. The failed save now sets the status.

@@ -10,3 +10,6 @@ sessions with a `SessionRegistryImpl`.
 **Test.** `RequestsIT.aLimitOnSessionsHoldsAcrossNodes` and `anotherUnnamedApplicationIsRefused…`.
 
 **Cost.** That registry's `getAllPrincipals` throws.
+
+**Logins at the same time.** Eight at once, on two nodes, all passed a limit of one, since each counted before any was saved. The repository now holds
+a lock of the user's name from the count to the end of the request. Test: `RequestsIT.thatLimitHoldsForLoginsAtTheSameTime`.

@@ -80,6 +80,12 @@ public final class PlainPages extends HttpServlet {
         ((Object[]) session.getAttribute("copy"))[0] = Thread.currentThread();
         request.getRequestDispatcher("/items").forward(request, response);
       }
+      case "/completeAndSpoil" -> {
+        Object[] copy = {new StringBuilder()};
+        request.getSession().setAttribute("copy", copy);
+        request.startAsync().complete();
+        copy[0] = Thread.currentThread();
+      }
       case "/later" -> answerLater(request, value);
       case "/items" -> response.getWriter().print(items(request.getSession()));
       case "/seat" -> request.getSession().setAttribute("seat", value);

@@ -1,19 +1,5 @@
 package com.example.trips;
 
-import org.springframework.util.function.ThrowingSupplier;
-
-import java.util.stream.IntStream;
-
-import java.util.concurrent.atomic.AtomicInteger;
-
-import java.util.concurrent.LinkedBlockingQueue;
-
-import java.util.concurrent.BlockingQueue;
-
-import java.util.concurrent.Executors;
-
-import java.util.concurrent.ExecutorService;
-
 import static com.example.trips.TripSite.note;
 import static com.example.trips.TripSite.pause;
 
@@ -31,8 +17,15 @@ import java.util.ConcurrentModificationException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.springframework.util.function.ThrowingSupplier;
 import org.springframework.web.bind.annotation.GetMapping;
 import org.springframework.web.bind.annotation.RestController;
 import org.springframework.web.bind.annotation.SessionAttributes;
@@ -46,11 +39,14 @@ class CopyPages {
   private final ExecutorService pool = Executors.newSingleThreadExecutor();
   private final BlockingQueue<Runnable> queue = new LinkedBlockingQueue<>();
   private volatile SseEmitter stream;
+  private volatile HttpSession earlier;
 
   CopyPages(Heap heap, OneHeapSessionRepository sessions) {
     this.heap = heap;
     this.sessions = sessions;
-    new Thread(() -> ThrowingSupplier.of(queue::take).get().run()).start();
+    Thread worker = new Thread(() -> ThrowingSupplier.of(queue::take).get().run());
+    worker.setDaemon(true);
+    worker.start();
   }
 
   @GetMapping("/begin")
@@ -118,6 +114,18 @@ class CopyPages {
               }
             })
         .start();
+  }
+
+  @GetMapping("/keep")
+  void keep(HttpSession session) {
+    earlier = session;
+  }
+
+  @GetMapping("/addToKept")
+  String addToKept(HttpSession session) {
+    add(session, "2B");
+    add(earlier, "3C");
+    return show(session);
   }
 
   @GetMapping("/addNested")

@@ -110,10 +110,11 @@ class ContainersIT {
     }
   }
 
-  @Test
-  void aForwardHidesNoFailedSave() {
+  @ParameterizedTest
+  @ValueSource(strings = {"/spoil", "/completeAndSpoil"})
+  void neitherAForwardNorAnEarlyCompletionHidesAFailedSave(String path) {
     assertThat(List.of(tomcat, jetty))
-        .map(node -> user.visit(node, "/spoil").statusCode())
+        .map(node -> user.visit(node, path).statusCode())
         .containsOnly(500);
   }
 

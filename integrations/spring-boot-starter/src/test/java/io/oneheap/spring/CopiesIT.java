@@ -68,6 +68,14 @@ class CopiesIT extends OnTripSite {
   }
 
   @Test
+  void aSessionThatWasKeptGivesALaterRequestItsOwnObject() {
+    user.get(a, "/keep");
+    user.get(b, "/add?seat=1A");
+    assertThat(user.get(a, "/addToKept")).isEqualTo("10 1A2B3C");
+    assertEverywhere("10 1A2B3C");
+  }
+
+  @Test
   void withLockInARequestHasThatRequestsObject() {
     assertThat(user.get(a, "/addNested")).isEqualTo("10 1A2B");
     assertEverywhere("10 1A2B");

@@ -7,6 +7,7 @@ import com.example.site.Site;
 import com.example.trips.TripSite;
 import io.oneheap.cluster.Await;
 import java.io.IOException;
+import java.net.http.HttpRequest.BodyPublishers;
 import java.net.http.HttpResponse;
 import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
@@ -64,6 +65,27 @@ class RequestsIT extends OnTripSite {
     Client tablet = new Client();
     tablet.logIn(a, "pat");
     assertThat(tablet.get(b, "/name")).isEqualTo("pat");
+  }
+
+  @Test
+  void thatLimitHoldsForLoginsAtTheSameTime() {
+    var logins =
+        IntStream.range(0, 8)
+            .mapToObj(
+                i -> {
+                  Client client = new Client();
+                  var login =
+                      client
+                          .request(i % 2 == 0 ? a : b, "/login?" + Client.credentials("sam"))
+                          .POST(BodyPublishers.noBody());
+                  return client.send(login, BodyHandlers.ofString());
+                })
+            .toList();
+    assertThat(logins)
+        .map(login -> location(login.join()))
+        .allMatch(next -> next.endsWith("/") || next.endsWith("/login?error"))
+        .filteredOn(next -> next.endsWith("/"))
+        .hasSize(1);
   }
 
   @Test

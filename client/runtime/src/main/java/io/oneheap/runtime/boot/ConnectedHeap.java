@@ -1,7 +1,5 @@
 package io.oneheap.runtime.boot;
 
-import io.oneheap.runtime.calls.Errands;
-
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.FrameworkHooks;
@@ -9,6 +7,7 @@ import io.oneheap.Heap;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.message.ActiveClock;
+import io.oneheap.runtime.calls.Errands;
 import io.oneheap.runtime.coordination.LockOperations;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.Shared;

@@ -87,6 +87,10 @@ final class Exchange {
     } finally {
       if (!saved) {
         gate.drop();
+        if (async != null && !response.isCommitted()) {
+          // Jetty ignores the exception of a dispatch that has already called complete().
+          response.setStatus(HttpServletResponse.SC_INTERNAL_SERVER_ERROR);
+        }
       }
     }
     gate.open();

@@ -13,6 +13,10 @@ import org.springframework.session.FindByIndexNameSessionRepository;
  */
 public final class OneHeapSessionRepository
     implements FindByIndexNameSessionRepository<OneHeapSession> {
+  /** By name, since an application without Spring Security lacks the class. */
+  private static final String LIMITER =
+      "org.springframework.security.web.authentication.session.ConcurrentSessionControlAuthenticationStrategy";
+
   private final Store store;
 
   OneHeapSessionRepository(Store store) {
@@ -49,6 +53,7 @@ public final class OneHeapSessionRepository
   public Map<String, OneHeapSession> findByIndexNameAndIndexValue(String index, String value) {
     Map<String, OneHeapSession> found = new HashMap<>();
     if (PRINCIPAL_NAME_INDEX_NAME.equals(index)) {
+      takeTurnIfLoggingIn(value);
       for (StoredSession stored : store.table().findByPrincipal(value)) {
         OneHeapSession session = viewIfLive(stored);
         if (session != null) {
@@ -57,6 +62,20 @@ public final class OneHeapSessionRepository
       }
     }
     return found;
+  }
+
+  /**
+   * A login counts its user's sessions some milliseconds before its own is saved, so logins at the
+   * same time would all pass {@code maximumSessions}. A page that only lists them holds up nobody.
+   */
+  private void takeTurnIfLoggingIn(String principal) {
+    Visit visit = store.visits().current();
+    if (visit != null
+        && visit.isDispatching()
+        && StackWalker.getInstance()
+            .walk(all -> all.anyMatch(it -> it.getClassName().equals(LIMITER)))) {
+      visit.holdAlso("web sessions/logins of " + principal);
+    }
   }
 
   /**

@@ -121,6 +121,16 @@ final class SessionLocks {
     return lock;
   }
 
+  /** Takes a lock that other requests keep until they end. */
+  Lock take(String name) {
+    Lock lock = heap.lock(name);
+    if (!tryLock(lock, limit.toNanos())) {
+      throw new SessionBusyException(
+          "Another request has held %s for over %d ms.".formatted(lock, limit.toMillis()));
+    }
+    return lock;
+  }
+
   private static boolean tryLock(Lock lock, long nanos) {
     try {
       return lock.tryLock(nanos, TimeUnit.NANOSECONDS);

@@ -2,7 +2,9 @@ package io.oneheap.spring.session;
 
 import io.oneheap.spring.copy.UnknownFields;
 import io.oneheap.spring.stored.StoredSession;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
@@ -41,6 +43,8 @@ final class Visit {
 
   /** Only the dispatcher uses these. */
   private final List<Held> held = new ArrayList<>(1);
+
+  private final Deque<Lock> others = new ArrayDeque<>(0);
 
   /** Taken with the first session's lock. Leaving it saves what has been written since. */
   private @Nullable Lock spare;
@@ -140,6 +144,12 @@ final class Visit {
       } finally {
         releaseAll();
       }
+    } else if (!others.isEmpty()) {
+      try {
+        others.pop().unlock();
+      } finally {
+        releaseAll();
+      }
     } else {
       leaveSpare();
     }
@@ -183,6 +193,16 @@ final class Visit {
       }
     }
     return true;
+  }
+
+  /** Keeps another lock until the dispatch has saved and ended. Only for the dispatcher. */
+  void holdAlso(String lockName) {
+    try {
+      others.push(store.locks().take(lockName));
+    } catch (SessionBusyException e) {
+      busy = e;
+      throw e;
+    }
   }
 
   /** Takes the lock for a thread that holds others, and so waits only for a dispatch to end. */

@@ -1,9 +1,7 @@
 package io.oneheap.spring.session;
 
-import io.oneheap.FrameworkHooks.Participant;
-
 import io.oneheap.FrameworkHooks;
-
+import io.oneheap.FrameworkHooks.Participant;
 import org.jspecify.annotations.Nullable;
 import org.springframework.util.ClassUtils;
 import org.springframework.web.context.request.RequestAttributes;

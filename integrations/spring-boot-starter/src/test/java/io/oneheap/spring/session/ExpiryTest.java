@@ -151,6 +151,25 @@ class ExpiryTest {
     assertThat(Await.within(Duration.ofSeconds(45), live::hasEnded)).isTrue();
   }
 
+  /** The first two ids have one hash, so a walk that puts each back would meet them for ever. */
+  @Test
+  @SuppressWarnings("LockNotBeforeTry") // They stay in use.
+  void sessionsInUseHoldUpNoOtherSessionsAccess() {
+    Store store = store();
+    Touches touches = new Touches(store.table(), store.clock());
+    long now = store.clock().millis();
+    for (String id : List.of("Aa", "BB", "c")) {
+      store.table().list(new StoredSession(id, now - HOUR, Duration.ofHours(2)));
+      touches.add(id);
+    }
+    store.table().find("Aa").lock().lock();
+    store.table().find("BB").lock().lock();
+    touches.start(chores);
+    assertThat(
+            Await.within(Duration.ofSeconds(20), () -> !store.table().find("c").needsAccess(now)))
+        .isTrue();
+  }
+
   private static StoredSession file(Store store, Duration timeout) {
     StoredSession session = new StoredSession("id " + timeout, store.clock().millis(), timeout);
     store.table().timetable().file(session, () -> {});
