@@ -5,12 +5,15 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
+import java.math.MathContext;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
+import javax.naming.InvalidNameException;
+import javax.naming.ldap.LdapName;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -274,6 +277,59 @@ class EditedKeysIT extends TwoVersions {
           assertRefused(() -> map.put(new Header("Host", "a"), 1), "ConcurrentHashMap's key");
           assertThat(map).isEmpty();
         });
+  }
+
+  private static LdapName ldap(String text) {
+    try {
+      return new LdapName(text);
+    } catch (InvalidNameException e) {
+      throw new IllegalArgumentException(e);
+    }
+  }
+
+  @Test
+  void aRegisteredValueIsRefusedOnlyBesideAnEqualOneWithAnotherText() {
+    for (TestNode node : List.of(alice, bob)) {
+      node.run(heap -> heap.registerValue(LdapName.class, LdapName::toString, text -> ldap(text)));
+    }
+    Root<Map<Object, Integer>> root =
+        share(() -> new ConcurrentHashMap<>(Map.of(ldap("CN=Ann"), 1)));
+    root.on(alice, map -> map.put(List.of(ldap("CN=Bo"), 2), 2));
+    root.on(
+        bob,
+        map -> {
+          for (Object equal : List.of(ldap("cn=ann"), List.of(ldap("cn=bo"), 2))) {
+            assertRefused(() -> map.get(equal), "another text");
+            assertRefused(() -> map.putIfAbsent(equal, 0), "another text");
+            assertRefused(() -> map.putAll(Map.of(equal, 0)), "another text");
+          }
+          assertThat(map).hasSize(2);
+          assertThat(map.get(ldap("CN=Cy"))).isNull();
+          assertThat(map.remove(ldap("CN=Ann"))).isOne();
+          assertThat(map.put(ldap("cn=ann"), 3)).isNull();
+          map.keySet().removeIf(key -> key instanceof List);
+          assertThat(map.put(List.of(ldap("cn=bo"), 2), 4)).isNull();
+          map.clear();
+          assertThat(map.put(ldap("CN=ANN"), 5)).isNull();
+        });
+    root.on(alice, map -> assertRefused(() -> map.get(ldap("CN=Ann")), "another text"));
+  }
+
+  @Test
+  void aRegisteredValueWhoseHashCodeDiffersBetweenNodesIsStillAKey() {
+    // Its hashCode is that of an enum of the JDK's, and so an identity hash.
+    for (TestNode node : List.of(alice, bob)) {
+      node.run(
+          heap ->
+              heap.registerValue(
+                  MathContext.class, MathContext::toString, text -> new MathContext(text)));
+    }
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    root.on(alice, map -> map.putAll(Map.of(new MathContext(1), 1, new MathContext(2), 2)));
+    root.on(bob, map -> assertThat(map.remove(new MathContext(1))).isOne());
+    root.on(alice, map -> assertThat(map.put(new MathContext(1), 3)).isNull());
+    root.on(bob, map -> assertThat(map.get(new MathContext(1))).isEqualTo(3));
+    root.on(alice, map -> assertThat(map).hasSize(2));
   }
 
   /** An open-addressed set that leaves the hashing to another class, as some libraries' do. */

@@ -42,6 +42,7 @@ import org.jspecify.annotations.Nullable;
 public final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMap<K, V> {
   final BucketTable table;
   final StoredKeys storedKeys;
+  final KeyTexts texts;
   private final Node node;
   private final BulkWrites<K, V> bulk;
 
@@ -50,12 +51,13 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     node = contents.node();
     table = new BucketTable(node, contents.handle());
     storedKeys = new StoredKeys(this);
+    texts = new KeyTexts(contents);
     bulk = new BulkWrites<>(this);
   }
 
   /** Returns the slots of a new map. Its entries are in their buckets. */
   public static Object[] image() {
-    return CheckedWays.image();
+    return MapHeader.image();
   }
 
   /** Returns alternating keys and values, once sure that a shared map can have those keys. */
@@ -133,11 +135,16 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   private int findOrCheck(Slots version, Object key) {
     int entry = find(version, key);
     if (entry == ABSENT) {
-      storedKeys.beforeMiss(key);
+      beforeMiss(key);
     } else {
       storedKeys.afterHit(key);
     }
     return entry;
+  }
+
+  private void beforeMiss(Object key) {
+    storedKeys.beforeMiss(key);
+    texts.beforeMiss(key);
   }
 
   boolean holds(Slots version, Object key) {
@@ -275,7 +282,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
             version -> {
               V before = valueIn(version, key);
               if (before == null) {
-                storedKeys.beforeMiss(key);
+                beforeMiss(key);
               }
               if (!condition.test(before)) {
                 return new Update<>(before, before, false);
@@ -290,13 +297,15 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
               if (!isBlind) {
                 saw(bucket.id(), latest, key);
               }
-              overwrite(
-                  strand,
-                  bucket,
-                  latest,
-                  key,
-                  entry,
-                  () -> save(strand, bucket, entry, key, after));
+              Runnable save = () -> save(strand, bucket, entry, key, after);
+              Runnable writes = () -> overwrite(strand, bucket, latest, key, entry, save);
+              if (entry == ABSENT && after != null) {
+                texts.adding(strand, key, writes);
+              } else if (entry != ABSENT && after == null) {
+                texts.removing(strand, key, writes);
+              } else {
+                writes.run();
+              }
               return new Update<>(before, after, true);
             });
     if (done.before == null && done.after != null) {

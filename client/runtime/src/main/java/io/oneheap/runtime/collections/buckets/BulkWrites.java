@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.buckets;
 
+import static io.oneheap.protocol.BucketLayout.KEY;
 import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static java.util.Objects.requireNonNull;
@@ -97,13 +98,19 @@ final class BulkWrites<K, V> {
               entry == ABSENT
                   ? () -> table.append(strand, bucket, stored.get(i)[0], stored.get(i)[1])
                   : () -> table.replace(strand, bucket, entry, stored.get(i)[1]);
-          map.overwrite(strand, bucket, version, key, entry, writes);
+          Runnable overwrite = () -> map.overwrite(strand, bucket, version, key, entry, writes);
+          if (entry == ABSENT) {
+            map.texts.adding(strand, key, overwrite);
+          } else {
+            overwrite.run();
+          }
         });
     return added[0];
   }
 
   void clear() {
     Strand strand = map.writer();
+    boolean hasTexts = map.texts.exist();
     long afterBucket = 0;
     for (boolean more = true; more; ) {
       Page page = table.scan(strand, afterBucket, ReadAhead.maxWindow(node));
@@ -113,7 +120,9 @@ final class BulkWrites<K, V> {
           (i, bucket, version) -> {
             int[] entries = table.entries(version);
             for (int last = entries.length - 1; last >= 0; last--) {
-              table.remove(strand, bucket, entries[last]);
+              int entry = entries[last];
+              Object key = hasTexts ? contents.get(version, entry + KEY) : null;
+              map.texts.removing(strand, key, () -> table.remove(strand, bucket, entry));
             }
           });
       more = page.more();
@@ -160,7 +169,8 @@ final class BulkWrites<K, V> {
           int entry = map.find(version, removals.get(i).key());
           if (entry != ABSENT
               && (value == null || value.equals(contents.get(version, entry + VALUE)))) {
-            table.remove(strand, bucket, entry);
+            map.texts.removing(
+                strand, removals.get(i).key(), () -> table.remove(strand, bucket, entry));
             found[0] = true;
           }
         });

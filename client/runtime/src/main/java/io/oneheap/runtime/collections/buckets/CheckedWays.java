@@ -1,11 +1,7 @@
 package io.oneheap.runtime.collections.buckets;
 
 import io.oneheap.BatchRefusedException;
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Strand;
-import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Mode;
-import io.oneheap.runtime.monitors.Unwinding;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -15,39 +11,24 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * The {@linkplain KeyPlacement ways} that are known to find every key of their class in one map.
- * They are kept in the map's own object, under its guard, so one walk of the map serves all nodes.
- *
- * <p>Each call runs on a strand of its own, so it sees what is saved now, and publishes nothing of
- * the caller's.
+ * They are kept in its {@link MapHeader}, so one walk of the map serves all nodes.
  */
 final class CheckedWays {
-  /** The slot that is true unless the map is from a release that listed no ways. */
-  private static final int HAS_LISTED_WAYS = 0;
-
-  private static final int LABELS = 1;
-
   /** A full store takes no new key either, so a walk that it would not record holds for a while. */
   private static final long UNSAVED_NANOS = Duration.ofMinutes(1).toNanos();
 
   private record Unsaved(List<KeyPlacement> ways, long atNanos) {}
 
-  private final Node node;
-  private final Handle map;
+  private final MapHeader header;
   private volatile @Nullable Unsaved unsaved;
 
-  CheckedWays(Node node, Handle map) {
-    this.node = node;
-    this.map = map;
-  }
-
-  /** Returns the slots of a new map. */
-  static Object[] image() {
-    return new Object[] {true};
+  CheckedWays(MapHeader header) {
+    this.header = header;
   }
 
   /** Tells whether the map may have keys that were placed in a way that the type table lacks. */
   boolean isOlderThanWays() {
-    return node.read(node.newStrand(), map).get(HAS_LISTED_WAYS) == null;
+    return header.peek(MapHeader.HAS_LISTED_WAYS) == null;
   }
 
   boolean include(List<KeyPlacement> ways) {
@@ -55,7 +36,7 @@ final class CheckedWays {
     return (last != null
             && last.ways.containsAll(ways)
             && System.nanoTime() - last.atNanos < UNSAVED_NANOS)
-        || locked(Mode.READ, () -> labels().containsAll(labelsOf(ways)));
+        || header.locked(Mode.READ, () -> labels().containsAll(labelsOf(ways)));
   }
 
   /**
@@ -65,7 +46,7 @@ final class CheckedWays {
    */
   void add(List<KeyPlacement> ways, Supplier<Set<KeyPlacement>> walk) {
     try {
-      locked(
+      header.locked(
           Mode.WRITE,
           () -> {
             List<String> labels = labels();
@@ -91,7 +72,7 @@ final class CheckedWays {
 
   /** Drops every way of some classes, so that each version walks the map again. */
   void dropAllBeside(List<KeyPlacement> ways) {
-    locked(
+    header.locked(
         Mode.WRITE,
         () -> {
           List<String> labels = labels();
@@ -106,21 +87,11 @@ final class CheckedWays {
   }
 
   private List<String> labels() {
-    String text = (String) node.read(node.strand(), map).get(LABELS);
+    String text = (String) header.get(MapHeader.CHECKED_WAYS);
     return new ArrayList<>(text == null ? List.of() : text.lines().toList());
   }
 
   private void save(List<String> labels) {
-    node.set(node.strand(), map, LABELS, String.join("\n", labels));
-  }
-
-  private boolean locked(Mode mode, Supplier<Boolean> work) {
-    Strand strand = node.newStrand();
-    Strand callers = node.swapStrand(strand);
-    try {
-      return Unwinding.locked(node, strand, node.guardOf(map), mode, work);
-    } finally {
-      node.swapStrand(callers);
-    }
+    header.set(MapHeader.CHECKED_WAYS, String.join("\n", labels));
   }
 }

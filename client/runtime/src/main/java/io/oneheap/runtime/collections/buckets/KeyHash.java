@@ -37,6 +37,24 @@ final class KeyHash {
 
   /** Returns {@link #NONE} if the key is of a refused class, or holds an unshared identity. */
   static long of(@Nullable Object key) {
+    return of(key, false);
+  }
+
+  /** Does {@link #of}, but takes each registered value by its {@code hashCode}, not its text. */
+  static long byHashCodes(Object key) {
+    return of(key, true);
+  }
+
+  static boolean hasRegisteredValue(Object key) {
+    for (Class<?> type : editableClassesIn(key)) {
+      if (Kinds.of(type) instanceof RegisteredValue) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  private static long of(@Nullable Object key, boolean byHashCodes) {
     long scalar = ofScalar(key);
     if (key == null || scalar != NONE) {
       return scalar;
@@ -48,12 +66,14 @@ final class KeyHash {
       }
       String constant = Constants.nameOf(key);
       return constant == null ? NONE : ofText(constant);
+    } else if (byHashCodes && Kinds.of(key.getClass()) instanceof RegisteredValue) {
+      return ofBits(key.hashCode());
     }
     @Nullable Object[] parts = partsOf(key);
     if (parts == null) {
       return hashesItself(key) ? ofBits(key.hashCode()) : NONE;
     }
-    return ofParts(parts, key instanceof Set || key instanceof Map);
+    return ofParts(parts, key instanceof Set || key instanceof Map, byHashCodes);
   }
 
   /** Returns the classes in a key whose code, which a release may edit, decides its hash. */
@@ -168,10 +188,10 @@ final class KeyHash {
     return Shared.partsOfValue(key);
   }
 
-  private static long ofParts(@Nullable Object[] parts, boolean unordered) {
+  private static long ofParts(@Nullable Object[] parts, boolean unordered, boolean byHashCodes) {
     long hash = parts.length;
     for (Object part : parts) {
-      long partHash = of(part);
+      long partHash = of(part, byHashCodes);
       if (partHash == NONE) {
         return NONE;
       }

@@ -54,7 +54,7 @@ final class StoredKeys {
   StoredKeys(BucketMap<?, ?> map) {
     this.map = map;
     node = map.contents.node();
-    checked = new CheckedWays(node, map.contents.handle());
+    checked = new CheckedWays(new MapHeader(node, map.contents.handle()));
   }
 
   /** Follows a hit. The first learns what a miss needs, since an outage may have begun by then. */

@@ -1,0 +1,156 @@
+package io.oneheap.runtime.collections.buckets;
+
+import static io.oneheap.protocol.BucketLayout.KEY;
+import static io.oneheap.protocol.BucketLayout.VALUE;
+import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
+import static io.oneheap.runtime.collections.buckets.MapHeader.KEY_TEXTS;
+import static java.util.Objects.requireNonNull;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Slots;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
+import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.collections.contents.Contents;
+import io.oneheap.runtime.sharing.Shared;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A key with a registered value in it is placed by that value's text, so an equal key with another
+ * text would not find it. A second table therefore lists such keys by {@code hashCode}, and the
+ * equal key is refused. The lock of a bucket there is taken inside that of the entry's own.
+ *
+ * <p>A {@code hashCode} may differ between JVMs. The list then finds nothing, and is given up at
+ * the first removal that shows so, before it fills with keys that are gone.
+ */
+final class KeyTexts {
+  private final Contents contents;
+  private final Node node;
+  private final MapHeader header;
+
+  /** The header's slot as last read: null, the object that owns the list, or false if given up. */
+  private volatile @Nullable Object owner;
+
+  KeyTexts(Contents contents) {
+    this.contents = contents;
+    node = contents.node();
+    header = new MapHeader(node, contents.handle());
+  }
+
+  /** Precedes taking a key for absent. */
+  void beforeMiss(Object key) {
+    BucketTable list = KeyHash.hasRegisteredValue(key) ? list(false) : null;
+    if (list != null) {
+      find(list, list.read(node.strand(), KeyHash.byHashCodes(key)), key);
+    }
+  }
+
+  /** Makes the writes that add a key, and publishes them with the list's. */
+  void adding(Strand strand, Object key, Runnable writes) {
+    BucketTable list = KeyHash.hasRegisteredValue(key) ? list(true) : null;
+    if (list == null) {
+      writes.run();
+      return;
+    }
+    Handle bucket = node.handle(list.bucketId(KeyHash.byHashCodes(key)));
+    Object stored = Shared.encode(key, Ids.partition(bucket.id()), contents.name());
+    list.write(
+        strand,
+        bucket,
+        version -> {
+          boolean isListed = find(list, version, key) != ABSENT;
+          writes.run();
+          if (!isListed) {
+            list.append(strand, bucket, stored, KeyHash.of(key));
+          }
+          return true;
+        });
+  }
+
+  /** Makes the writes that remove a key, and publishes them with the list's. */
+  void removing(Strand strand, @Nullable Object key, Runnable writes) {
+    BucketTable list = key != null && KeyHash.hasRegisteredValue(key) ? list(false) : null;
+    if (key == null || list == null) {
+      writes.run();
+      return;
+    }
+    Handle bucket = node.handle(list.bucketId(KeyHash.byHashCodes(key)));
+    boolean wasListed =
+        list.write(
+            strand,
+            bucket,
+            version -> {
+              int entry = list.find(version, at -> key.equals(contents.get(version, at + KEY)));
+              if (entry != ABSENT) {
+                writes.run();
+                list.remove(strand, bucket, entry);
+              }
+              return entry != ABSENT;
+            });
+    if (!wasListed) {
+      giveUp();
+      writes.run();
+    }
+  }
+
+  /** Tells whether the map has a list, and so whether {@link #removing} needs to know each key. */
+  boolean exist() {
+    return header.locked(Mode.READ, () -> header.get(KEY_TEXTS) instanceof Ref);
+  }
+
+  private int find(BucketTable list, Slots version, Object key) {
+    int entry = list.find(version, at -> key.equals(contents.get(version, at + KEY)));
+    if (entry != ABSENT && !Long.valueOf(KeyHash.of(key)).equals(version.get(entry + VALUE))) {
+      throw new UnshareableException(
+          ("This shared ConcurrentHashMap has the key %s, which is equal to %s but has another text,"
+                  + " so the two would not find each other. Give Heap.registerValue a toText that"
+                  + " returns one text for equal values, and copy the entries to a new map.")
+              .formatted(contents.get(version, entry + KEY), key));
+    }
+    return entry;
+  }
+
+  /** Returns null if there is no list, unless {@code toAdd} calls for the first. */
+  private @Nullable BucketTable list(boolean toAdd) {
+    if (owner == null) {
+      header.locked(Mode.READ, this::readOwner);
+      if (owner == null && toAdd) {
+        header.locked(Mode.WRITE, this::makeOwner);
+        header.locked(Mode.READ, this::readOwner);
+      }
+    } else if (owner instanceof Ref && !node.lookUps.isAnyStripeAway()) {
+      if (Boolean.FALSE.equals(header.peek(KEY_TEXTS))) {
+        owner = false;
+      }
+    }
+    return owner instanceof Handle handle ? new BucketTable(node, handle) : null;
+  }
+
+  private boolean readOwner() {
+    Object stored = header.get(KEY_TEXTS);
+    owner = stored instanceof Ref ref ? node.handle(ref.id()) : stored;
+    return true;
+  }
+
+  private boolean makeOwner() {
+    if (header.get(KEY_TEXTS) == null) {
+      int partition = Ids.partition(contents.handle().id());
+      header.set(
+          KEY_TEXTS, requireNonNull(Shared.encode(new Object(), partition, contents.name())));
+    }
+    return true;
+  }
+
+  private void giveUp() {
+    header.locked(
+        Mode.WRITE,
+        () -> {
+          header.set(KEY_TEXTS, false);
+          return true;
+        });
+    owner = false;
+  }
+}

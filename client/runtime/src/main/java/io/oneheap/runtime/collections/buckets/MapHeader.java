@@ -1,0 +1,50 @@
+package io.oneheap.runtime.collections.buckets;
+
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.threads.Node;
+import io.oneheap.protocol.Mode;
+import io.oneheap.runtime.monitors.Unwinding;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The slots of a concurrent map's own object, which tell how its keys are placed. Each call runs on
+ * a strand of its own, so it sees what is saved now, and publishes nothing of the caller's.
+ */
+record MapHeader(Node node, Handle map) {
+  /** True, unless the map is from a release that listed no {@linkplain KeyPlacement ways}. */
+  static final int HAS_LISTED_WAYS = 0;
+
+  static final int CHECKED_WAYS = 1;
+  static final int KEY_TEXTS = 2;
+
+  /** Returns the slots of a new map. */
+  static Object[] image() {
+    return new Object[] {true};
+  }
+
+  /** Reads a slot with no lock, so it may be stale. */
+  @Nullable Object peek(int slot) {
+    return node.read(node.newStrand(), map).get(slot);
+  }
+
+  /** Holds the map's guard, for {@link #get} and {@link #set}. */
+  <T> T locked(Mode mode, Supplier<T> work) {
+    Strand strand = node.newStrand();
+    Strand callers = node.swapStrand(strand);
+    try {
+      return Unwinding.locked(node, strand, node.guardOf(map), mode, work);
+    } finally {
+      node.swapStrand(callers);
+    }
+  }
+
+  @Nullable Object get(int slot) {
+    return node.read(node.strand(), map).get(slot);
+  }
+
+  void set(int slot, @Nullable Object value) {
+    node.set(node.strand(), map, slot, value);
+  }
+}
