@@ -5,4 +5,6 @@
 - **Fix:** `LocalClasses` keeps each numbered class's method, supertype and place in the type table, and throws if they differ. `FieldNames` throws when a field starts or stops hiding another. Each error names the line that settles it.
 - **Test:** `EditedNamesIT`.
 
-An older heap has no origins, so the first node that uses a class records its own. Two classes that swap places in one method, with one supertype, are still not seen.
+An older heap has no origins, so the first node that uses a class records its own.
+
+Two classes of one method and supertype are told apart by a digest of their code. A node throws if both have new code, and one has what the other had. If a release swaps two and edits both, its class files can be the very ones of a release that edits both in place, whose objects must be read as they are. So no check can find that and pass the other.

@@ -23,7 +23,11 @@ import java.util.stream.Collectors;
  */
 final class FieldNames {
   /** One field, or one part of the JDK's state. It is listed if the renames have a line for it. */
-  private record Named(JdkState.Part part, String label, boolean isCaptured, boolean isListed) {}
+  private record Named(JdkState.Part part, String label, boolean isCaptured, boolean isListed) {
+    String nameInCode() {
+      return label.substring(label.indexOf('#') + 1);
+    }
+  }
 
   private final Renames renames;
   private final List<Named> all = new ArrayList<>();
@@ -84,7 +88,48 @@ final class FieldNames {
       String type = renames.ofType(each.part.type().getTypeName());
       wanted.add(new TypeTableFormat.Field(above == null ? name : longName, type));
     }
+    List<TypeTableFormat.Field> unclaimed = new ArrayList<>(stored);
+    unclaimed.removeIf(each -> wanted.stream().anyMatch(ours -> ours.name().equals(each.name())));
+    unclaimed.remove(TypeTableFormat.IDENTITY_HASH);
+    for (int i = 0; i < all.size() && !unclaimed.isEmpty(); i++) {
+      requireNoMistakenLine(all.get(i), wanted.get(i), known, unclaimed);
+    }
     return wanted;
+  }
+
+  /** Throws if a line seems meant to give a field the slot of one that this version lacks. */
+  private void requireNoMistakenLine(
+      Named field,
+      TypeTableFormat.Field inHeap,
+      Set<String> known,
+      List<TypeTableFormat.Field> unclaimed) {
+    List<String> candidates =
+        unclaimed.stream()
+            .filter(each -> each.type().equals(inHeap.type()))
+            .map(TypeTableFormat.Field::name)
+            .toList();
+    if (!field.isListed) {
+      renames
+          .strayLinesFor(field.part.declarer(), field.nameInCode())
+          .forEach(
+              (key, first) -> {
+                if (candidates.contains(first)) {
+                  throw doubt(
+                      "the line for %s fits no class, and the heap has %s where this class has %s"
+                          .formatted(key, first, field.label),
+                      "List %s = %s, or = %s if they are not the same field,"
+                          .formatted(field.label, first, field.nameInCode()));
+                }
+              });
+    } else if (!candidates.isEmpty()
+        && !field.part.name().equals(field.nameInCode())
+        && !known.contains(inHeap.name())
+        && !known.contains(field.nameInCode())) {
+      throw doubt(
+          "%s is listed as %s, which the heap has never had. It has %s"
+              .formatted(field.label, field.part.name(), candidates),
+          "Give the field's first name, or delete its line if it is new to this heap,");
+    }
   }
 
   private static UnshareableException doubt(String flaw, String remedy) {

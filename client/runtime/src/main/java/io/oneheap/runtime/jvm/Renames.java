@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Properties;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
+import org.objectweb.asm.tree.ClassNode;
 
 /**
  * The names that the heap knows renamed packages, classes, fields and enum constants by. The heap
@@ -105,6 +106,26 @@ public final class Renames {
   /** Returns the first name of any member that has a line, or else null. */
   public @Nullable String ofMember(Class<?> type, String name) {
     return heapNames.get(type.getName() + "#" + name);
+  }
+
+  /**
+   * Returns the lines that may be meant for a field but fit no class that its loader has, with
+   * their first names. Their class may have been mistyped, or may just be gone.
+   */
+  public Map<String, String> strayLinesFor(Class<?> type, String field) {
+    Map<String, String> stray = new TreeMap<>();
+    heapNames.forEach(
+        (key, heapName) -> {
+          if (key.endsWith("#" + field) || key.endsWith("." + field)) {
+            ClassNode named = OwnCode.read(type, key.substring(0, key.lastIndexOf(field) - 1));
+            if (key.indexOf('#') < 0
+                || named == null
+                || named.fields.stream().noneMatch(each -> each.name.equals(field))) {
+              stray.put(key, heapName);
+            }
+          }
+        });
+    return stray;
   }
 
   /** A line may also name a static constant, or the origin of an anonymous class. */

@@ -8,7 +8,6 @@ import io.oneheap.HeapException;
 import io.oneheap.junit.TestNode;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An edit that moves a name throws, and the line that the error asks for settles it. */
 class EditedNamesIT extends TwoVersions {
@@ -115,7 +114,6 @@ class EditedNamesIT extends TwoVersions {
   }
 
   @Test
-  @ExpectedToFail("Two classes of one method and one supertype are told apart only by their order")
   void twoAnonymousClassesThatSwapPlaces() throws Exception {
     String body = supplying("public Object get() { Object %s, %s; return student; }");
     String student = "student = new Object() { " + showing("20") + " }";
@@ -123,14 +121,44 @@ class EditedNamesIT extends TwoVersions {
     Root<Box> root = store("Swapped", body.formatted(student, staff));
     deploy(bob, "Swapped", body.formatted(staff, student));
     assertRefused(root, "Swapped$1");
+    assertSettled(
+        root,
+        "20",
+        "Swapped",
+        body.formatted(staff, student),
+        "~Swapped$1 = ~Swapped$2",
+        "~Swapped$2 = ~Swapped$1",
+        "~Swapped$2#get-Object-2of2 = get-Object-1of2");
+
+    Root<Box> oneEdited = store("OneEdited", body.formatted(student, staff));
+    deploy(bob, "OneEdited", body.formatted(staff, student.replace("20", "25")));
+    assertRefused(oneEdited, "OneEdited$1");
+
+    Root<Box> inPlace = store("InPlace", body.formatted(student, staff));
+    deploy(bob, "InPlace", body.formatted(student.replace("20", "25"), staff.replace("0", "5")));
+    assertReads(bob, inPlace, "25");
   }
 
   @Test
-  @ExpectedToFail("A line whose class does not exist is ignored")
   void aFieldsLineWithAMistypedClass() throws Exception {
     Root<Box> root = store("Purse", "{ int sum = 250; }");
     deploy(bob, "Purse", "{ int total; }", "~Pruse#total = sum");
     assertRefused(root, "Pruse#total");
+
+    Root<Box> dotted = store("Dotted", "{ int sum = 250; }");
+    deploy(bob, "Dotted", "{ int total; }", "~Dotted.total = sum");
+    assertRefused(dotted, "Dotted.total", "Dotted#total = sum");
+
+    Root<Box> unrelated = store("Order", "{ int total = 250; }");
+    deploy(bob, "Order", "{ int total; " + showing("total") + " }", "~Deleted#total = sum");
+    assertReads(bob, unrelated, "250");
+  }
+
+  @Test
+  void aFieldsLineWithANameThatIsNotItsFirst() throws Exception {
+    Root<Box> root = store("Twice", "{ int sum = 250; }");
+    deploy(bob, "Twice", "{ int amount; }", "~Twice#amount = total");
+    assertRefused(root, "Twice#amount", "[sum]");
   }
 
   @Test
