@@ -2,5 +2,7 @@
 
 - **How it showed:** A record key hashed a `Flight` with the default `hashCode`. After an eviction the map found 0 of 50 keys, and stored them twice.
 - **Cause:** The flight's instance was collected, and the next had another hash.
-- **Fix:** All instances give the [stored hash](bug-identity-hash-differs.md). An array, an atomic or a plain object cannot, so a shared object that has hashed one from a final field keeps that instance for as long as its own lasts. Keeping it from the first read was tried, and kept every record's array past its eviction.
+- **Fix:** All instances have the [same hash](bug-identity-hash-differs.md), those of arrays, atomics and plain objects too. A queue or a lock whose first instance has a hash of its own is [kept](bug-eviction-forgets-local-state.md).
 - **Test:** `IdentityIT`.
+
+The first fix had a key keep the arrays that it hashed. That missed a key that was hashed before it was shared, and a field that is not final, and is gone.

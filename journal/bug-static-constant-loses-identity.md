@@ -8,4 +8,7 @@
 
 A name alone would be a new wrong answer for a constant that holds its node's id: every node would take the stored one for itself. So a shared copy goes with the name, and a node whose constant has other data reads that.
 
-An empty array goes by name too. One with elements is still shared as any other, since refusing it would stop every class that starts from a table of defaults. A constant with an `equals` is still copied. By name, a release that changed a fee would change it in every stored booking.
+An empty array goes by name too. One with elements, and a constant with an `equals`, are shared as any other object. A refusal would stop every class that starts from a table of defaults, and a name would take away a lock and writes that are right today.
+So `ConstantTwins` gives each an identity hash made from its field's name, which the heap keeps. The woven `==` and `compareAndSet` take two objects with that hash and equal contents for one. That costs each false `==` a comparison of classes.
+
+Left: a library's `==`, a constant that is one of the JDK's collections, and a constant that was hashed before its field got it. A copy that an earlier release stored has no trace of its field, and is byte for byte an equal object made with `new`, so no fix can tell them apart.

@@ -17,7 +17,7 @@ import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.fields.FieldAccess;
-import io.oneheap.runtime.fields.TransientFields;
+import io.oneheap.runtime.fields.LocalFields;
 import io.oneheap.runtime.sharing.Maker;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.spi.Woven;
@@ -105,14 +105,14 @@ final class Accessors {
     AnnotationVisitor names = woven.visitArray("watchedFields");
     for (FieldNode field : watched) {
       names.visit(null, field.name);
-      if (outline.hasCheckedWrites(field)) {
-        addCheckingSetter(node, field, watched.indexOf(field));
-      }
     }
+    outline.fields().stream()
+        .filter(outline::hasCheckedWrites)
+        .forEach(field -> addCheckingSetter(node, field));
   }
 
-  /** The field stays a real one. {@link TransientFields} may refuse a shared object's write. */
-  private void addCheckingSetter(ClassNode node, FieldNode field, int place) {
+  /** The field stays a real one. {@link LocalFields} may refuse a shared object's write. */
+  private void addCheckingSetter(ClassNode node, FieldNode field) {
     Type type = Type.getType(field.desc);
     GeneratorAdapter code = addAccessor(node, field, setter(node.name, field.name, field.desc));
     Label write = code.newLabel();
@@ -122,10 +122,10 @@ final class Accessors {
     code.loadArgs();
     code.valueOf(type);
     code.push(self);
-    code.push(place);
+    code.push(field.name);
     code.invokeStatic(
-        Type.getType(TransientFields.class),
-        Method.getMethod("void writing(Object, Object, Class, int)"));
+        Type.getType(LocalFields.class),
+        Method.getMethod("void writing(Object, Object, Class, String)"));
     code.mark(write);
     code.visitFrame(F_NEW, 2, new Object[] {node.name, Code.inFrame(type)}, 0, null);
     code.loadArgs();

@@ -13,7 +13,6 @@ import static org.objectweb.asm.Type.VOID_TYPE;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
-import io.oneheap.runtime.fields.IdentityHashes;
 import io.oneheap.runtime.fields.KeptHashes;
 import io.oneheap.runtime.fields.TableKeys;
 import io.oneheap.runtime.jvm.OwnCode;
@@ -26,7 +25,6 @@ import java.util.stream.Collectors;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
@@ -51,11 +49,6 @@ final class HashWeaver {
         && hierarchy.isContainer(outline)) {
       code.methods().filter(HashWeaver::looksUp).forEach(HashWeaver::weaveLookUp);
     }
-    if (outline.sharedFields().stream().anyMatch(HashWeaver::mayHoldJdkIdentity)) {
-      code.methods()
-          .filter(method -> OwnCode.isHashCode(method) && method.instructions.size() > 0)
-          .forEach(HashWeaver::weaveHashCode);
-    }
     if (code.methods().flatMap(OwnCode::stepsOf).noneMatch(OwnCode::isHashCall)) {
       return;
     }
@@ -68,19 +61,6 @@ final class HashWeaver {
             .forEach(method -> weaveKey(node, method));
       }
     }
-  }
-
-  private static boolean mayHoldJdkIdentity(FieldNode field) {
-    return field.desc.startsWith("[")
-        || field.desc.equals(OBJECT.getDescriptor())
-        || field.desc.startsWith("Ljava/util/concurrent/atomic/");
-  }
-
-  private static void weaveHashCode(MethodNode method) {
-    method.instructions.insert(
-        Code.listOf(
-            new VarInsnNode(ALOAD, 0),
-            Code.hook(IdentityHashes.class, "keepParts", VOID_TYPE, OBJECT)));
   }
 
   private static boolean looksUp(MethodNode method) {

@@ -16,10 +16,18 @@ public final class TypeTableFormat {
   /** Where the agent keeps an object's identity hash. No Java field can have this name. */
   public static final Field IDENTITY_HASH = new Field("[hash]", "int");
 
+  /** Ends the name of a type of arrays whose elements are followed by their identity hash. */
+  public static final String WITH_HASH = "+hash";
+
   /** A field's name, and the name of its declared type. */
   public record Field(String name, String type) {}
 
   private TypeTableFormat() {}
+
+  /** Returns how many slots that hash takes in a body of some {@linkplain Body width}. */
+  public static int hashSlots(int width) {
+    return width == Body.VALUES ? 1 : Math.max(1, Integer.BYTES / width);
+  }
 
   /** Returns the slot that refers to {@link Ids#TYPES}. */
   public static int ownerSlot(int type) {

@@ -94,7 +94,8 @@ public record Outline(
 
   /** Tells whether writes to a field that stays on its node go through a setter. */
   public boolean hasCheckedWrites(FieldNode field) {
-    return watched.containsKey(field.name) && (field.access & (ACC_STATIC | ACC_FINAL)) == 0;
+    return (watched.containsKey(field.name) || !exceptions.getOrDefault(field.name, true))
+        && (field.access & (ACC_STATIC | ACC_FINAL)) == 0;
   }
 
   public @Nullable FieldNode field(String fieldName, String descriptor) {

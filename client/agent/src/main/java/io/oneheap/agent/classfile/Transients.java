@@ -6,14 +6,17 @@ import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
+import static org.objectweb.asm.Opcodes.IASTORE;
 import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.IFNE;
 import static org.objectweb.asm.Opcodes.IFNONNULL;
 import static org.objectweb.asm.Opcodes.IFNULL;
+import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.LCMP;
 import static org.objectweb.asm.Opcodes.LCONST_0;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
+import static org.objectweb.asm.Opcodes.SASTORE;
 
 import io.oneheap.runtime.jvm.OwnCode;
 import java.util.HashMap;
@@ -22,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
@@ -48,6 +52,11 @@ final class Transients {
 
   /** What may stand between the read of a field and its test. */
   private static final Set<Integer> PASSED = Set.of(DUP, LCONST_0, LCMP);
+
+  /** How the names of the methods that change a collection or an array start. */
+  private static final Pattern CHANGE =
+      Pattern.compile(
+          "add|put|set|remove|retain|replace|clear|merge|compute|offer|poll|push|pop|sort|fill");
 
   private final ClassNode node;
   private final OwnCode code;
@@ -99,7 +108,7 @@ final class Transients {
       if (isTransient(field) && isState && !isCache) {
         shared.add(field.name);
       } else if (isTransient(field) && !isCache && !isGenerated(field)) {
-        watched.put(field.name, code.methods().anyMatch(method -> fillsLazily(method, field)));
+        watched.put(field.name, isLazy(field));
       }
     }
     return new Verdict(shared, watched);
@@ -110,6 +119,36 @@ final class Transients {
     return (field.access & ACC_SYNTHETIC) != 0
         || field.name.startsWith("$")
         || field.name.startsWith("_persistence_");
+  }
+
+  /** A collection or an array that may also change in place is more than a cache. */
+  private boolean isLazy(FieldNode field) {
+    List<MethodNode> fillers = code.methods().filter(each -> fillsLazily(each, field)).toList();
+    boolean isCollection = field.desc.startsWith("[") || isContainer(Type.getType(field.desc));
+    return !fillers.isEmpty() && !(isCollection && mayChangeInPlace(field, fillers));
+  }
+
+  /** Tells whether some method that can get at a collection changes one. */
+  private boolean mayChangeInPlace(FieldNode field, List<MethodNode> fillers) {
+    return code.methods()
+        .filter(each -> code.fieldsIn(code.stepsFrom(each::equals), GETFIELD).contains(field.name))
+        .flatMap(each -> stepsAfterFilling(each, field, fillers))
+        .anyMatch(Transients::changes);
+  }
+
+  private Stream<AbstractInsnNode> stepsAfterFilling(
+      MethodNode method, FieldNode field, List<MethodNode> fillers) {
+    return OwnCode.stepsOf(method)
+        .dropWhile(
+            step ->
+                fillers.contains(method)
+                    && !code.fieldsIn(Stream.of(step), PUTFIELD).contains(field.name));
+  }
+
+  private static boolean changes(AbstractInsnNode step) {
+    return step instanceof MethodInsnNode call
+        ? call.getOpcode() != INVOKESPECIAL && CHANGE.matcher(call.name).lookingAt()
+        : step.getOpcode() >= IASTORE && step.getOpcode() <= SASTORE;
   }
 
   /**

@@ -1,8 +1,13 @@
 package io.oneheap.runtime.arrays;
 
+import static io.oneheap.protocol.TypeTableFormat.WITH_HASH;
+import static io.oneheap.protocol.TypeTableFormat.hashSlots;
+
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Slots;
+import io.oneheap.protocol.Body;
 import io.oneheap.protocol.Limits;
+import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.ArrayFilter;
 import io.oneheap.runtime.sharing.Elements;
 import io.oneheap.runtime.spi.Catalog;
@@ -12,20 +17,33 @@ import java.lang.reflect.Array;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
-/** The arrays of one type. */
-public record ArrayKind(Class<?> type, String label) implements Kind {
+/**
+ * The arrays of one type.
+ *
+ * @param hasHash whether the identity hash follows the elements. Earlier releases stored none
+ */
+public record ArrayKind(Class<?> type, String label, boolean hasHash) implements Kind {
   private static final int HEADER_BYTES = 16;
 
   /** Finds the kind of any array. */
   public static final class Finder implements Catalog {
     @Override
     public @Nullable Kind kindOf(Class<?> type) {
-      return type.isArray() ? new ArrayKind(type) : null;
+      return type.isArray() ? new ArrayKind(type, true) : null;
+    }
+
+    @Override
+    public @Nullable Kind kindNamed(String name) {
+      if (!name.startsWith("[")) {
+        return null;
+      }
+      return new ArrayKind(
+          Installation.get().load(name.replace(WITH_HASH, "")), name.endsWith(WITH_HASH));
     }
   }
 
-  public ArrayKind(Class<?> type) {
-    this(type, "an element of " + type.getTypeName());
+  private ArrayKind(Class<?> type, boolean hasHash) {
+    this(type, "an element of " + type.getTypeName(), hasHash);
   }
 
   /** Returns what an error calls this array's elements. */
@@ -35,7 +53,7 @@ public record ArrayKind(Class<?> type, String label) implements Kind {
 
   @Override
   public String name() {
-    return type.getName();
+    return hasHash ? type.getName() + WITH_HASH : type.getName();
   }
 
   @Override
@@ -55,18 +73,48 @@ public record ArrayKind(Class<?> type, String label) implements Kind {
   @Override
   public Slots image(Object instance, @Nullable Object[] values) {
     Elements elements = Elements.of(instance);
-    return elements == Elements.OBJECT
-        ? Slots.of(values)
-        : Slots.packed(elements.width, Array.getLength(instance), i -> elements.bits(instance, i));
+    int length = Array.getLength(instance);
+    int hash = System.identityHashCode(instance);
+    if (elements == Elements.OBJECT) {
+      return Slots.values(length + 1, i -> i < length ? values[i] : Integer.valueOf(hash));
+    }
+    return Slots.packed(
+        elements.width,
+        length + hashSlots(elements.width),
+        i ->
+            i < length ? elements.bits(instance, i) : hash >>> shiftOf(i - length, elements.width));
+  }
+
+  private static int shiftOf(int hashSlot, int width) {
+    return hashSlot * width * Byte.SIZE;
+  }
+
+  @Override
+  public int identityHashIn(Slots version) {
+    int length = lengthIn(version);
+    int width = version.width();
+    if (width == Body.VALUES) {
+      return version.get(length) instanceof Integer hash ? hash : 0;
+    }
+    long mask = -1L >>> (Long.SIZE - width * Byte.SIZE);
+    long hash = 0;
+    for (int slot = length; slot < version.length(); slot++) {
+      hash |= (version.bits(slot) & mask) << shiftOf(slot - length, width);
+    }
+    return (int) hash;
+  }
+
+  private int lengthIn(Slots version) {
+    return version.length() - (hasHash ? hashSlots(version.width()) : 0);
   }
 
   /** References stay null, so that they load lazily. */
   @Override
   public Object newShell(Slots version) {
-    Object array = Array.newInstance(type.getComponentType(), version.length());
+    Object array = Array.newInstance(type.getComponentType(), lengthIn(version));
     ArrayFilter.admit(array);
     if (!(array instanceof Object[])) {
-      Elements.of(array).load(version, 0, version.length(), array);
+      Elements.of(array).load(version, 0, lengthIn(version), array);
     }
     return array;
   }

@@ -31,7 +31,7 @@ final class AdderKind extends AtomicKind<LongAdder> {
   /** The slot of a count, in the adder and in each cell. */
   private static final int COUNT = 0;
 
-  private static final int CLAIMS = 1;
+  private static final int CLAIMS = HASH;
 
   /** From here on, the slots are pairs of an owner and its cell. */
   private static final int FIRST_OWNER = 2;
@@ -47,7 +47,9 @@ final class AdderKind extends AtomicKind<LongAdder> {
 
   private static LongAdder unshared(@Nullable Object value) {
     LongAdder adder = new LongAdder();
-    adder.add(value instanceof Long sum ? sum : 0);
+    if (value instanceof Long sum) {
+      adder.add(sum); // This hashes the adder, which a shell must be spared.
+    }
     return adder;
   }
 
@@ -94,8 +96,8 @@ final class AdderKind extends AtomicKind<LongAdder> {
   }
 
   private static void claimCell(Handle adder, Guard guard, Slots version) {
-    long claims = number(version, CLAIMS);
-    int owner = FIRST_OWNER + 2 * (int) (claims % CELLS);
+    int claims = (int) number(version, CLAIMS);
+    int owner = FIRST_OWNER + 2 * (claims % CELLS);
     if (claims < CELLS) {
       Node node = Shared.node();
       Handle cell = node.create(node.newId(Ids.partition(adder.id())), adder.type());
@@ -103,7 +105,9 @@ final class AdderKind extends AtomicKind<LongAdder> {
       guard.setEncoded(owner + 1, cell);
     }
     guard.setEncoded(owner, ThisNode.NAME);
-    guard.setEncoded(CLAIMS, claims + 1);
+    // The count goes round once all cells are made, so that it never reaches the hash.
+    int next = claims < CELLS ? claims + 1 : CELLS + (claims + 1) % CELLS;
+    guard.setEncoded(CLAIMS, number(version, CLAIMS) - claims + next);
   }
 
   private static long sum(Handle adder) {

@@ -7,8 +7,11 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** How one of the JDK's atomic classes is shared. Its first version is one slot, the value. */
+/** How one of the JDK's atomic classes is shared. Its first slot is the value. */
 abstract class AtomicKind<T> implements Kind {
+  /** The slot whose upper half is the identity hash. An adder counts in the lower half. */
+  static final int HASH = 1;
+
   final Class<T> type;
   private final Function<T, @Nullable Object> getter;
   private final Function<@Nullable Object, T> maker;
@@ -52,6 +55,16 @@ abstract class AtomicKind<T> implements Kind {
   @Override
   public final String step(int index) {
     return ".get()";
+  }
+
+  @Override
+  public final Slots image(Object instance, @Nullable Object[] values) {
+    return Slots.of(values[0], (long) System.identityHashCode(instance) << Integer.SIZE);
+  }
+
+  @Override
+  public final int identityHashIn(Slots version) {
+    return version.get(HASH) instanceof Long bits ? (int) (bits >>> Integer.SIZE) : 0;
   }
 
   /** Clears a real reference, which would keep the first graph alive past its eviction. */

@@ -7,6 +7,7 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Ref;
 import io.oneheap.runtime.fields.Guard;
 import io.oneheap.runtime.monitors.Unwinding;
+import io.oneheap.runtime.sharing.ConstantTwins;
 import io.oneheap.runtime.sharing.Places;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.shipping.Locals;
@@ -201,7 +202,9 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
   private static boolean holds(Slots version, @Nullable Object expected) {
     if (version.get(VALUE) instanceof Ref ref) {
       Handle handle = Shared.handleOf(expected);
-      return handle != null && handle.id() == ref.id();
+      return (handle != null && handle.id() == ref.id())
+          || (ConstantTwins.include(expected)
+              && ConstantTwins.are(Shared.load(version, VALUE), expected));
     }
     return isSame(Shared.get(version, VALUE), expected);
   }

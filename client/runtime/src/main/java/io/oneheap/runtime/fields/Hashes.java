@@ -72,11 +72,6 @@ public final class Hashes {
         && classes.stream().allMatch(HashRecipes::check);
   }
 
-  /** Returns the names of the fields whose objects a class's {@code hashCode} hashes. */
-  static Set<String> fieldsHashedBy(Class<?> type) {
-    return BASES.get(type).fields();
-  }
-
   private static Set<Object> newSet() {
     return Collections.newSetFromMap(new IdentityHashMap<>(4));
   }

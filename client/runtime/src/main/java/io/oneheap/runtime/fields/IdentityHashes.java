@@ -18,15 +18,4 @@ public final class IdentityHashes {
         ? handle.identityHash
         : System.identityHashCode(object);
   }
-
-  /**
-   * Begins a {@code hashCode} that may hash an array, an atomic or a plain object. Such a part has
-   * its hash only while its instance lasts, so the whole keeps that alive from now on.
-   */
-  public static void keepParts(Object whole) {
-    Handle handle = ((Shareable) whole).oneheapHandle();
-    if (handle != null && handle.instance() == whole) {
-      Layout.of(handle).keepInRealFields(whole, handle, Hashes.fieldsHashedBy(whole.getClass()));
-    }
-  }
 }

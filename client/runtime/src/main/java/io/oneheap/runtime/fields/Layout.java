@@ -17,7 +17,6 @@ import io.oneheap.runtime.spi.Woven;
 import io.oneheap.runtime.types.JdkState;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.Kinds;
-import io.oneheap.runtime.types.StableHash;
 import io.oneheap.runtime.types.TypeTable;
 import io.oneheap.runtime.types.WovenFields;
 import java.lang.reflect.Array;
@@ -27,7 +26,6 @@ import java.lang.reflect.Modifier;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -50,7 +48,7 @@ public final class Layout implements KindWithFields {
   /** By field number. Filled before {@link #type} is set. */
   private final int[] slots;
 
-  /** For {@link IdentityHashes}. The JDK's classes have none. */
+  /** Has the identity hash of the instance that was shared. */
   private volatile int hashSlot = -1;
 
   private volatile int type;
@@ -123,7 +121,7 @@ public final class Layout implements KindWithFields {
   }
 
   private void addHashSlot() {
-    if (hashSlot < 0 && Shareable.class.isAssignableFrom(javaClass)) {
+    if (hashSlot < 0) {
       List<TypeTableFormat.Field> hash = List.of(TypeTableFormat.IDENTITY_HASH);
       hashSlot =
           JoinedHeap.get().types().register(Kinds.heapNameOf(javaClass), hash).slots().get(0);
@@ -139,12 +137,14 @@ public final class Layout implements KindWithFields {
   }
 
   @Override
-  public int identityHashIn(Handle handle, Slots version) {
+  public int identityHashIn(Slots version) {
     tryToAddHashSlot();
-    // An object from before hashes were kept goes by its id. An identity hash is positive.
-    return hashSlot >= 0 && version.get(hashSlot) instanceof Integer kept
-        ? kept
-        : 1 + Math.floorMod(StableHash.ofBits(handle.id()), Integer.MAX_VALUE);
+    return hashSlot >= 0 && version.get(hashSlot) instanceof Integer kept ? kept : 0;
+  }
+
+  @Override
+  public long localBytes(Object instance) {
+    return LocalFields.bytesIn(instance);
   }
 
   public int slot(int number) {
@@ -244,7 +244,7 @@ public final class Layout implements KindWithFields {
     jdkState.requireShareable(instance);
     LazyEntities.requireLoaded(instance);
     if (Shared.handleOf(instance) == null) {
-      TransientFields.requireNoData(instance);
+      LocalFields.requireNoData(instance);
     }
     if (type != 0) {
       addHashSlot(); // The store may have been full when the type was registered.
@@ -347,22 +347,6 @@ public final class Layout implements KindWithFields {
   public void shared(Object instance, Handle handle, @Nullable Object[] values) {
     for (long offset : referenceOffsets) {
       JdkInternals.clear(javaClass.cast(instance), offset);
-    }
-  }
-
-  /** Has some final fields, which nothing reads once shared, refer to the JDK objects in them. */
-  void keepInRealFields(Object instance, Handle handle, Set<String> names) {
-    for (int number = 0; number < fields.length; number++) {
-      Field field = fields[number];
-      if (names.contains(field.getName())
-          && Modifier.isFinal(field.getModifiers())
-          && !field.getType().isPrimitive()
-          && get(field, instance) == null) {
-        Object part = FieldAccess.getObject(handle, number);
-        if (!(part instanceof Shareable) && Shared.handleOf(part) != null) {
-          JdkInternals.set(instance, field, part);
-        }
-      }
     }
   }
 

@@ -37,6 +37,17 @@ public final class JdkInternals {
   private static final MethodHandle PUT =
       unsafe("putReference", methodType(void.class, Object.class, long.class, Object.class));
 
+  private static final MethodHandle GET_LONG =
+      unsafe("getLongVolatile", methodType(long.class, Object.class, long.class));
+  private static final MethodHandle REPLACE_LONG =
+      unsafe(
+          "compareAndSetLong",
+          methodType(boolean.class, Object.class, long.class, long.class, long.class));
+
+  /** Not final, so that the JIT treats the access as it does any whose place it does not know. */
+  @SuppressWarnings("FieldCanBeFinal")
+  private static long headerOffset = 0;
+
   private static final MethodHandle THREAD_ID =
       call(
           () ->
@@ -80,6 +91,14 @@ public final class JdkInternals {
 
   public static long offsetOf(Field field) {
     return call(() -> (long) OFFSET.invokeExact(field));
+  }
+
+  static long headerOf(Object object) {
+    return call(() -> (long) GET_LONG.invokeExact(object, headerOffset));
+  }
+
+  static boolean replaceHeader(Object object, long expected, long header) {
+    return call(() -> (boolean) REPLACE_LONG.invokeExact(object, headerOffset, expected, header));
   }
 
   /** Sets a reference field to null. Reflection refuses to do that to a record. */

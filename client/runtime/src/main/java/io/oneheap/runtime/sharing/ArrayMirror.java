@@ -180,11 +180,11 @@ public final class ArrayMirror {
 
   /** Returns a copy of what it has shown. */
   private static Object showVersion(Object array, Identities.Entry entry, Slots version) {
-    Object contents = Elements.copy(array, version, 0, version.length());
+    Object contents = Elements.copy(array, version, 0, Array.getLength(array));
     synchronized (entry) {
       Slots before = entry.shown;
       boolean tampered = before != null && Elements.differ(array, before);
-      System.arraycopy(contents, 0, array, 0, version.length());
+      System.arraycopy(contents, 0, array, 0, Array.getLength(array));
       entry.shown = version;
       entry.showsFirstImage = false;
       if (tampered) {

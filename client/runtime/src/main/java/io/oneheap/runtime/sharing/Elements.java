@@ -70,7 +70,7 @@ public enum Elements {
   /** Tells whether an array's real elements differ from a version that they once showed. */
   static boolean differ(Object array, Slots version) {
     Elements elements = of(array);
-    for (int i = 0; i < version.length(); i++) {
+    for (int i = 0; i < Array.getLength(array); i++) {
       if (array instanceof Object[] references
           ? !standsFor(version.get(i), references[i])
           : elements.bits(array, i) != version.bits(i)) {

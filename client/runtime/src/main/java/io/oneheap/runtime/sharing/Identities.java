@@ -32,7 +32,7 @@ import org.jspecify.annotations.Nullable;
  * <p>This table holds an instance weakly and its handle strongly. If the handle held the instance
  * too, neither could ever be collected. So it holds an {@link Anchor}, which is strong only while
  * the node caches the object. An instance that has been collected is made again on the next read,
- * and nobody can tell.
+ * with the same identity hash.
  *
  * <p>Lookups take no lock. Changes lock the class, and never put a gap between an entry and the
  * place where the search for it starts.
@@ -296,6 +296,7 @@ public final class Identities {
           for (Object entry = COLLECTED.poll(); entry != null; entry = COLLECTED.poll()) {
             remove((Entry) entry);
           }
+          KeptInstances.sweep();
           long evictions = node.statistics().evictions();
           if (evictions != sweptEvictions) {
             forEach(Entry::unpinIfEvicted);

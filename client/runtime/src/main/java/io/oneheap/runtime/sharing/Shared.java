@@ -11,6 +11,7 @@ import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ref;
+import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.spi.Kind;
 import io.oneheap.runtime.spi.KindWithFields;
@@ -19,6 +20,7 @@ import io.oneheap.runtime.spi.ValueKind;
 import io.oneheap.runtime.types.EnumKind;
 import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.Kinds;
+import io.oneheap.runtime.types.StableHash;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -149,6 +151,7 @@ public final class Shared {
                   + " would be stored in its place. Store the original, or a new object.")
               .formatted(object.getClass().getName()));
     }
+    KeptInstances.storing(handle);
     return PendingMapEntries.saveFor(handle);
   }
 
@@ -250,14 +253,21 @@ public final class Shared {
     Slots version = read(handle);
     Kind kind = Kinds.kindOf(handle.type());
     Object shell = kind.newShell(version);
+    int kept = kind.identityHashIn(version);
+    int hash = kept != 0 ? kept : identityHashFor(handle.id());
+    HashHeaders.offer(shell, hash);
     if (!(shell instanceof Shareable shareable)) {
       return Identities.attach(handle, shell, version);
-    }
-    if (kind instanceof KindWithFields withFields) {
-      handle.identityHash = withFields.identityHashIn(handle, version);
+    } else if (kind instanceof KindWithFields) {
+      handle.identityHash = hash;
     }
     shareable.oneheapHandle(handle);
     return handle.attach(shell);
+  }
+
+  /** Returns the identity hash of an object that has none stored. It is positive, as all are. */
+  static int identityHashFor(long id) {
+    return 1 + Math.floorMod(StableHash.ofBits(id), Integer.MAX_VALUE);
   }
 
   private static Object instanceOf(Composite composite) {

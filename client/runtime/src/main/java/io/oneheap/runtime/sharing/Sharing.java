@@ -7,6 +7,7 @@ import io.oneheap.node.threads.Node;
 import io.oneheap.node.threads.StackRoom;
 import io.oneheap.runtime.sharing.Graph.Member;
 import io.oneheap.runtime.spi.ExecutorThread;
+import io.oneheap.runtime.spi.KindWithFields;
 import io.oneheap.runtime.spi.Shareable;
 import io.oneheap.runtime.types.Kinds;
 import java.util.ArrayList;
@@ -34,15 +35,16 @@ public final class Sharing {
   /** Returns the slot values for {@code roots}. */
   static @Nullable Object[] share(@Nullable Object[] roots, int partition, String where) {
     StackRoom.forOperation();
+    NewIds ids = new NewIds(partition);
     while (true) {
-      Graph graph = new Graph(roots, where);
+      Graph graph = new Graph(roots, where, ids::reserve);
       Node node = Shared.node();
       ExecutorThread.Guarded section = ExecutorThread.guarded();
       for (Member member : graph.members()) {
         if (section != null) {
           section.sharing(member.instance);
         }
-        member.handle(node.create(node.newId(partition), Kinds.typeOf(member.kind)));
+        member.handle(node.create(ids.take(member.instance), Kinds.typeOf(member.kind)));
       }
       @Nullable Object[] encoded = graph.encodeRoots();
       if (graph.members().isEmpty()) {
@@ -101,9 +103,17 @@ public final class Sharing {
         if (!(lockedElsewhere && member.kind.keepsContentsInFields())) {
           member.kind.shared(member.instance, member.handle(), values.get(i));
         }
+        KeptInstances.shared(member.instance, member.handle(), localBytes(member));
       }
     }
     return true;
+  }
+
+  private static long localBytes(Member member) {
+    if (member.kind instanceof KindWithFields withFields) {
+      return withFields.localBytes(member.instance);
+    }
+    return NewIds.hasOwnHash(member.instance, member.handle()) ? Integer.BYTES : 0;
   }
 
   private void attach() {

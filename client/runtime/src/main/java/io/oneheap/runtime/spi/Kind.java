@@ -60,6 +60,11 @@ public interface Kind {
   /** Saves what the image left out, in batches of its own. If it throws, it is called again. */
   default void savePendingEntries(Object instance) {}
 
+  /** Returns the identity hash that {@link #image} has put in an object, or 0 if there is none. */
+  default int identityHashIn(Slots version) {
+    return 0;
+  }
+
   /** Returns an empty instance for an object from elsewhere. The caller gives it its handle. */
   Object newShell(Slots version);
 }

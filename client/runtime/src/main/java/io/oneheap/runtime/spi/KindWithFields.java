@@ -1,7 +1,5 @@
 package io.oneheap.runtime.spi;
 
-import io.oneheap.node.state.Handle;
-import io.oneheap.node.state.Slots;
 import org.jspecify.annotations.Nullable;
 
 /** The kind of a woven class, whose entry in the type table lists its fields too. */
@@ -15,8 +13,8 @@ public interface KindWithFields extends Kind {
   /** Throws unless every hash that an unshared instance keeps would hold on other nodes. */
   void requireStableHashes(Object instance);
 
-  /** Returns the identity hash that all instances of a shared object have. */
-  int identityHashIn(Handle handle, Slots version);
+  /** Estimates what an instance's local fields hold that could not be worked out again. */
+  long localBytes(Object instance);
 
   /** Returns what an instance's shared fields hold, or null unless they are all final. */
   @Nullable Object @Nullable [] finalContents(Object instance);

@@ -111,7 +111,7 @@ public final class Browser {
       }
     } else {
       Shape shape = SHAPES.getOrDefault(type, SEQUENCE);
-      size = Math.max(0, stored.length() - shape.headerSlots()) / shape.entrySlots();
+      size = Math.max(0, types.slotsInUse(stored) - shape.headerSlots()) / shape.entrySlots();
       for (int place = 0; place < Math.min(size, limit); place++) {
         entries.add(entry(stored, type, shape, place));
       }

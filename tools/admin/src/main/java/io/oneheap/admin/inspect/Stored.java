@@ -13,7 +13,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param slots its first slots; a packed one is its bits, as a {@code Long}
  */
-record Stored(int type, boolean packed, int length, List<@Nullable Object> slots) {
+record Stored(int type, int width, int length, List<@Nullable Object> slots) {
   static Stored read(Reply.Saved saved, int maxSlots) {
     Input in = saved.body();
     int width = Body.readWidth(in);
@@ -22,7 +22,7 @@ record Stored(int type, boolean packed, int length, List<@Nullable Object> slots
     while (slots.size() < Math.min(length, maxSlots)) {
       slots.add(width == Body.VALUES ? Values.read(in) : Long.valueOf(readBits(in, width)));
     }
-    return new Stored(saved.type(), width != Body.VALUES, length, slots);
+    return new Stored(saved.type(), width, length, slots);
   }
 
   private static long readBits(Input in, int width) {
@@ -31,6 +31,10 @@ record Stored(int type, boolean packed, int length, List<@Nullable Object> slots
       bits |= (long) in.readByte() << (Byte.SIZE * i);
     }
     return bits;
+  }
+
+  boolean packed() {
+    return width != Body.VALUES;
   }
 
   @Nullable Object slot(int index) {

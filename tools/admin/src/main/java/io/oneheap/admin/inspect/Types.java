@@ -22,8 +22,19 @@ final class Types {
   /** Returns a type's name as Java source writes it. */
   String name(int type) {
     return slot(TypeTableFormat.nameSlot(type)) instanceof String name
-        ? asInSource(name)
+        ? asInSource(name.replace(TypeTableFormat.WITH_HASH, ""))
         : "type " + type;
+  }
+
+  /** Returns how many of an object's slots come before its identity hash. */
+  int slotsInUse(Stored object) {
+    String name = String.valueOf(slot(TypeTableFormat.nameSlot(object.type())));
+    if (name.endsWith(TypeTableFormat.WITH_HASH)) {
+      return object.length() - TypeTableFormat.hashSlots(object.width());
+    } else if (name.startsWith("java.util.concurrent.atomic.Atomic")) {
+      return 1;
+    }
+    return name.equals("java.lang.Object") ? 0 : object.length();
   }
 
   /** Returns a class's fields by slot, or none for an array or a collection. */

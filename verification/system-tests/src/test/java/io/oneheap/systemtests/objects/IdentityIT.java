@@ -11,11 +11,18 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Date;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.concurrent.locks.ReentrantLock;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -69,12 +76,64 @@ class IdentityIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("The heap keeps no hash for an array or for the JDK's objects")
-  void anArrayHasOneHashOnEveryNode() {
-    int hash = alice.call(heap -> System.identityHashCode(heap.root("array", () -> new int[1])));
+  void arraysAndTheJdksObjectsHaveOneHashOnEveryNode() {
+    List<Integer> before =
+        alice.call(
+            heap -> {
+              List<Object> objects =
+                  List.of(
+                      new boolean[] {true},
+                      new byte[0],
+                      new char[] {'a'},
+                      new int[] {1},
+                      new double[] {2},
+                      new String[] {"three"},
+                      new Object(),
+                      new AtomicInteger(),
+                      new LongAdder(),
+                      new Date(),
+                      new IllegalStateException());
+              List<Integer> hashes = hashesOf(objects);
+              ((LongAdder) heap.root("jdk", () -> objects).get(8)).increment();
+              return hashes;
+            });
     bob.run(
-        heap ->
-            assertThat(System.identityHashCode(heap.root("array", () -> null))).isEqualTo(hash));
+        heap -> {
+          List<Object> objects = heap.root("jdk", List::of);
+          assertThat(hashesOf(objects)).isEqualTo(before);
+          assertThat(Arrays.deepToString(objects.subList(0, 6).toArray()))
+              .isEqualTo("[[true], [], [a], [1], [2.0], [three]]");
+        });
+  }
+
+  @Test
+  void collectionsAndLocksHaveOneHashOnEveryNode() {
+    Root<List<Object>> root =
+        share(
+            () ->
+                List.of(
+                    new ArrayList<>(),
+                    new ArrayDeque<>(),
+                    new ConcurrentHashMap<>(),
+                    new ReentrantLock(),
+                    new LinkedBlockingQueue<>()));
+    String name = root.name();
+    List<Integer> hashes = alice.call(heap -> hashesOf(heap.root(name, List::of)));
+    root.on(bob, objects -> assertThat(hashesOf(objects)).isEqualTo(hashes));
+  }
+
+  @Test
+  @ExpectedToFail("A collection has no slot for a hash that it had before it was shared")
+  void aCollectionThatWasHashedBeforeItWasSharedHasOneHashOnEveryNode() {
+    int hash =
+        alice.call(
+            heap -> {
+              Object deque = new ArrayDeque<>();
+              int first = deque.hashCode();
+              heap.root("deque", () -> deque);
+              return first;
+            });
+    bob.run(heap -> assertThat(heap.root("deque", Object::new).hashCode()).isEqualTo(hash));
   }
 
   static class Page implements Cloneable {
@@ -129,7 +188,6 @@ class IdentityIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("Only a key that is hashed once it is shared keeps its array")
   void aKeyThatWasHashedBeforeItWasSharedKeepsItsHash() {
     share(Box::new)
         .on(

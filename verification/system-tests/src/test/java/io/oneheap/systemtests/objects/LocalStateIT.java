@@ -13,9 +13,11 @@ import java.util.Map;
 import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.UnaryOperator;
 import java.util.logging.Logger;
+import java.util.stream.IntStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -68,7 +70,7 @@ class LocalStateIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("An array with elements is shared as any other, so each node has a second one")
+  @ExpectedToFail("Each other node has two, which only the named packages' == takes for one")
   void aConstantArrayWithElementsIsEachNodesOwn() {
     share(() -> new Box(WEIGHTS)).on(bob, box -> assertThat(box.value).isSameAs(WEIGHTS));
   }
@@ -78,9 +80,51 @@ class LocalStateIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("A constant with an equals is shared as any other object")
+  @ExpectedToFail("Each other node has two, which only the named packages' == takes for one")
   void aConstantWithAnEqualsIsEachNodesOwn() {
     share(() -> new Box(Money.ZERO)).on(bob, box -> assertThat(box.value).isSameAs(Money.ZERO));
+  }
+
+  static class Tariff {
+    static final int[] DEFAULTS = {1, 2};
+    static final int[] ALIKE = {1, 2};
+    static final String[][] NAMES = {{"first"}};
+    static final Fee FREE = new Fee();
+    static final long[] OF_THIS_NODE = {ProcessHandle.current().pid()};
+  }
+
+  static class Fee {
+    int cents;
+
+    @Override
+    public boolean equals(Object other) {
+      return other == this || (other instanceof Fee fee && fee.cents == cents);
+    }
+
+    @Override
+    public int hashCode() {
+      return cents;
+    }
+  }
+
+  private static List<Object> constants() {
+    return List.of(Tariff.DEFAULTS, Tariff.NAMES, Tariff.FREE, Money.ZERO, Tariff.OF_THIS_NODE);
+  }
+
+  @Test
+  void aStoredArrayOrValueIsTheConstantThatItWas() {
+    Root<Box> root = share(() -> new Box(constants()));
+    root.on(
+        bob,
+        box -> {
+          List<Object> stored = box.get();
+          assertThat(IntStream.range(0, 5).mapToObj(i -> stored.get(i) == constants().get(i)))
+              .containsExactly(true, true, true, true, false);
+          assertThat(stored.get(0) == Tariff.ALIKE || stored.get(2) == new Fee()).isFalse();
+        });
+    Root<AtomicReference<Money>> cell = share(() -> new AtomicReference<>(Money.ZERO));
+    cell.on(bob, atomic -> assertThat(atomic.compareAndSet(new Money(0), null)).isFalse());
+    cell.on(bob, atomic -> assertThat(atomic.compareAndSet(Money.ZERO, null)).isTrue());
   }
 
   @Test
@@ -144,7 +188,6 @@ class LocalStateIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail("A write with no shared lock is taken to be meant for this node alone")
   void anUnlockedWriteToATransientFieldIsSeenOrRefused() {
     Root<Cart> root = share(Cart::new);
     try {
@@ -153,6 +196,49 @@ class LocalStateIT extends TwoNodes {
       return;
     }
     root.locked(bob, cart -> assertThat(cart.visits).isOne());
+  }
+
+  static class Catalog {
+    final List<String> names = new CopyOnWriteArrayList<>(List.of("a"));
+    transient Set<String> fixed;
+    transient Set<String> index;
+    transient List<String> log;
+
+    boolean hadAtFirst(String name) {
+      if (fixed == null) {
+        fixed = new HashSet<>(names.subList(0, 1));
+      }
+      return fixed.contains(name);
+    }
+
+    boolean has(String name) {
+      if (index == null) {
+        index = new HashSet<>(names);
+      }
+      return index.contains(name);
+    }
+
+    void add(String name) {
+      names.add(name);
+      if (index != null) {
+        index.add(name);
+      }
+    }
+
+    List<String> log() {
+      if (log == null) {
+        log = new ArrayList<>();
+      }
+      return log;
+    }
+  }
+
+  @Test
+  void aLazyCollectionIsRefusedOnlyIfItMayChange() {
+    Root<Catalog> root = share(Catalog::new);
+    root.on(bob, catalog -> assertThat(catalog.hadAtFirst("a")).isTrue());
+    assertRefused(() -> root.on(bob, catalog -> catalog.has("b")), "Catalog#index = shared");
+    assertRefused(() -> root.on(bob, Catalog::log), "Catalog#log = shared");
   }
 
   static class Label {

@@ -1,0 +1,202 @@
+package io.oneheap.runtime.fields;
+
+import io.oneheap.UnshareableException;
+import io.oneheap.node.state.Handle;
+import io.oneheap.runtime.jvm.OwnCode;
+import io.oneheap.runtime.jvm.PrivateFields;
+import io.oneheap.runtime.sharing.Elements;
+import io.oneheap.runtime.sharing.KeptInstances;
+import io.oneheap.runtime.sharing.Shared;
+import io.oneheap.runtime.spi.ValueKind;
+import io.oneheap.runtime.spi.Woven;
+import io.oneheap.runtime.types.Kinds;
+import java.lang.reflect.Array;
+import java.lang.reflect.Field;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Watches the fields of shared objects that stay on their node. What they hold must outlast an
+ * eviction, so it has {@link KeptInstances} keep the instance.
+ *
+ * <p>It also refuses data in a transient field, which is right only if every node sees it or none
+ * needs to. Which is meant cannot be told, so the program has to list the field. Not for programs.
+ */
+public final class LocalFields {
+  private static final int ELEMENTS_SAMPLED = 16;
+
+  private static final int OBJECT_BYTES = 64;
+
+  /** One field. It is lazy if a method that finds it unset gives it a value. */
+  private record Local(Field field, boolean isListed, boolean isLazy) {
+    /** Any node can work such a value out again. A collection that starts empty is filled later. */
+    boolean isWorkedOutLazily(@Nullable Object value) {
+      Collection<?> elements = value == null ? null : elementsOf(value);
+      return isLazy && !Shared.isDefault(value) && (elements == null || !elements.isEmpty());
+    }
+
+    /** A flag that is set lazily says that something was done, which must not be done again. */
+    long bytesToKeep(@Nullable Object value) {
+      if (value == null
+          || (field.getType().isPrimitive() && Shared.isDefault(value))
+          || (isWorkedOutLazily(value) && !(value instanceof Boolean) && isData(value, 0))) {
+        return 0;
+      } else if (value instanceof String text) {
+        return OBJECT_BYTES + (long) text.length();
+      }
+      return OBJECT_BYTES
+          + (value.getClass().isArray()
+              ? (long) Array.getLength(value) * Math.max(1, Elements.of(value).width)
+              : 0);
+    }
+
+    @Nullable Object get(Object instance) {
+      return Layout.get(field, instance);
+    }
+
+    String label() {
+      return field.getDeclaringClass().getName() + "#" + field.getName();
+    }
+  }
+
+  /** A class's local fields, and its superclasses'. */
+  private static final ClassValue<List<Local>> LOCAL =
+      new ClassValue<>() {
+        @Override
+        protected List<Local> computeValue(Class<?> type) {
+          Woven woven = type.getAnnotation(Woven.class);
+          List<Local> all = new ArrayList<>();
+          if (woven != null) {
+            for (String name : woven.watchedFields()) {
+              all.add(
+                  new Local(open(type, name), false, List.of(woven.lazyFields()).contains(name)));
+            }
+            for (String name : woven.localFields()) {
+              all.add(new Local(open(type, name), true, false));
+            }
+          }
+          if (type.getSuperclass() != null) {
+            all.addAll(get(type.getSuperclass()));
+          }
+          return all;
+        }
+      };
+
+  private LocalFields() {}
+
+  private static Field open(Class<?> type, String name) {
+    Field field = PrivateFields.field(type, name);
+    field.setAccessible(true);
+    return field;
+  }
+
+  /** Estimates what an instance's local fields hold that a new instance would lack. */
+  static long bytesIn(Object instance) {
+    long bytes = 0;
+    for (Local each : LOCAL.get(instance.getClass())) {
+      bytes += each.bytesToKeep(each.get(instance));
+    }
+    return bytes;
+  }
+
+  /** Throws if sharing an instance would leave some of its data behind. */
+  static void requireNoData(Object instance) {
+    for (Local each : LOCAL.get(instance.getClass())) {
+      Object value = each.get(instance);
+      boolean isCache = each.isWorkedOutLazily(value) && !isContainer(each.field.getType());
+      boolean isChecked = !each.isListed && !isCache;
+      if (isChecked && !Shared.isDefault(value) && isData(value, 0)) {
+        throw refusal(each, "Its transient field %s holds data, which other nodes would not get.");
+      } else if (isChecked && value != null && value.getClass() == Object.class && !each.isLazy) {
+        throw refusal(
+            each, "Its transient field %s holds a lock, which other nodes would not get.");
+      }
+    }
+  }
+
+  /** Precedes a write to a shared object's local field. */
+  public static void writing(
+      Object instance, @Nullable Object value, Class<?> declarer, String name) {
+    Local local = named(declarer, name);
+    // A collection that is made under a lock may well be changed under it, by any class.
+    boolean isCache =
+        local.isWorkedOutLazily(value)
+            && Shared.isDefault(local.get(instance))
+            && !(isContainer(local.field.getType()) && Shared.node().strand().holdsWriteLock());
+    if (!local.isListed
+        && !isCache
+        && (value == null ? holdsData(local.field.getType()) : isData(value, 0))) {
+      throw refusal(
+          local, "Cannot write to the transient field %s: other nodes would not see the change.");
+    }
+    long bytes = local.bytesToKeep(value);
+    Handle handle = Shared.handleOf(instance);
+    if (bytes > 0 && handle != null && handle.instance() == instance) {
+      KeptInstances.keep(instance, handle, bytes);
+    }
+  }
+
+  /** A class's own fields come before its superclasses'. */
+  private static Local named(Class<?> declarer, String name) {
+    for (Local each : LOCAL.get(declarer)) {
+      if (each.field.getName().equals(name)) {
+        return each;
+      }
+    }
+    throw new NoSuchFieldError(name);
+  }
+
+  private static UnshareableException refusal(Local local, String flaw) {
+    return new UnshareableException(
+        (flaw
+                + " Make it not transient, or list it in %2$s: %1$s = shared, or = local if each node"
+                + " is meant to have its own.")
+            .formatted(local.label(), Woven.FIELDS_FILE));
+  }
+
+  /** Data has an {@code equals}. A service, a listener or a logger is for each node to bring. */
+  private static boolean isData(@Nullable Object value, int depth) {
+    if (value == null || Shared.isSlotValue(value) || Shared.handleOf(value) != null) {
+      return true;
+    } else if (Kinds.of(value.getClass()) instanceof Kinds.Refusal) {
+      return false;
+    }
+    Collection<?> elements = elementsOf(value);
+    return elements == null
+        ? holdsData(value.getClass())
+        : depth > 2
+            || elements.stream().limit(ELEMENTS_SAMPLED).allMatch(each -> isData(each, depth + 1));
+  }
+
+  private static @Nullable Collection<?> elementsOf(Object value) {
+    if (value instanceof Object[] elements) {
+      return Arrays.asList(elements);
+    } else if (value instanceof Map<?, ?> map) {
+      return map.values();
+    }
+    return value instanceof Collection<?> elements ? elements : null;
+  }
+
+  private static boolean holdsData(Class<?> type) {
+    if (type == String.class
+        || type == Boolean.class
+        || type == Character.class
+        || Number.class.isAssignableFrom(type)
+        || isContainer(type)) {
+      return true;
+    }
+    Object kind = type.isInterface() ? null : Kinds.of(type);
+    return (kind instanceof Layout || kind instanceof ValueKind)
+        && !OwnCode.comparesByIdentity(type);
+  }
+
+  private static boolean isContainer(Class<?> type) {
+    return type.isArray()
+        || Collection.class.isAssignableFrom(type)
+        || Map.class.isAssignableFrom(type);
+  }
+}
