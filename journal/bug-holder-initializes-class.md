@@ -1,4 +1,4 @@
-# holder-initializes-class: fixed, but for what is left below
+# holder-initializes-class: fixed
 
 **Showed:** a static initialiser that takes a hot lock hung its holder, and then every node, for good.
 
@@ -13,7 +13,14 @@ are, since reflection cannot tell.
 The test also covers the interface of a lambda, `EnumSet::allOf`, and a method reference in a constant. The last is made again under the guards.
 Giving it a guarded bridge would deadlock a parallel stream inside an initialiser.
 
-**Left:** a delegated body that initialises a class through reflection or library code, and a method reference inside a stored comparator whose target the holder has never called. That initialiser runs on a strand of
-its own, so it must not take the hot lock. Stopping it once it has begun would break its class.
+A delegated body may also reflect or call a library. So a node that first serves one has the JDK's ways to initialise a class for its caller
+make the same test (`InitialiserWeaver`). Libraries that name the program's classes get the guard, and so does the class that the JVM makes for a
+method reference, which covers one inside a stored comparator. A library's own classes pass: it may remember an error for good.
 
-**Test:** `InitialisersIT`. **Cost:** the lock moves once for each class that its holder has yet to initialise.
+No trap may unwind an initialiser, since that breaks its class. So if a library's initialiser, or native code, starts one of the program's, that runs on
+the holder, as the rest of a delegated body does. If it asks for the call's lock, it gets an exception with the remedy, and nothing hangs.
+Lending it the lock was not chosen: its writes would be undone with the call's, and it cannot run again.
+
+**Wrong guess:** that the test can run for every class. It makes lambdas, whose classes come to the same hook, so hidden classes pass first.
+
+**Test:** `InitialisersIT`. **Cost:** the lock moves once for each class that its holder has yet to initialise. The first delegated call that a node serves waits while six JDK classes are rewritten.

@@ -1,4 +1,4 @@
-# initializer-on-wrong-node: fixed, with the same limits
+# initializer-on-wrong-node: fixed
 
 A class's initialiser ran, with its effects, on a holder whose own program never used the class. The cause, the fix and the cost are
 those of [holder-initializes-class](bug-holder-initializes-class.md). `InitialisersIT` checks where each initialiser has run.

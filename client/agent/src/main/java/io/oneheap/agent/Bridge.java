@@ -64,6 +64,7 @@ enum Bridge {
   TASK_THREW(BiConsumer.class),
   SWALLOWED(Consumer.class),
   HANDLED(Consumer.class),
+  REFLECTING(Consumer.class),
   HOOKS(Function.class);
 
   private static final String CLASS = "java/lang/OneHeapBridge";

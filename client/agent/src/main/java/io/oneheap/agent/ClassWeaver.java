@@ -128,6 +128,8 @@ final class ClassWeaver {
     StackTypes stacks = hasFrames ? new StackTypes(node.name, method) : new StackTypes();
     if (shipping != null) {
       shipping.guard(method);
+    } else {
+      ShippingWeaver.guardOutsider(node, method, hierarchy);
     }
     ArrayWeaver.weave(method, stacks, hierarchy);
     if (!hasFrames) {

@@ -140,6 +140,18 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
   }
 
   @Override
+  public synchronized void watchReflection() {
+    try {
+      connectBridge();
+      change(InitialiserWeaver.classes(), classFile -> rewrite(classFile, InitialiserWeaver::weave));
+    } catch (Throwable e) {
+      throw new UnshareableException(
+          "The agent cannot rewrite reflection on Java %s (%s). Use Java 17, 21 or 25."
+              .formatted(Runtime.version(), e));
+    }
+  }
+
+  @Override
   public synchronized void divert(Class<?> atomic) {
     try {
       connectBridge();
@@ -267,6 +279,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     Bridge.REFUSE.set(refuse);
     JdkCallWeaver.connect();
     DeserializationWeaver.connect();
+    InitialiserWeaver.connect();
     change(
         List.of(ObjectInputStream.class),
         classFile ->
@@ -282,6 +295,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
                       methodOf(node, "setPrimFieldValues"), Bridge.PRIMITIVES_SET);
                   DeserializationWeaver.weave(
                       methodOf(node, "setObjFieldValues"), Bridge.REFERENCES_SET);
+                  InitialiserWeaver.weave(node);
                 }));
     change(
         List.of(ObjectOutputStream.class),

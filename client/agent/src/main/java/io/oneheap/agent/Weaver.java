@@ -1,5 +1,10 @@
 package io.oneheap.agent;
 
+import org.objectweb.asm.tree.MethodNode;
+import org.objectweb.asm.tree.ClassNode;
+import io.oneheap.runtime.shipping.LoadedClasses;
+import io.oneheap.agent.shipping.ShippingWeaver;
+import org.objectweb.asm.ClassWriter;
 import io.oneheap.agent.classfile.Checksum;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
@@ -64,8 +69,26 @@ final class Weaver {
     } else if (reach == Reach.INSTANCES && loader == null) {
       throw new UnweavableException(
           "it is in the agent's packages, but on the boot class path. Move it to the class path");
+    } else if (loader != null && packages.contain(name)) {
+      noteLoaded(loader, name, checksum);
     }
     return weave(loader, classFile, reach, false);
+  }
+
+  /** The bytes at hand differ from the file if another agent has changed them. */
+  private void noteLoaded(ClassLoader loader, String name, long checksum) {
+    long ofFile = checksum;
+    if (hierarchy(loader, Reach.CODE, false).checksumOf(name) != checksum) {
+      try (InputStream in = loader.getResourceAsStream(name + ".class")) {
+        if (in == null) {
+          return; // It is generated.
+        }
+        ofFile = Checksum.of(in.readAllBytes());
+      } catch (IOException e) {
+        throw new UncheckedIOException("cannot read the class file of " + name, e);
+      }
+    }
+    LoadedClasses.note(name, Checksum.crc32In(ofFile));
   }
 
   /** Weaves only the code of a class that is loaded, and so can get no new members. */
@@ -76,9 +99,32 @@ final class Weaver {
   /** Weaves only the code of a hidden class. A lambda's class uses no fields but its own. */
   byte @Nullable [] weaveHidden(@Nullable ClassLoader loader, byte[] classFile) {
     String name = new ClassReader(classFile).getClassName();
-    return name.contains("$$Lambda")
-        ? weave(loader, classFile, Reach.LIBRARY, true)
-        : weaveEarly(loader, name, classFile);
+    if (!name.contains("$$Lambda")) {
+      return weaveEarly(loader, name, classFile);
+    }
+    byte[] guarded = guardLambda(loader, name, classFile);
+    byte[] woven = weave(loader, guarded != null ? guarded : classFile, Reach.LIBRARY, true);
+    return woven != null ? woven : guarded;
+  }
+
+  /** A method reference initialises its class when it is first called, wherever it was made. */
+  private byte @Nullable [] guardLambda(@Nullable ClassLoader loader, String name, byte[] classFile) {
+    if (loader == null || !Reach.of(packages, name, classFile).includes(Reach.CODE)) {
+      return null;
+    }
+    ClassNode node = new ClassNode();
+    new ClassReader(classFile).accept(node, ClassReader.EXPAND_FRAMES);
+    Hierarchy hierarchy = hierarchy(loader, Reach.CODE, true);
+    boolean guarded = false;
+    for (MethodNode method : node.methods) {
+      guarded |= ShippingWeaver.guardOutsider(node, method, hierarchy);
+    }
+    if (!guarded) {
+      return null;
+    }
+    ClassWriter writer = new ClassWriter(ClassWriter.COMPUTE_MAXS);
+    node.accept(writer);
+    return writer.toByteArray();
   }
 
   /** Loads and links the passes, so that another core can do that while the application starts. */

@@ -18,4 +18,9 @@ public final class Checksum {
     low.update(bytes, 0, length);
     return high.getValue() << Integer.SIZE | low.getValue();
   }
+
+  /** Returns the part of a checksum that a jar has for each of its files. */
+  public static long crc32In(long checksum) {
+    return checksum >>> Integer.SIZE;
+  }
 }

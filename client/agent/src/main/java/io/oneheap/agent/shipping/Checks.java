@@ -80,10 +80,21 @@ final class Checks {
 
   private final String owner;
   private final Hierarchy hierarchy;
+  private final Predicate<String> isWatched;
 
   Checks(String owner, Hierarchy hierarchy) {
+    this(owner, hierarchy, name -> !Reach.isNeverWoven(name));
+  }
+
+  private Checks(String owner, Hierarchy hierarchy, Predicate<String> isWatched) {
     this.owner = owner;
     this.hierarchy = hierarchy;
+    this.isWatched = isWatched;
+  }
+
+  /** Leaves a library free to use its own classes. */
+  static Checks ofOutsider(String owner, Hierarchy hierarchy) {
+    return new Checks(owner, hierarchy, name -> hierarchy.isNamed(name) && !name.equals(owner));
   }
 
   @Nullable Check of(AbstractInsnNode instruction) {
@@ -182,7 +193,7 @@ final class Checks {
             hasInitialiser(each)
                 && each.methods().values().stream()
                     .anyMatch(access -> (access & (ACC_ABSTRACT | ACC_STATIC)) == 0);
-    return !Reach.isNeverWoven(name) && hierarchy.findSupertype(name, isInitialised).isPresent()
+    return isWatched.test(name) && hierarchy.findSupertype(name, isInitialised).isPresent()
         ? new Check.ClassUse(name)
         : null;
   }
@@ -199,7 +210,7 @@ final class Checks {
 
   /** An executor runs the code of this class itself only once the class is ready. */
   private @Nullable Check ofClass(String name) {
-    if (Reach.isNeverWoven(name)) {
+    if (!isWatched.test(name)) {
       return null;
     }
     Predicate<Outline> needsCheck =

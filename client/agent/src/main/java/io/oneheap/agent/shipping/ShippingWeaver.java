@@ -1,5 +1,6 @@
 package io.oneheap.agent.shipping;
 
+import static org.objectweb.asm.Opcodes.V1_5;
 import static org.objectweb.asm.Opcodes.ACC_INTERFACE;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
@@ -39,6 +40,18 @@ public final class ShippingWeaver {
   /** Tells whether these passes have put a call there. Its callee knows about shared arrays. */
   public static boolean isHook(MethodInsnNode call) {
     return call.owner.startsWith(HOOKS);
+  }
+
+  /**
+   * Guards the uses of the named packages' classes in a class outside them, or in the one that the
+   * JVM makes for a lambda. Returns whether there were any.
+   */
+  public static boolean guardOutsider(ClassNode node, MethodNode method, Hierarchy hierarchy) {
+    int size = method.instructions.size();
+    if ((node.version & 0xFFFF) >= V1_5 && !method.name.equals(INITIALISER)) {
+      GuardWeaver.weaveClassUses(method, Checks.ofOutsider(node.name, hierarchy));
+    }
+    return method.instructions.size() != size;
   }
 
   /** Tells whether a call needs a guard, which it gets only in a method of the class. */

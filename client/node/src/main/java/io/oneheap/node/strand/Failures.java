@@ -54,6 +54,13 @@ public final class Failures {
               + " MiB. Share or change less under one lock, such as by adding to a shared"
               + " ConcurrentHashMap entry by entry.");
 
+  static final Supplier<HeapException> LOCK_IN_INITIALISER =
+      () ->
+          new UnshareableException(
+              "A library has started this static initialiser inside another node's call of a"
+                  + " @Delegated method, so it would wait for ever for that method's lock. Use the"
+                  + " class once as the node starts, or take the lock outside the initialiser.");
+
   private static final String RESTARTED =
       " If a server has restarted since the thread's read, it may just not know that change's"
           + " lock. Then leave all shared locks, and repeat the work.";

@@ -92,6 +92,8 @@ public final class SectionChecks {
   public void requireMayTake(Strand strand, Handle handle) {
     if (!strand.mayTake(handle)) {
       throw fail(strand, Failures.lockInBody(Objects.requireNonNull(strand.body())));
+    } else if (handle.equals(strand.barredLock)) {
+      throw fail(strand, Failures.LOCK_IN_INITIALISER);
     }
   }
 

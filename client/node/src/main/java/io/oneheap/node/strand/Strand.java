@@ -59,6 +59,9 @@ public final class Strand {
   /** Set once a delegated body relies on not holding a lock, which its caller may well hold. */
   public boolean askedAboutOtherLock;
 
+  /** For a static initialiser inside another node's call: the lock that its thread has for that. */
+  public @Nullable Handle barredLock;
+
   /** The delegated method whose body the strand is in, and the only lock that it may enter. */
   private @Nullable String body;
 
@@ -183,6 +186,7 @@ public final class Strand {
         && section.owed == null
         && !isInSnapshot()
         && body == null
+        && barredLock == null
         && shipped == null;
   }
 
@@ -194,6 +198,7 @@ public final class Strand {
   /** Returns whether a call, shipped or delegated, would see elsewhere all that it sees here. */
   public boolean mayCallElsewhere() {
     return body == null
+        && barredLock == null
         && shipped == null
         && !isAtomic()
         && !viewpoint.keepsItsMoment()

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.shipping;
 
+import io.oneheap.node.state.Handle;
 import io.oneheap.HeapException;
 import io.oneheap.runtime.spi.ExecutorThread;
 import java.util.List;
@@ -23,7 +24,8 @@ final class Body extends ServedBody {
   private List<Object> copiedInputs = List.of();
   private int loops;
 
-  Body(Surroundings surroundings) {
+  Body(Handle lock, Surroundings surroundings) {
+    super(lock);
     this.surroundings = surroundings;
   }
 

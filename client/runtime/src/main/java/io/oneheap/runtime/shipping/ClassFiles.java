@@ -1,7 +1,8 @@
 package io.oneheap.runtime.shipping;
 
-import static java.util.Objects.requireNonNull;
 
+import org.jspecify.annotations.Nullable;
+import java.util.regex.Pattern;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -27,6 +28,7 @@ import java.util.zip.ZipException;
 /** Lists the class files that one loader would load from the named packages. */
 final class ClassFiles {
   private static final String SUFFIX = ".class";
+  private static final Pattern VERSIONED = Pattern.compile("META-INF/versions/\\d+/(.*)\\.class");
 
   private final List<String> prefixes;
   private final Map<String, Long> checksums = new HashMap<>();
@@ -40,8 +42,11 @@ final class ClassFiles {
     this.prefixes = prefixes;
   }
 
-  /** Returns the CRC-32 of each class's file, by its internal name. */
-  static Map<String, Long> of(ClassLoader loader, List<String> prefixes)
+  /**
+   * Returns the CRC-32 of each class's file, by its internal name. The classes that are {@code
+   * loaded} lead to the jars that nothing else does.
+   */
+  static Map<String, Long> of(ClassLoader loader, List<String> prefixes, List<String> loaded)
       throws IOException, URISyntaxException {
     ClassFiles files = new ClassFiles(prefixes);
     for (String prefix : prefixes) {
@@ -51,18 +56,19 @@ final class ClassFiles {
     }
     // A jar need not have entries for its directories.
     for (URL manifest : Collections.list(loader.getResources(JarFile.MANIFEST_NAME))) {
-      if (manifest.openConnection() instanceof JarURLConnection connection) {
-        try (JarFile jar = open(connection)) {
-          files.addJar(jar);
-        }
-      }
+      files.addJarOf(manifest);
     }
     for (File file : classPathOf(loader)) {
       files.addIfJar(file);
     }
+    for (String name : loaded) {
+      files.addJarOf(files.checksums.containsKey(name) ? null : loader.getResource(name + SUFFIX));
+    }
     for (String name : files.doubtful) {
-      try (InputStream chosen = requireNonNull(loader.getResourceAsStream(name + SUFFIX))) {
-        files.checksums.put(name, checksumOf(chosen.readAllBytes()));
+      try (InputStream chosen = loader.getResourceAsStream(name + SUFFIX)) {
+        if (chosen != null) {
+          files.checksums.put(name, checksumOf(chosen.readAllBytes()));
+        }
       }
     }
     return files.checksums;
@@ -94,9 +100,23 @@ final class ClassFiles {
     }
   }
 
+  private void addJarOf(@Nullable URL entry) throws IOException {
+    if (entry != null && entry.openConnection() instanceof JarURLConnection connection) {
+      try (JarFile jar = open(connection)) {
+        addJar(jar);
+      }
+    }
+  }
+
   private void addJar(JarFile jar) {
     if (listedJars.add(jar.getName())) {
       prefixes.forEach(prefix -> addEntries(jar, prefix, prefix));
+      if (jar.isMultiRelease()) {
+        jar.stream()
+            .map(entry -> VERSIONED.matcher(entry.getName()))
+            .filter(name -> name.matches() && prefixes.stream().anyMatch(name.group(1)::startsWith))
+            .forEach(name -> doubtful.add(name.group(1)));
+      }
     }
   }
 

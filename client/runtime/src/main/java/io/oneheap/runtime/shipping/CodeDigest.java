@@ -1,5 +1,6 @@
 package io.oneheap.runtime.shipping;
 
+import java.util.List;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.types.StableHash;
 import java.io.IOException;
@@ -20,10 +21,10 @@ public final class CodeDigest {
       StableHash.ofText(
           Runtime.version().feature() + Charset.defaultCharset().name() + System.lineSeparator());
 
-  /** The class files, as they were when this many changes of the code had been noted. */
-  private record Listing(int changes, Set<String> classNames, long hash) {}
+  /** The class files, as they were when this many changes of the code and classes had been noted. */
+  private record Listing(int changes, int loaded, Set<Map.Entry<String, Long>> files, Set<String> classNames, long hash) {}
 
-  private static volatile Listing latest = new Listing(-1, Set.of(), 0);
+  private static volatile Listing latest = new Listing(-1, 0, Set.of(), Set.of(), 0);
 
   private static final ClassValue<Boolean> IS_NAMED =
       new ClassValue<>() {
@@ -56,20 +57,34 @@ public final class CodeDigest {
     return listing().classNames().contains(source.getName()) || !IS_NAMED.get(source);
   }
 
+  /** Tells whether a class is one of the program's own, with a file. */
+  static boolean lists(Class<?> type) {
+    return IS_NAMED.get(type) && listing().classNames().contains(type.getName());
+  }
+
   private static Listing listing() {
     Listing listing = latest;
-    return listing.changes() == Installation.get().codeChanges() ? listing : listAgain();
+    return listing.changes() == Installation.get().codeChanges() && listing.loaded() == LoadedClasses.count()
+        ? listing
+        : listAgain();
   }
 
   private static synchronized Listing listAgain() {
     Installation installation = Installation.get();
     int changes = installation.codeChanges();
-    if (latest.changes() != changes) {
-      Set<Map.Entry<String, Long>> files =
-          new HashSet<>(installation.redefinedClasses().entrySet());
+    Listing last = latest;
+    List<Map.Entry<String, Long>> lately = LoadedClasses.since(last.loaded());
+    if (last.changes() == changes && last.files().containsAll(lately)) {
+      latest = new Listing(changes, last.loaded() + lately.size(), last.files(), last.classNames(), last.hash());
+    } else {
+      // A loaded class counts even if its file has been replaced since.
+      List<Map.Entry<String, Long>> loaded = LoadedClasses.since(0);
+      List<String> names = loaded.stream().map(Map.Entry::getKey).toList();
+      Set<Map.Entry<String, Long>> files = new HashSet<>(loaded);
+      files.addAll(installation.redefinedClasses().entrySet());
       try {
         for (ClassLoader loader : installation.wovenLoaders()) {
-          files.addAll(ClassFiles.of(loader, installation.packages().prefixes()).entrySet());
+          files.addAll(ClassFiles.of(loader, installation.packages().prefixes(), names).entrySet());
         }
       } catch (IOException | URISyntaxException | RuntimeException e) {
         files.clear(); // Then it covers no class, and matches no node that offers one.
@@ -80,7 +95,7 @@ public final class CodeDigest {
         classNames.add(file.getKey().replace('/', '.'));
         hash += StableHash.combine(StableHash.ofText(file.getKey()), file.getValue());
       }
-      latest = new Listing(changes, classNames, hash);
+      latest = new Listing(changes, loaded.size(), files, classNames, hash);
     }
     return latest;
   }

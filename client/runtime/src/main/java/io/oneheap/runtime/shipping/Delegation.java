@@ -1,5 +1,6 @@
 package io.oneheap.runtime.shipping;
 
+import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.Delegated;
 import io.oneheap.HeapException;
 import io.oneheap.node.delegation.Run;
@@ -31,6 +32,8 @@ final class Delegation {
 
   /** The call that the thread is running in place, if any. */
   private static final ThreadLocal<@Nullable InPlace> IN_PLACE = new ThreadLocal<>();
+
+  private static volatile boolean watchesReflection;
 
   private record InPlace(Strand strand, Handle lock, Site site) {
     void begin() {
@@ -120,7 +123,11 @@ final class Delegation {
 
   /** Runs another node's call. */
   static void serve(Run run, Site site, @Nullable Object[] message) {
-    ServedBody body = new ServedBody();
+    if (!watchesReflection) { // Shipped sections need no such hook, since they may not reflect.
+      Installation.get().rewriter().watchReflection();
+      watchesReflection = true;
+    }
+    ServedBody body = new ServedBody(run.lock());
     @Nullable Object[] answer;
     run.strand().beginBody(run.lock(), site.describe());
     ExecutorThread.guard(body);

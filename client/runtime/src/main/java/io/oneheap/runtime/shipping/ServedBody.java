@@ -25,7 +25,12 @@ sealed class ServedBody implements ExecutorThread.Guarded permits Body {
 
   final ChangedCollections changed = new ChangedCollections();
   final List<FinalField> constantsRead = new ArrayList<>(0);
+  final Handle lock;
   private @Nullable String cause;
+
+  ServedBody(Handle lock) {
+    this.lock = lock;
+  }
 
   /** Returns the body of the call that this thread is serving, if any. */
   static @Nullable ServedBody ofAnyCall() {

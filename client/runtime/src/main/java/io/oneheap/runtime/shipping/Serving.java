@@ -10,6 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs other nodes' calls, on an {@link ExecutorThread} that works as the run's strand. */
 public final class Serving {
+  private static final String OTHER_CODE = "would meet other code, or another locale, time zone or Java version";
+
   private Serving() {}
 
   public static void serve(Run run) {
@@ -31,11 +33,12 @@ public final class Serving {
 
   private static void serveShipped(Run run, Site site, @Nullable Object[] message) {
     Surroundings caller = Surroundings.unpackFrom(1, message);
+    int loaded = LoadedClasses.count();
     if (caller.digest() != CodeDigest.current()) {
-      run.sendBack("would meet other code, or another locale, time zone or Java version");
+      run.sendBack(OTHER_CODE);
       return;
     }
-    Body body = new Body(caller);
+    Body body = new Body(run.lock(), caller);
     @Nullable Object[] answer = null;
     try {
       answer = outcomeOf(body, site, message);
@@ -46,6 +49,8 @@ public final class Serving {
     }
     if (answer == null) {
       run.sendBack(requireNonNull(body.cause()));
+    } else if (LoadedClasses.count() != loaded && caller.digest() != CodeDigest.current()) {
+      run.sendBack(OTHER_CODE); // The section itself has loaded it.
     } else {
       run.answer(answer);
     }

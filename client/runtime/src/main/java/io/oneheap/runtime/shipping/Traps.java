@@ -45,6 +45,18 @@ public final class Traps {
     }
   }
 
+  /**
+   * Precedes the JDK's initialising of a class. A library's own classes and generated ones pass,
+   * since it might never recover from an error there.
+   */
+  public static void reflecting(@Nullable Class<?> type) {
+    ServedBody body = ServedBody.ofAnyCall();
+    if (body != null && type != null && !type.isHidden() // The next tests make lambdas, which come here.
+ && !Initialisers.isReady(type) && CodeDigest.lists(type)) {
+      body.using(type);
+    }
+  }
+
   /** Precedes a reading of the time of day, which is then the holder's. */
   public static void readingClock() {
     Body body = Body.current();
@@ -149,7 +161,7 @@ public final class Traps {
 
   /**
    * Starts a static initialiser. It runs once, so it must neither be refused a lock, nor trap, nor
-   * have its writes undone with a call's. On an executor, only reflection or a library gets here.
+   * have its writes undone with a call's. On an executor, only a library's initialiser or native code gets here.
    * Returns what {@link #endInitialiser} needs.
    */
   public static @Nullable Object beginInitialiser() {
@@ -159,7 +171,9 @@ public final class Traps {
     }
     ExecutorThread.guard(null);
     Node node = Shared.node();
-    Strand executors = node.swapStrand(node.newStrand());
+    Strand own = node.newStrand();
+    own.barredLock = body.lock;
+    Strand executors = node.swapStrand(own);
     return (Runnable)
         () -> {
           node.swapStrand(executors);

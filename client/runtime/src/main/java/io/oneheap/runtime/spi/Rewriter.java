@@ -13,6 +13,9 @@ public interface Rewriter {
    */
   void watchCalls();
 
+  /** Keeps reflection from initialising a class for another node's delegated call. */
+  void watchReflection();
+
   /** Diverts the shared instances of one of the JDK's atomic classes to the runtime. */
   void divert(Class<?> atomic);
 

@@ -15,7 +15,6 @@ import java.util.jar.JarEntry;
 import java.util.jar.JarOutputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two nodes get the same listing only if they would load the same code. */
 class ClassFilesTest {
@@ -35,7 +34,7 @@ class ClassFilesTest {
 
   private static Map<String, Long> listing(URL... jars) throws IOException, URISyntaxException {
     try (URLClassLoader loader = new URLClassLoader(jars, null)) {
-      return ClassFiles.of(loader, List.of("shop/"));
+      return ClassFiles.of(loader, List.of("shop/"), List.of());
     }
   }
 
@@ -53,8 +52,6 @@ class ClassFilesTest {
   }
 
   @Test
-  @ExpectedToFail(
-      "Nothing leads to a jar with no directories or manifest, if its loader has no URLs")
   void aLoaderNeedNotTellOfItsJars() throws Exception {
     try (URLClassLoader inner = new URLClassLoader(new URL[] {jar(1, false)}, null)) {
       ClassLoader secretive =
@@ -69,7 +66,7 @@ class ClassFilesTest {
               return inner.findResources(name);
             }
           };
-      assertThat(ClassFiles.of(secretive, List.of("shop/"))).containsKey("shop/Prices");
+      assertThat(ClassFiles.of(secretive, List.of("shop/"), List.of("shop/Prices"))).containsKey("shop/Prices");
     }
   }
 }

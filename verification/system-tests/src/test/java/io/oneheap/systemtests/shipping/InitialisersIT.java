@@ -1,5 +1,7 @@
 package io.oneheap.systemtests.shipping;
 
+import java.util.Comparator;
+import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Delegated;
@@ -23,7 +25,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The holder of a lock starts no static initialiser for another node's call, and awaits none. */
 public class InitialisersIT {
@@ -61,9 +62,14 @@ public class InitialisersIT {
     }
 
     @Delegated
-    synchronized long reflect() throws ClassNotFoundException {
-      Class.forName(Reflected.class.getName());
+    synchronized long reflect(String way) throws Exception {
+      Detours.use(way);
       return where();
+    }
+
+    @Delegated
+    synchronized void add(Set<String> sorted) {
+      sorted.add("item " + sorted.size());
     }
 
     @Delegated
@@ -162,9 +168,13 @@ public class InitialisersIT {
     }
   }
 
-  static final class Reflected {
+  static final class Ranks {
     static {
-      note("reflected");
+      note("comparator");
+    }
+
+    static Integer of(String item) {
+      return item.hashCode();
     }
   }
 
@@ -326,14 +336,43 @@ public class InitialisersIT {
     assertThat(caller.<Integer>call(heap -> heap.root("fees", Shop::new).charge())).isEqualTo(3);
   }
 
-  @Test
-  @ExpectedToFail("Nothing guards reflection, or a library's code, in a delegated body")
-  void aDelegatedCallInitialisesNoClassOnTheHolderThroughReflection() {
-    for (int round = 0; round < 5 * ROUNDS; round++) {
-      delegate("reflected");
-      caller.run(heap -> heap.root("reflected", Shop::new).reflect());
+  @ParameterizedTest
+  @ValueSource(strings = {"name", "field", "method", "constructor", "handle", "allocation", "serialization", "library"})
+  void aDelegatedCallInitialisesNoClassOnTheHolderByADetour(String way) {
+    for (int round = 0; round < ROUNDS; round++) {
+      delegate(way);
+      caller.run(heap -> heap.root(way, Shop::new).reflect(way));
     }
-    assertThat(initialisedOn(holder)).doesNotContain("reflected");
+    assertThat(initialisedOn(caller)).contains(way);
+    assertThat(initialisedOn(holder)).doesNotContain(way);
+    holder.run(heap -> Detours.use(way)); // The try has not broken the class there.
+  }
+
+  @Test
+  void norThroughAStoredComparator() {
+    holder.run(
+        heap -> heap.root("sorted", () -> new TreeSet<String>(Comparator.comparing(Ranks::of))));
+    caller.run(heap -> heap.root("sorted", TreeSet<String>::new));
+    for (int round = 0; round < ROUNDS; round++) {
+      delegate("sorting");
+      caller.run(
+          heap -> heap.root("sorting", Shop::new).add(heap.root("sorted", TreeSet<String>::new)));
+    }
+    assertThat(initialisedOn(caller)).contains("comparator");
+    assertThat(initialisedOn(holder)).doesNotContain("comparator");
+  }
+
+  @Test
+  void anInitialiserInsideALibrarysThrowsWhereItWouldWaitForTheCallsLock() {
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () -> {
+                  delegate("nested");
+                  caller.run(heap -> heap.root("nested", Shop::new).reflect("nested"));
+                  return initialisedOn(holder).stream().anyMatch(note -> note.contains("wait for ever"));
+                }))
+        .isTrue();
   }
 
   /** Returns once the caller's calls on that shop go to the holder. */

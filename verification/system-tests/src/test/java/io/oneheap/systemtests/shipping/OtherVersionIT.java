@@ -1,0 +1,97 @@
+package io.oneheap.systemtests.shipping;
+
+import javax.tools.ToolProvider;
+import java.util.function.BiFunction;
+import java.net.URLClassLoader;
+import java.net.URL;
+import java.io.IOException;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.cluster.Await;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A section runs no version of a class that the holder's listing of its files has missed. */
+class OtherVersionIT {
+  @RegisterExtension static final TestCluster cluster = new TestCluster();
+
+  private static final String PACKAGE = OtherVersionIT.class.getPackageName();
+  private static final String SOURCE =
+      """
+      package %s;
+      public class Sale implements java.util.function.BiFunction<Object, Boolean, Integer> {
+        public Integer apply(Object till, Boolean priced) {
+          synchronized (till) {
+            return priced ? Sale.Prices.ticket() : 0;
+          }
+        }
+        static class Prices { static int ticket() { return %d; } }
+      }""";
+
+  /** Each node has its own. */
+  private static BiFunction<Object, Boolean, Integer> sale;
+
+  static final class Till {
+    static int localCount;
+
+    synchronized void fetchLock() {
+      localCount++;
+    }
+  }
+
+  private static void compile(Path classes, int price) throws IOException {
+    Path source = Files.writeString(classes.resolve("Sale.java"), SOURCE.formatted(PACKAGE, price));
+    String[] arguments = {"--release", "17", "-proc:none", "-d", "" + classes, "" + source};
+    assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments)).isZero();
+  }
+
+  @SuppressWarnings("unchecked")
+  private static TestNode nodeWith(Path classes) throws IOException {
+    compile(classes, 10);
+    URL[] path = {classes.toUri().toURL()};
+    TestNode node = cluster.node();
+    node.run(
+        heap -> {
+          Class<?> type = new URLClassLoader(path).loadClass(PACKAGE + ".Sale");
+          sale = (BiFunction<Object, Boolean, Integer>) type.getConstructor().newInstance();
+        });
+    return node;
+  }
+
+  @Test
+  void aFileThatIsReplacedUnderTheHolderIsNotRunForOthers(@TempDir Path holders, @TempDir Path callers) throws Exception {
+    TestNode holder = nodeWith(holders);
+    TestNode caller = nodeWith(callers);
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () -> {
+                  sell(holder, caller, false);
+                  return caller.call(heap -> heap.statistics().sectionsShipped() > 0);
+                }))
+        .isTrue();
+
+    compile(holders, 12);
+    assertThat(
+            Await.within(
+                Duration.ofMinutes(1),
+                () -> {
+                  assertThat(sell(holder, caller, true)).isEqualTo(10);
+                  return caller.<String>call(heap -> ShippingIT.takeCauses()).contains("other code");
+                }))
+        .isTrue();
+  }
+
+  private static int sell(TestNode holder, TestNode caller, boolean priced) {
+    for (int use = 0; use < 3; use++) {
+      holder.run(heap -> heap.root("till", Till::new).fetchLock());
+    }
+    return caller.call(heap -> sale.apply(heap.root("till", Till::new), priced));
+  }
+}
