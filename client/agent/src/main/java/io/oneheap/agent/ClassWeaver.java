@@ -78,7 +78,7 @@ final class ClassWeaver {
     if (shipping != null) {
       shipping.outlineBlocks();
     }
-    List.copyOf(node.methods).forEach(method -> weaveOrRefuse(node, method));
+    List.copyOf(node.methods).forEach(method -> weaveOrRefuse(reader, node, method));
     if (outline.shareable()) {
       new Accessors(hierarchy, outline).addTo(node);
       IdentityHashWeaver.addHashCode(node, hierarchy);
@@ -88,7 +88,7 @@ final class ClassWeaver {
     return node;
   }
 
-  private void weaveOrRefuse(ClassNode node, MethodNode method) {
+  private void weaveOrRefuse(ClassReader reader, ClassNode node, MethodNode method) {
     if (method.instructions.size() == 0) {
       DelegatedMarks.warnIfBodiless(node, method);
       return;
@@ -108,7 +108,7 @@ final class ClassWeaver {
       SynchronizingWeaver.weave(node, method, hierarchy);
       weaveCode(node, method);
       ReflectionWeaver.weave(method);
-      ListingWeaver.weave(node.name, method);
+      ListingWeaver.weave(reader, method);
       NameWeaver.weave(node.name, method);
       if (readsOneMoment) {
         CallWeaver.weave(outline, method);

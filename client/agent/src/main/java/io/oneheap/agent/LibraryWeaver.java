@@ -135,7 +135,7 @@ final class LibraryWeaver {
       PauseWeaver.weaveLibrary(method);
       weaveMonitors(method, locksOddly, where);
       ReflectionWeaver.weave(method);
-      ListingWeaver.weave(node.name, method);
+      ListingWeaver.weave(reader, method);
       NameWeaver.weave(node.name, method);
       LockWeaver.weaveLibrary(node.name, method, (need & Survey.CALLS_BACK) != 0);
     }

@@ -1,5 +1,6 @@
 package io.oneheap.agent;
 
+import org.objectweb.asm.ClassReader;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 
 import io.oneheap.agent.classfile.Code;
@@ -18,6 +19,9 @@ final class ListingWeaver {
   private static final Set<String> OWNERS =
       Set.of("java/lang/Class", "java/lang/reflect/AnnotatedElement");
 
+  private static final int STRING_TAG = 8;
+  private static final Set<String> SERIAL = Set.of(Listings.VERSION, Listings.REPLACE);
+
   private ListingWeaver() {}
 
   static boolean hooks(MethodInsnNode call) {
@@ -29,8 +33,20 @@ final class ListingWeaver {
     return caller.contains("bytebuddy/");
   }
 
-  static void weave(String caller, MethodNode method) {
-    if (redefinesClasses(caller)) {
+  /** Tells whether a class has the name of a member that serializers look for, as a string. */
+  private static boolean isSerializer(ClassReader caller) {
+    char[] buffer = new char[caller.getMaxStringLength()];
+    for (int i = 1; i < caller.getItemCount(); i++) {
+      int item = caller.getItem(i);
+      if (item > 0 && caller.readByte(item - 1) == STRING_TAG && SERIAL.contains(caller.readUTF8(item, buffer))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  static void weave(ClassReader caller, MethodNode method) {
+    if (redefinesClasses(caller.getClassName())) {
       return;
     }
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
@@ -39,7 +55,7 @@ final class ListingWeaver {
             call,
             Code.listOf(
                 new LdcInsnNode(call.name),
-                Code.hook(Listings.class, "asWritten", LIST, LIST, Type.getType(String.class)),
+                Code.hook(Listings.class, isSerializer(caller) ? "forSerializer" : "asWritten", LIST, LIST, Type.getType(String.class)),
                 new TypeInsnNode(CHECKCAST, Type.getReturnType(call.desc).getInternalName())));
       }
     }

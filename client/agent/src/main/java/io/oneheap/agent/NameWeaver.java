@@ -12,16 +12,19 @@ import org.objectweb.asm.tree.MethodNode;
 final class NameWeaver {
   private static final Type CLASS = Type.getType(Class.class);
   private static final Set<String> METHODS =
-      Set.of("getName", "getSimpleName", "getTypeName", "getCanonicalName");
+      Set.of("getName", "getSimpleName", "getTypeName", "getCanonicalName", "toString");
 
   private NameWeaver() {}
 
   static boolean hooks(String caller, MethodInsnNode call) {
-    return asksName(call) || choosesAdapter(caller, call);
+    return asksName(caller, call) || choosesAdapter(caller, call);
   }
 
-  private static boolean asksName(MethodInsnNode call) {
-    return call.owner.equals("java/lang/Class") && METHODS.contains(call.name);
+  /** Jackson writes no type id for a final class, which a proxy's is. */
+  private static boolean asksName(String caller, MethodInsnNode call) {
+    return call.owner.equals("java/lang/Class")
+        && (METHODS.contains(call.name)
+            || (call.name.equals("getModifiers") && caller.endsWith("/databind/JavaType")));
   }
 
   /** Gson finds an adapter by the exact class, and uses a collection only through its methods. */
@@ -36,7 +39,7 @@ final class NameWeaver {
       return;
     }
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
-      if (instruction instanceof MethodInsnNode call && asksName(call)) {
+      if (instruction instanceof MethodInsnNode call && asksName(caller, call)) {
         method.instructions.insertBefore(call, hook());
       } else if (instruction instanceof MethodInsnNode call && choosesAdapter(caller, call)) {
         method.instructions.insert(call, hook());

@@ -1,5 +1,8 @@
 package io.oneheap.agent;
 
+import static org.objectweb.asm.Opcodes.ACC_FINAL;
+import static org.objectweb.asm.Opcodes.ACC_STATIC;
+import static org.objectweb.asm.Opcodes.ASM9;
 import static io.oneheap.agent.classfile.Code.OBJECT;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
@@ -40,7 +43,13 @@ final class SerializationWeaver {
   ClassVisitor keepingVersionUid(ClassVisitor node) {
     boolean hasDefault = !"java/lang/Record".equals(outline.superName());
     return serializable && hasDefault && !outline.isInterface()
-        ? new SerialVersionUIDAdder(node)
+        ? new SerialVersionUIDAdder(ASM9, node) {
+          @Override
+          protected void addSVUID(long version) {
+            int access = ACC_STATIC | ACC_FINAL | ACC_SYNTHETIC;
+            cv.visitField(access, "serialVersionUID", "J", null, version).visitEnd();
+          }
+        }
         : node;
   }
 

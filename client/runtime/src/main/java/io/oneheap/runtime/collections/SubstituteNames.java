@@ -1,5 +1,19 @@
 package io.oneheap.runtime.collections;
 
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.SortedSet;
+import java.util.Set;
+import java.util.RandomAccess;
+import java.util.Map;
+import java.util.List;
+import java.util.LinkedList;
+import java.util.HashMap;
+import java.util.Collection;
+import java.util.ArrayList;
+import java.util.concurrent.ConcurrentHashMap;
+import java.lang.reflect.Proxy;
+import java.io.Serializable;
 import io.oneheap.runtime.spi.ArrayView;
 import io.oneheap.runtime.spi.Shareable;
 import java.util.Arrays;
@@ -16,6 +30,7 @@ public final class SubstituteNames {
   private SubstituteNames() {}
 
   /** Returns the class that the program asked for, which for most classes is the same one. */
+  @SuppressWarnings("JdkObsolete")
   public static @Nullable Class<?> askedFor(@Nullable Class<?> type) {
     if (type == null || type.isInterface() || !type.getName().startsWith("io.oneheap.runtime.")) {
       return type;
@@ -23,10 +38,33 @@ public final class SubstituteNames {
       return ARRAY_AS_LIST;
     }
     Class<?> parent = type.getSuperclass();
-    return Shareable.class.isAssignableFrom(type)
-            && type.getSimpleName().startsWith("Shareable")
-            && parent.getName().startsWith("java.util.")
-        ? parent
-        : type;
+    if (ConcurrentKeySet.class.isAssignableFrom(type)) {
+      return ConcurrentHashMap.KeySetView.class;
+    } else if (Shareable.class.isAssignableFrom(type)
+        && type.getSimpleName().startsWith("Shareable")
+        && parent.getName().startsWith("java.util.")) {
+      return parent;
+    } else if (!Collection.class.isAssignableFrom(type) && !Map.class.isAssignableFrom(type)) {
+      return type;
+    }
+    Synchronized nearest = Synchronized.nearestTo(type);
+    Object sample = sampleOf(nearest.type());
+    if (Proxy.isProxyClass(type) && List.of(type.getInterfaces()).contains(Serializable.class)) {
+      boolean linked = sample instanceof List && !RandomAccess.class.isAssignableFrom(type);
+      return nearest.jdk().apply(linked ? new LinkedList<>() : sample).getClass();
+    }
+    return sample.getClass();
+  }
+
+  /** One class of ours serves the views of many collections, so it goes by the JDK's commonest. */
+  private static Object sampleOf(Class<?> face) {
+    if (Map.class.isAssignableFrom(face)) {
+      return new TreeMap<String, String>().headMap("");
+    } else if (SortedSet.class.isAssignableFrom(face)) {
+      return new TreeSet<>();
+    } else if (face == List.class) {
+      return new ArrayList<>().subList(0, 0);
+    }
+    return face == Set.class ? new HashMap<>().keySet() : new HashMap<>().values();
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.fields;
 
+import java.lang.reflect.Modifier;
 import io.oneheap.runtime.spi.Woven;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Member;
@@ -25,19 +26,40 @@ public final class Listings {
           "getDeclaredAnnotations",
           "getAnnotations");
 
+  public static final String VERSION = "serialVersionUID";
+  public static final String REPLACE = "writeReplace";
+
   private Listings() {}
 
   /** Returns the list without the additions. It may run while a class loads, so has no lambda. */
   public static Object[] asWritten(Object[] listed, String method) {
+    return without(listed, method, true);
+  }
+
+  /** Does {@link #asWritten}, but keeps the members that the agent adds for serializers. */
+  public static Object[] forSerializer(Object[] listed, String method) {
+    return without(listed, method, false);
+  }
+
+  private static Object[] without(Object[] listed, String method, boolean hidesSerial) {
     Object[] kept = listed.clone();
     int count = 0;
     for (Object part : listed) {
       // Among inherited methods, an added hashCode takes the place of the one that it overrides.
-      if (!isAdded(part) && !(isAddedHashCode(part) && method.equals("getDeclaredMethods"))) {
+      if (!isAdded(part) && !(isAddedHashCode(part) && method.equals("getDeclaredMethods")) && !(hidesSerial && isAddedForSerializers(part))) {
         kept[count++] = part;
       }
     }
     return count == listed.length ? listed : Arrays.copyOf(kept, count);
+  }
+
+  private static boolean isAddedForSerializers(Object part) {
+    return part instanceof Member member
+        && member.isSynthetic()
+        && (member.getName().equals(VERSION)
+            || (member.getName().equals(REPLACE)
+                && member.getDeclaringClass().isAnnotationPresent(Woven.class)
+                && Modifier.isPrivate(member.getModifiers())));
   }
 
   private static boolean isAddedHashCode(Object part) {

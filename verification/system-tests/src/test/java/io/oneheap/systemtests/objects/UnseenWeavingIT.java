@@ -1,5 +1,13 @@
 package io.oneheap.systemtests.objects;
 
+import java.util.TreeSet;
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.LinkedList;
+import java.util.HashSet;
+import java.util.HashMap;
+import java.util.concurrent.ConcurrentHashMap;
+import java.io.ObjectStreamClass;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -113,23 +121,71 @@ class UnseenWeavingIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(value = "The wrapper is a dynamic proxy", withExceptions = AssertionError.class)
-  void aSynchronizedWrapperHasTheJdksName() {
-    alice.run(
-        heap ->
-            assertThat(Collections.synchronizedList(new ArrayList<>()).getClass().getName())
-                .startsWith("java.util."));
+  @SuppressWarnings("JdkObsolete")
+  void soIsAWrapperOrAView() {
+    Maker<Object[]> all =
+        () ->
+            new Object[] {
+              Collections.synchronizedList(new ArrayList<>(List.of("7A"))),
+              Collections.synchronizedList(new LinkedList<>()),
+              Collections.synchronizedMap(new HashMap<>()),
+              Collections.synchronizedSet(new HashSet<>()),
+              Collections.synchronizedCollection(new HashSet<>()),
+              Collections.synchronizedNavigableMap(new TreeMap<>()),
+              ConcurrentHashMap.newKeySet(),
+              new ArrayList<>(List.of("7A")),
+              new HashMap<>(Map.of("7A", "Ann")),
+              new TreeSet<>(List.of("7A"))
+            };
+    List<String> plain = typedJsonOf(all.get()); // This JVM has no agent.
+    alice.run(heap -> assertThat(typedJsonOf(all.get())).isEqualTo(plain));
+    share(all).on(bob, shared -> assertThat(typedJsonOf(shared)).isEqualTo(plain));
+  }
+
+  private static List<String> typedJsonOf(Object[] collections) {
+    ObjectMapper typed =
+        new ObjectMapper()
+            .activateDefaultTyping(
+                LaissezFaireSubTypeValidator.instance, ObjectMapper.DefaultTyping.NON_FINAL);
+    Stream<Object> views =
+        Stream.of(
+            ((List<?>) collections[7]).subList(0, 1),
+            ((Map<?, ?>) collections[8]).keySet(),
+            ((Map<?, ?>) collections[8]).values(),
+            ((TreeSet<?>) collections[9]).descendingSet());
+    return Stream.concat(Stream.of(collections), views)
+        .map(each -> each.getClass().getName() + typed.valueToTree(each))
+        .toList();
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "A library that was told so might read the JDK's empty fields",
+      withExceptions = AssertionError.class)
+  void aCollectionsClassIsExactlyTheJdks() {
+    alice.run(heap -> assertThat(new ArrayList<>().getClass() == ArrayList.class).isTrue());
   }
 
   @SuppressWarnings("serial")
   static class Stub implements Serializable {}
 
+  /** Looks for the member as Hessian does. */
+  static class Serializer {
+    static boolean replaces(Class<?> type) {
+      return Stream.of(type.getDeclaredMethods()).anyMatch(m -> m.getName().equals("writeReplace"));
+    }
+  }
+
   @Test
-  @ExpectedToFail(
-      value = "Serializers need the added writeReplace and serialVersionUID",
-      withExceptions = AssertionError.class)
-  void aSerializableClassListsNothingThatTheAgentAdded() {
-    alice.run(heap -> assertThat(Stub.class.getDeclaredFields()).isEmpty());
+  void aSerializableClassListsItsAdditionsOnlyForASerializer() {
+    long version = ObjectStreamClass.lookup(Stub.class).getSerialVersionUID();
+    alice.run(
+        heap -> {
+          assertThat(Stub.class.getDeclaredFields()).isEmpty();
+          assertThat(Stub.class.getDeclaredMethods()).isEmpty();
+          assertThat(Serializer.replaces(Stub.class)).isTrue();
+          assertThat(ObjectStreamClass.lookup(Stub.class).getSerialVersionUID()).isEqualTo(version);
+        });
   }
 
   /** What a serializer generates beside a class. */
