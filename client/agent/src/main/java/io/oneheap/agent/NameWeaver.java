@@ -30,8 +30,7 @@ final class NameWeaver {
   /** Gson finds an adapter by the exact class, and uses a collection only through its methods. */
   private static boolean choosesAdapter(String caller, MethodInsnNode call) {
     return call.name.equals("getClass")
-        && call.desc.equals("()Ljava/lang/Class;")
-        && caller.contains("/gson/");
+        && call.desc.equals("()Ljava/lang/Class;");
   }
 
   static void weave(String caller, MethodNode method) {
