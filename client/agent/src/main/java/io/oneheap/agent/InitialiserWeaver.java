@@ -1,11 +1,11 @@
 package io.oneheap.agent;
 
-import static org.objectweb.asm.Opcodes.SWAP;
-import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.ALOAD;
+import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.GETFIELD;
-import static org.objectweb.asm.Opcodes.IFEQ;
 import static org.objectweb.asm.Opcodes.ICONST_0;
+import static org.objectweb.asm.Opcodes.IFEQ;
+import static org.objectweb.asm.Opcodes.SWAP;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
@@ -63,13 +63,15 @@ final class InitialiserWeaver {
         method.instructions.insert(tell(Code.listOf(new VarInsnNode(ALOAD, variable))));
       } else if (name.equals("java/lang/reflect/Method.invoke")
           || name.equals("java/lang/reflect/Constructor.newInstanceWithCaller")) {
-        FieldInsnNode declarer = new FieldInsnNode(GETFIELD, node.name, "clazz", "Ljava/lang/Class;");
+        FieldInsnNode declarer =
+            new FieldInsnNode(GETFIELD, node.name, "clazz", "Ljava/lang/Class;");
         method.instructions.insert(tell(Code.listOf(new VarInsnNode(ALOAD, 0), declarer)));
       }
       for (AbstractInsnNode instruction : method.instructions.toArray()) {
         if (instruction instanceof MethodInsnNode call && call.name.equals("forName0")) {
           loadFirst(method, call);
-        } else if (instruction instanceof MethodInsnNode call && call.name.equals("allocateInstance")) {
+        } else if (instruction instanceof MethodInsnNode call
+            && call.name.equals("allocateInstance")) {
           method.instructions.insertBefore(call, tell(Code.listOf(new InsnNode(DUP))));
         }
       }
@@ -79,7 +81,9 @@ final class InitialiserWeaver {
   /** The call's second argument says whether to initialise the class. */
   private static void loadFirst(MethodNode method, MethodInsnNode call) {
     List<Temporary> arguments =
-        Stream.of(Type.getArgumentTypes(call.desc)).map(type -> Temporary.in(method, type)).toList();
+        Stream.of(Type.getArgumentTypes(call.desc))
+            .map(type -> Temporary.in(method, type))
+            .toList();
     InsnList before = new InsnList();
     InsnList loading = new InsnList();
     for (int i = 0; i < arguments.size(); i++) {
@@ -96,7 +100,8 @@ final class InitialiserWeaver {
   }
 
   private static InsnList tell(InsnList pushesClass) {
-    pushesClass.add(Code.listOf(Bridge.REFLECTING.load(), new InsnNode(SWAP), Bridge.REFLECTING.call()));
+    pushesClass.add(
+        Code.listOf(Bridge.REFLECTING.load(), new InsnNode(SWAP), Bridge.REFLECTING.call()));
     return pushesClass;
   }
 }

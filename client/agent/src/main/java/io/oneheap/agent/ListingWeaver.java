@@ -1,11 +1,11 @@
 package io.oneheap.agent;
 
-import org.objectweb.asm.ClassReader;
 import static org.objectweb.asm.Opcodes.CHECKCAST;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.runtime.fields.Listings;
 import java.util.Set;
+import org.objectweb.asm.ClassReader;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.LdcInsnNode;
@@ -38,7 +38,9 @@ final class ListingWeaver {
     char[] buffer = new char[caller.getMaxStringLength()];
     for (int i = 1; i < caller.getItemCount(); i++) {
       int item = caller.getItem(i);
-      if (item > 0 && caller.readByte(item - 1) == STRING_TAG && SERIAL.contains(caller.readUTF8(item, buffer))) {
+      if (item > 0
+          && caller.readByte(item - 1) == STRING_TAG
+          && SERIAL.contains(caller.readUTF8(item, buffer))) {
         return true;
       }
     }
@@ -55,7 +57,12 @@ final class ListingWeaver {
             call,
             Code.listOf(
                 new LdcInsnNode(call.name),
-                Code.hook(Listings.class, isSerializer(caller) ? "forSerializer" : "asWritten", LIST, LIST, Type.getType(String.class)),
+                Code.hook(
+                    Listings.class,
+                    isSerializer(caller) ? "forSerializer" : "asWritten",
+                    LIST,
+                    LIST,
+                    Type.getType(String.class)),
                 new TypeInsnNode(CHECKCAST, Type.getReturnType(call.desc).getInternalName())));
       }
     }

@@ -30,7 +30,8 @@ final class NameWeaver {
   /** Gson finds an adapter by the exact class, and uses a collection only through its methods. */
   private static boolean choosesAdapter(String caller, MethodInsnNode call) {
     return call.name.equals("getClass")
-        && call.desc.equals("()Ljava/lang/Class;");
+        && call.desc.equals("()Ljava/lang/Class;")
+        && caller.contains("/gson/");
   }
 
   static void weave(String caller, MethodNode method) {

@@ -143,7 +143,8 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
   public synchronized void watchReflection() {
     try {
       connectBridge();
-      change(InitialiserWeaver.classes(), classFile -> rewrite(classFile, InitialiserWeaver::weave));
+      change(
+          InitialiserWeaver.classes(), classFile -> rewrite(classFile, InitialiserWeaver::weave));
     } catch (Throwable e) {
       throw new UnshareableException(
           "The agent cannot rewrite reflection on Java %s (%s). Use Java 17, 21 or 25."

@@ -1,15 +1,12 @@
 package io.oneheap.agent;
 
-import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.ClassNode;
-import io.oneheap.runtime.shipping.LoadedClasses;
-import io.oneheap.agent.shipping.ShippingWeaver;
-import org.objectweb.asm.ClassWriter;
 import io.oneheap.agent.classfile.Checksum;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.agent.classfile.Reach;
+import io.oneheap.agent.shipping.ShippingWeaver;
 import io.oneheap.runtime.jvm.Packages;
+import io.oneheap.runtime.shipping.LoadedClasses;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
@@ -23,6 +20,9 @@ import java.util.WeakHashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.ClassReader;
+import org.objectweb.asm.ClassWriter;
+import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.MethodNode;
 
 /** Decides how much of a class to rewrite. Thread-safe. */
 final class Weaver {
@@ -108,7 +108,8 @@ final class Weaver {
   }
 
   /** A method reference initialises its class when it is first called, wherever it was made. */
-  private byte @Nullable [] guardLambda(@Nullable ClassLoader loader, String name, byte[] classFile) {
+  private byte @Nullable [] guardLambda(
+      @Nullable ClassLoader loader, String name, byte[] classFile) {
     if (loader == null || !Reach.of(packages, name, classFile).includes(Reach.CODE)) {
       return null;
     }

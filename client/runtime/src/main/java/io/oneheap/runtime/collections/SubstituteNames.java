@@ -1,22 +1,22 @@
 package io.oneheap.runtime.collections;
 
-import java.util.TreeSet;
-import java.util.TreeMap;
-import java.util.SortedSet;
-import java.util.Set;
-import java.util.RandomAccess;
-import java.util.Map;
-import java.util.List;
-import java.util.LinkedList;
-import java.util.HashMap;
-import java.util.Collection;
-import java.util.ArrayList;
-import java.util.concurrent.ConcurrentHashMap;
-import java.lang.reflect.Proxy;
-import java.io.Serializable;
 import io.oneheap.runtime.spi.ArrayView;
 import io.oneheap.runtime.spi.Shareable;
+import java.io.Serializable;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.LinkedList;
+import java.util.List;
+import java.util.Map;
+import java.util.RandomAccess;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**

@@ -1,10 +1,10 @@
 package io.oneheap.runtime.fields;
 
-import java.lang.reflect.Modifier;
 import io.oneheap.runtime.spi.Woven;
 import java.lang.reflect.AnnotatedType;
 import java.lang.reflect.Member;
 import java.lang.reflect.Method;
+import java.lang.reflect.Modifier;
 import java.util.Arrays;
 import java.util.Set;
 
@@ -46,7 +46,9 @@ public final class Listings {
     int count = 0;
     for (Object part : listed) {
       // Among inherited methods, an added hashCode takes the place of the one that it overrides.
-      if (!isAdded(part) && !(isAddedHashCode(part) && method.equals("getDeclaredMethods")) && !(hidesSerial && isAddedForSerializers(part))) {
+      if (!isAdded(part)
+          && !(isAddedHashCode(part) && method.equals("getDeclaredMethods"))
+          && !(hidesSerial && isAddedForSerializers(part))) {
         kept[count++] = part;
       }
     }

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.shipping;
 
-import io.oneheap.node.state.Handle;
 import io.oneheap.HeapException;
+import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.spi.ExecutorThread;
 import java.util.List;
 import java.util.concurrent.TimeUnit;

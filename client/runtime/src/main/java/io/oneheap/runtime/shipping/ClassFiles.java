@@ -1,8 +1,5 @@
 package io.oneheap.runtime.shipping;
 
-
-import org.jspecify.annotations.Nullable;
-import java.util.regex.Pattern;
 import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
@@ -21,9 +18,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.jar.JarFile;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import java.util.zip.CRC32;
 import java.util.zip.ZipException;
+import org.jspecify.annotations.Nullable;
 
 /** Lists the class files that one loader would load from the named packages. */
 final class ClassFiles {

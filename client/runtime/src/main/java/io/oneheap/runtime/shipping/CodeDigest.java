@@ -1,12 +1,12 @@
 package io.oneheap.runtime.shipping;
 
-import java.util.List;
 import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.types.StableHash;
 import java.io.IOException;
 import java.net.URISyntaxException;
 import java.nio.charset.Charset;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
@@ -21,8 +21,15 @@ public final class CodeDigest {
       StableHash.ofText(
           Runtime.version().feature() + Charset.defaultCharset().name() + System.lineSeparator());
 
-  /** The class files, as they were when this many changes of the code and classes had been noted. */
-  private record Listing(int changes, int loaded, Set<Map.Entry<String, Long>> files, Set<String> classNames, long hash) {}
+  /**
+   * The class files, as they were when this many changes of the code and classes had been noted.
+   */
+  private record Listing(
+      int changes,
+      int loaded,
+      Set<Map.Entry<String, Long>> files,
+      Set<String> classNames,
+      long hash) {}
 
   private static volatile Listing latest = new Listing(-1, 0, Set.of(), Set.of(), 0);
 
@@ -64,7 +71,8 @@ public final class CodeDigest {
 
   private static Listing listing() {
     Listing listing = latest;
-    return listing.changes() == Installation.get().codeChanges() && listing.loaded() == LoadedClasses.count()
+    return listing.changes() == Installation.get().codeChanges()
+            && listing.loaded() == LoadedClasses.count()
         ? listing
         : listAgain();
   }
@@ -75,7 +83,9 @@ public final class CodeDigest {
     Listing last = latest;
     List<Map.Entry<String, Long>> lately = LoadedClasses.since(last.loaded());
     if (last.changes() == changes && last.files().containsAll(lately)) {
-      latest = new Listing(changes, last.loaded() + lately.size(), last.files(), last.classNames(), last.hash());
+      latest =
+          new Listing(
+              changes, last.loaded() + lately.size(), last.files(), last.classNames(), last.hash());
     } else {
       // A loaded class counts even if its file has been replaced since.
       List<Map.Entry<String, Long>> loaded = LoadedClasses.since(0);

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.shipping;
 
-import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.Delegated;
 import io.oneheap.HeapException;
 import io.oneheap.node.delegation.Run;
@@ -8,6 +7,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.LooseHolders;
 import io.oneheap.node.threads.Node;
+import io.oneheap.runtime.jvm.Installation;
 import io.oneheap.runtime.sharing.DroppedFrames;
 import io.oneheap.runtime.sharing.HeldMonitors;
 import io.oneheap.runtime.sharing.Shared;

@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 
 /** Runs other nodes' calls, on an {@link ExecutorThread} that works as the run's strand. */
 public final class Serving {
-  private static final String OTHER_CODE = "would meet other code, or another locale, time zone or Java version";
+  private static final String OTHER_CODE =
+      "would meet other code, or another locale, time zone or Java version";
 
   private Serving() {}
 

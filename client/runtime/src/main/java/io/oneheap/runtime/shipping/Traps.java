@@ -51,8 +51,11 @@ public final class Traps {
    */
   public static void reflecting(@Nullable Class<?> type) {
     ServedBody body = ServedBody.ofAnyCall();
-    if (body != null && type != null && !type.isHidden() // The next tests make lambdas, which come here.
- && !Initialisers.isReady(type) && CodeDigest.lists(type)) {
+    if (body != null
+        && type != null
+        && !type.isHidden() // The next tests make lambdas, which come here.
+        && !Initialisers.isReady(type)
+        && CodeDigest.lists(type)) {
       body.using(type);
     }
   }
@@ -161,8 +164,8 @@ public final class Traps {
 
   /**
    * Starts a static initialiser. It runs once, so it must neither be refused a lock, nor trap, nor
-   * have its writes undone with a call's. On an executor, only a library's initialiser or native code gets here.
-   * Returns what {@link #endInitialiser} needs.
+   * have its writes undone with a call's. On an executor, only a library's initialiser or native
+   * code gets here. Returns what {@link #endInitialiser} needs.
    */
   public static @Nullable Object beginInitialiser() {
     ServedBody body = ServedBody.ofAnyCall();

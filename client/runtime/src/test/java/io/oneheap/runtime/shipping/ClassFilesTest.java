@@ -66,7 +66,8 @@ class ClassFilesTest {
               return inner.findResources(name);
             }
           };
-      assertThat(ClassFiles.of(secretive, List.of("shop/"), List.of("shop/Prices"))).containsKey("shop/Prices");
+      assertThat(ClassFiles.of(secretive, List.of("shop/"), List.of("shop/Prices")))
+          .containsKey("shop/Prices");
     }
   }
 }

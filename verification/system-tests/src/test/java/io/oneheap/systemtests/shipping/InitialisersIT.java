@@ -1,7 +1,5 @@
 package io.oneheap.systemtests.shipping;
 
-import java.util.Comparator;
-import java.util.TreeSet;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.Delegated;
@@ -13,10 +11,12 @@ import io.oneheap.systemtests.harness.TestCluster;
 import io.oneheap.unwoven.Outsider;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.function.Function;
@@ -337,7 +337,17 @@ public class InitialisersIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"name", "field", "method", "constructor", "handle", "allocation", "serialization", "library"})
+  @ValueSource(
+      strings = {
+        "name",
+        "field",
+        "method",
+        "constructor",
+        "handle",
+        "allocation",
+        "serialization",
+        "library"
+      })
   void aDelegatedCallInitialisesNoClassOnTheHolderByADetour(String way) {
     for (int round = 0; round < ROUNDS; round++) {
       delegate(way);
@@ -370,7 +380,8 @@ public class InitialisersIT {
                 () -> {
                   delegate("nested");
                   caller.run(heap -> heap.root("nested", Shop::new).reflect("nested"));
-                  return initialisedOn(holder).stream().anyMatch(note -> note.contains("wait for ever"));
+                  return initialisedOn(holder).stream()
+                      .anyMatch(note -> note.contains("wait for ever"));
                 }))
         .isTrue();
   }

@@ -1,18 +1,18 @@
 package io.oneheap.systemtests.shipping;
 
-import javax.tools.ToolProvider;
-import java.util.function.BiFunction;
-import java.net.URLClassLoader;
-import java.net.URL;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import java.io.IOException;
+import java.net.URL;
+import java.net.URLClassLoader;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.function.BiFunction;
+import javax.tools.ToolProvider;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.api.io.TempDir;
@@ -65,7 +65,8 @@ class OtherVersionIT {
   }
 
   @Test
-  void aFileThatIsReplacedUnderTheHolderIsNotRunForOthers(@TempDir Path holders, @TempDir Path callers) throws Exception {
+  void aFileThatIsReplacedUnderTheHolderIsNotRunForOthers(
+      @TempDir Path holders, @TempDir Path callers) throws Exception {
     TestNode holder = nodeWith(holders);
     TestNode caller = nodeWith(callers);
     assertThat(
@@ -83,7 +84,9 @@ class OtherVersionIT {
                 Duration.ofMinutes(1),
                 () -> {
                   assertThat(sell(holder, caller, true)).isEqualTo(10);
-                  return caller.<String>call(heap -> ShippingIT.takeCauses()).contains("other code");
+                  return caller
+                      .<String>call(heap -> ShippingIT.takeCauses())
+                      .contains("other code");
                 }))
         .isTrue();
   }
