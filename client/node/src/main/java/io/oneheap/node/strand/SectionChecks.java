@@ -92,7 +92,7 @@ public final class SectionChecks {
   public void requireMayTake(Strand strand, Handle handle) {
     if (!strand.mayTake(handle)) {
       throw fail(strand, Failures.lockInBody(Objects.requireNonNull(strand.body())));
-    } else if (handle.equals(strand.barredLock)) {
+    } else if (Objects.equals(handle, strand.barredLock)) {
       throw fail(strand, Failures.LOCK_IN_INITIALISER);
     }
   }

@@ -18,7 +18,7 @@ public final class Detours {
       case "name" -> Class.forName(ByName.class.getName());
       case "field" -> ByField.class.getField("value").get(null);
       case "method" -> ByMethod.class.getMethod("run").invoke(null);
-      case "constructor" -> ByConstructor.class.getConstructor().newInstance();
+      case "constructor" -> ByConstructor.class.getDeclaredConstructor().newInstance();
       case "handle" -> call(ByHandle.class);
       case "allocation" -> new Gson().fromJson("{}", ByAllocation.class);
       case "serialization" -> ObjectStreamClass.lookup(BySerialization.class).getSerialVersionUID();
@@ -35,13 +35,13 @@ public final class Detours {
     }
   }
 
-  public static final class ByName {
+  static final class ByName {
     static {
       InitialisersIT.note("name");
     }
   }
 
-  public static final class ByField {
+  static final class ByField {
     public static int value;
 
     static {
@@ -49,7 +49,7 @@ public final class Detours {
     }
   }
 
-  public static final class ByMethod {
+  static final class ByMethod {
     public static void run() {}
 
     static {
@@ -57,19 +57,19 @@ public final class Detours {
     }
   }
 
-  public static final class ByConstructor {
+  static final class ByConstructor {
     static {
       InitialisersIT.note("constructor");
     }
   }
 
-  public static final class ByHandle {
+  static final class ByHandle {
     static {
       InitialisersIT.note("handle");
     }
   }
 
-  public static final class ByAllocation {
+  static final class ByAllocation {
     ByAllocation(int unused) {}
 
     static {
@@ -78,19 +78,20 @@ public final class Detours {
   }
 
   @SuppressWarnings("serial")
-  public static final class BySerialization implements Serializable {
+  static final class BySerialization implements Serializable {
     static {
       InitialisersIT.note("serialization");
     }
   }
 
-  public static final class ByLibrary {
+  /** A library makes this one. */
+  public  static final class ByLibrary {
     static {
       InitialisersIT.note("library");
     }
   }
 
-  public static final class Nested {
+  static final class Nested {
     static {
       try {
         synchronized (Heap.connect().root("nested", InitialisersIT.Shop::new)) {
