@@ -22,7 +22,9 @@ final class Answer {
 
   static @Nullable Object[] ofThrown(Parcel parcel, Site site, Throwable thrown)
       throws Parcel.CannotSend {
-    return new @Nullable Object[] {true, Thrown.pack(thrown, parcel, site)};
+    return new @Nullable Object[] {
+      true, Thrown.pack(thrown, parcel, site), parcel.constantHolding(thrown)
+    };
   }
 
   /** Returns the outputs, or throws what the twin threw. Takes the parcel that sent the inputs. */
@@ -33,6 +35,9 @@ final class Answer {
         return new Locals(parcel.unpackFrom(1, answer));
       }
       thrown = Thrown.unpack(answer[1], parcel, site);
+      if (answer[2] instanceof String constant) {
+        thrown = ownConstant(constant, thrown);
+      }
     } catch (HeapException e) {
       String message =
           "The call of %s took effect, but this node cannot read its outcome. %s"
@@ -46,5 +51,15 @@ final class Answer {
                   : new OutcomeUnknownException(message));
     }
     throw thrown;
+  }
+
+  /** Returns the copy if this node's version has no such constant. */
+  private static Throwable ownConstant(String name, Throwable copy) {
+    try {
+      Object own = FinalField.named(name).value();
+      return own.getClass() == copy.getClass() ? (Throwable) own : copy;
+    } catch (UnshareableException | IllegalArgumentException e) {
+      return copy;
+    }
   }
 }

@@ -110,6 +110,16 @@ final class Parcel {
     suggested = constants;
   }
 
+  /** Returns the name of a constant that a delegated body has read and that is this, or null. */
+  @Nullable Object constantHolding(Object value) throws CannotSend {
+    for (FinalField constant : suggested) {
+      if (constant.holds(value)) {
+        return plain(constant.name);
+      }
+    }
+    return null;
+  }
+
   /** Adds the packed values to a message. */
   void packInto(List<@Nullable Object> message, List<@Nullable Object> values) throws CannotSend {
     for (Object value : values) {

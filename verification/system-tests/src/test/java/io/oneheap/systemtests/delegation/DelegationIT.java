@@ -185,6 +185,15 @@ class DelegationIT {
   }
 
   @Test
+  void aConstantExceptionIsTheCallersOwn() {
+    fromAfar(
+        (kiosk, holderPid) -> {
+          assertThatThrownBy(kiosk::refuse).isSameAs(Kiosk.REFUSAL);
+          assertThat(kiosk.lastSeller).isEqualTo(holderPid);
+        });
+  }
+
+  @Test
   void whatCannotTravelWorksAsInOneJvmAndIsLogged() throws Exception {
     fromAfar((kiosk, holderPid) -> assertThat(kiosk.unsharedResult()).containsExactly(1));
     fromAfar(

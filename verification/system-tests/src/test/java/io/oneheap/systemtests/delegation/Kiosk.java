@@ -17,6 +17,9 @@ import java.util.function.UnaryOperator;
 /** A shared object with delegated methods of every shape. */
 class Kiosk implements UnaryOperator<String> {
   /** On each node: the kiosks at which a body is held up, and those at which it may go on. */
+  @SuppressWarnings("StaticAssignmentOfThrowable")
+  static final IllegalStateException REFUSAL = new IllegalStateException("Closed");
+
   static final Set<String> PAUSED = ConcurrentHashMap.newKeySet();
 
   static final Set<String> RESUMED = ConcurrentHashMap.newKeySet();
@@ -84,6 +87,12 @@ class Kiosk implements UnaryOperator<String> {
   /** Reads a static, so it is never shipped. */
   synchronized int countPaused() {
     return PAUSED.size();
+  }
+
+  @Delegated
+  synchronized void refuse() {
+    sell();
+    throw REFUSAL;
   }
 
   @Delegated

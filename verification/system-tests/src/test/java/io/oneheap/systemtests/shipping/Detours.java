@@ -85,7 +85,7 @@ public final class Detours {
   }
 
   /** A library makes this one. */
-  public  static final class ByLibrary {
+  public static final class ByLibrary {
     static {
       InitialisersIT.note("library");
     }
