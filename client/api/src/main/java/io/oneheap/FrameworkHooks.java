@@ -21,6 +21,9 @@ public interface FrameworkHooks {
 
     /** The call has thrown. What this throws takes the place of that. */
     void undo();
+
+    /** The call is over, either way. */
+    default void close() {}
   }
 
   /** Hears of each thread's releases of shared locks, on that thread. */

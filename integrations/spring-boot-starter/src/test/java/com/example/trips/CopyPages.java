@@ -5,6 +5,7 @@ import static com.example.trips.TripSite.pause;
 
 import com.example.trips.Trip.Train;
 import io.oneheap.Heap;
+import io.oneheap.UnshareableException;
 import io.oneheap.spring.session.OneHeapSession;
 import io.oneheap.spring.session.OneHeapSessionRepository;
 import jakarta.servlet.http.HttpSession;
@@ -220,6 +221,26 @@ class CopyPages {
               heap.atomically(List.of(Trip.train(session)), body);
             })
         .handle((none, declined) -> "declined");
+  }
+
+  @GetMapping("/declineAfterwards")
+  void declineAfterwards(HttpSession session, String gate) {
+    Train train = Trip.train(session);
+    pool.execute(
+        () -> {
+          Trip trip = Trip.of(session); // This waits for the request to end.
+          Runnable body =
+              () -> {
+                trip.take(train, "1A");
+                pause(gate);
+                throw new IllegalStateException("The card was declined");
+              };
+          try {
+            heap.atomically(List.of(train), body);
+          } catch (UnshareableException e) {
+            note("refused " + gate);
+          }
+        });
   }
 
   @GetMapping("/addAndCount")

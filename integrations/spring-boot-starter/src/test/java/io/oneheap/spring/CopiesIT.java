@@ -121,6 +121,16 @@ class CopiesIT extends OnTripSite {
   }
 
   @Test
+  void aBodyOfAtomicallyAfterTheResponseSavesNothingBeforeItThrows() {
+    user.get(a, "/declineAfterwards?gate=" + gate);
+    await(() -> a.events("at " + gate) == 1);
+    assertThat(user.get(b, "/show")).isEqualTo("10 ");
+    a.get("/release?gate=" + gate);
+    await(() -> a.events("refused " + gate) == 1);
+    assertEverywhere("10 ");
+  }
+
+  @Test
   void aRequestThatHasChangedACopyMayWaitForTasksThatWrite() {
     assertThat(user.get(a, "/addAndCount")).isEqualTo("400");
     assertEverywhere("10 1A");

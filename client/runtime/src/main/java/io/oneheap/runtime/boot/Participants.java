@@ -46,6 +46,8 @@ final class Participants {
         throw refusal;
       }
       throw e;
+    } finally {
+      joined.forEach(Participant::close);
     }
   }
 }

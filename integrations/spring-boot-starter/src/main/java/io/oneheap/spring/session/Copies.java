@@ -102,7 +102,7 @@ final class Copies {
     left().all().forEach(this::add);
   }
 
-  private Leftovers left() {
+  Leftovers left() {
     return store.locks().local(session).left;
   }
 

@@ -3,6 +3,7 @@ package io.oneheap.spring.session;
 import io.oneheap.spring.stored.StoredCopy;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 import org.apache.commons.logging.LogFactory;
 import org.jspecify.annotations.Nullable;
@@ -13,6 +14,9 @@ import org.jspecify.annotations.Nullable;
  */
 final class Leftovers {
   private final List<Loan> loans = new CopyOnWriteArrayList<>();
+
+  /** Counts the bodies of {@code atomically} under way, whose changes may yet be refused. */
+  final AtomicInteger bodies = new AtomicInteger();
 
   List<Loan> all() {
     return loans;
@@ -65,6 +69,7 @@ final class Leftovers {
 
   /** Reads no copy, so it sends nothing. */
   boolean haveChanged() {
-    return loans.stream().anyMatch(loan -> loan.isProgramsToChange() && loan.hasChanged());
+    return loans.stream().anyMatch(loan -> loan.isProgramsToChange() && loan.hasChanged())
+        && bodies.get() == 0;
   }
 }

@@ -18,6 +18,12 @@ final class TaskCopies implements Participant {
   TaskCopies(Visit visit) {
     this.visit = visit;
     visit.allSessions().forEach(it -> tests.put(it.copies(), it.copies().changedFromNow()));
+    tests.keySet().forEach(copies -> copies.left().bodies.incrementAndGet());
+  }
+
+  @Override
+  public void close() {
+    tests.keySet().forEach(copies -> copies.left().bodies.decrementAndGet());
   }
 
   /** The release does that. */

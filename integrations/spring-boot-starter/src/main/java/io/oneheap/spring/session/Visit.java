@@ -125,6 +125,7 @@ final class Visit {
     } finally {
       unsaved = null;
       leave.run();
+      leave = () -> {}; // It refers to whatever the thread worked for before.
     }
   }
 
