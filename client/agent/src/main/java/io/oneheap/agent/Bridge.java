@@ -46,6 +46,8 @@ enum Bridge {
   STREAM_SOURCE(BiFunction.class),
   ENTER_FOR_EACH(Function.class),
   ENUM_HASH(ToIntFunction.class),
+  REFERENCED(BiConsumer.class),
+  REFERENCED_WITH_QUEUE(BiConsumer.class),
   FIND_CLASS(BiFunction.class),
   WEAVE_HIDDEN(Function.class),
   DEFINING(Consumer.class),

@@ -85,6 +85,11 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
     // Redefining goes through that transformer, and spares every class a call of this one.
     List<ClassDefinition> definitions = new ArrayList<>();
     definitions.add(new ClassDefinition(Enum.class, hashedByName));
+    ReferenceWeaver.connect();
+    for (Class<?> type : ReferenceWeaver.CLASSES) {
+      definitions.add(
+          new ClassDefinition(type, rewrite(classFileOf(type), ReferenceWeaver::weave)));
+    }
     definitions.add(definitionOf(ClassLoader.class));
     definitions.add(definitionOf(JdkInternals.DEFINER_OF_HIDDEN_CLASSES));
     for (Class<?> type : TaskWeaver.JDK_CLASSES) {

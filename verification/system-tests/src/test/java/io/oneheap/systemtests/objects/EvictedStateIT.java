@@ -1,0 +1,165 @@
+package io.oneheap.systemtests.objects;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.oneheap.Heap;
+import io.oneheap.cluster.Await;
+import io.oneheap.junit.TestNode;
+import io.oneheap.systemtests.harness.TestCluster;
+import java.lang.ref.Cleaner;
+import java.lang.ref.WeakReference;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.UUID;
+import java.util.WeakHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.RegisterExtension;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a node attaches to a shared object outlasts its eviction, but not the object itself. */
+class EvictedStateIT {
+  @RegisterExtension static final TestCluster CLUSTER = new TestCluster(spec -> spec.withSize(1));
+
+  private static TestNode small;
+
+  static class User {
+    int failedLogins;
+    transient Runnable listener;
+    transient boolean isStarted;
+
+    boolean start() {
+      if (isStarted) {
+        return false;
+      }
+      isStarted = true;
+      return true;
+    }
+  }
+
+  @BeforeAll
+  static void startNode() {
+    small = CLUSTER.node("-Doneheap.cache.size=1m", "-Xmx256m");
+  }
+
+  private static void collectUntil(BooleanSupplier condition) {
+    BooleanSupplier collected =
+        () -> {
+          System.gc();
+          return condition.getAsBoolean();
+        };
+    assertThat(Await.within(Duration.ofSeconds(60), collected)).isTrue();
+  }
+
+  /** Shares some objects. Returns a reference that is cleared once the node forgets a plain one. */
+  private static WeakReference<?> store(Box root, List<?> objects) {
+    Witness witness = new Witness();
+    root.set(new Box(Stream.concat(objects.stream(), Stream.of(witness)).toArray()));
+    return new WeakReference<>(witness.cached());
+  }
+
+  /** A lazily built value keeps no instance, and so shows when that has gone. */
+  static class Witness {
+    transient String cached;
+
+    String cached() {
+      if (cached == null) {
+        cached = UUID.randomUUID().toString();
+      }
+      return cached;
+    }
+  }
+
+  /** A locked object that is larger than the cache has it evict all that is idle. */
+  private static void evict(WeakReference<?> witness) {
+    Box ballast = Heap.connect().root("ballast", () -> new Box("x".repeat(2 << 20)));
+    synchronized (ballast) {
+      collectUntil(() -> ballast.value != null && witness.refersTo(null));
+    }
+  }
+
+  @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals"})
+  private static <T> T stored(Box root, int index) {
+    return (T) root.<Box>get().<Object[]>get()[index];
+  }
+
+  private static List<User> users(int count) {
+    return Stream.generate(User::new).limit(count).toList();
+  }
+
+  private static List<User> twoWithState() {
+    List<User> users = users(5);
+    users.get(0).failedLogins = 3;
+    users.get(1).listener = () -> {};
+    return users;
+  }
+
+  @Test
+  void localFieldsKeepTheirValues() {
+    small.run(
+        heap -> {
+          Box root = heap.root("fields", Box::new);
+          WeakReference<?> witness = store(root, twoWithState());
+          EvictedStateIT.<User>stored(root, 2).failedLogins = 4;
+          EvictedStateIT.<User>stored(root, 3).listener = () -> {};
+          EvictedStateIT.<User>stored(root, 4).start();
+          evict(witness);
+          assertThat(EvictedStateIT.<User>stored(root, 0).failedLogins).isEqualTo(3);
+          assertThat(EvictedStateIT.<User>stored(root, 1).listener).isNotNull();
+          assertThat(EvictedStateIT.<User>stored(root, 2).failedLogins).isEqualTo(4);
+          assertThat(EvictedStateIT.<User>stored(root, 3).listener).isNotNull();
+          assertThat(EvictedStateIT.<User>stored(root, 4).start()).isFalse();
+        });
+  }
+
+  private static List<Object> noted(Map<Object, String> notes) {
+    List<Object> objects = List.of(new User(), new int[1], new User(), new User(), new User());
+    objects.subList(0, 2).forEach(each -> notes.put(each, "before"));
+    return objects;
+  }
+
+  @Test
+  void weakReferencesAndCleanersWaitUntilNoRootReachesTheObject() {
+    small.run(
+        heap -> {
+          Box root = heap.root("watched", Box::new);
+          Map<Object, String> notes = new WeakHashMap<>();
+          AtomicInteger cleaned = new AtomicInteger();
+          WeakReference<?> witness = store(root, noted(notes));
+          notes.put(stored(root, 2), "after");
+          Cleaner.create().register(stored(root, 3), cleaned::incrementAndGet);
+          WeakReference<Object> weak = new WeakReference<>(stored(root, 4));
+          evict(witness);
+          assertThat(Stream.of(0, 1, 2).map(index -> notes.get(stored(root, index))))
+              .containsExactly("before", "before", "after");
+          assertThat(weak.refersTo(stored(root, 4))).isTrue();
+          assertThat(cleaned).hasValue(0);
+
+          root.set(null);
+          collectUntil(() -> notes.isEmpty() && cleaned.get() == 1 && weak.refersTo(null));
+        });
+  }
+
+  @Test
+  @ExpectedToFail("A node keeps instances only up to an eighth of its heap")
+  void localFieldsThatOutgrowTheirRoomKeepTheirValues() {
+    CLUSTER
+        .node("-Doneheap.cache.size=1m", "-Xmx128m")
+        .run(
+            heap -> {
+              Box root = heap.root("large", Box::new);
+              evict(store(root, Stream.generate(Buffered::new).limit(200).toList()));
+              assertThat(IntStream.range(0, 200))
+                  .allMatch(index -> EvictedStateIT.<Buffered>stored(root, index).buffer != null);
+            });
+  }
+
+  static class Buffered {
+    byte[] buffer = new byte[200_000];
+  }
+}
