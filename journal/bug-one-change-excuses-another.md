@@ -1,6 +1,6 @@
 # A change under the right lock excused a later one under the wrong lock
 
-Fixed, for changes that are in the servers' exact history.
+Fixed. How the servers keep older changes, and the limits of that, is in `lock-history-forgets`.
 
 **How it showed.** One node added one under lock L, and then one under M. Another read the value in between, and added one under L. Three releases returned, and the counter was 2.
 

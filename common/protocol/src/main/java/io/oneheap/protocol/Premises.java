@@ -74,11 +74,8 @@ public record Premises(
   /**
    * Changes to a slot, or to {@link #ALL_SLOTS}, after a stamp. The one that the batch overwrites
    * must have been made under such a lock.
-   *
-   * @param isSuspect whether all those locks were taken after the read, so that none spans the read
-   *     and the write. Then it needs proof, and otherwise only that it cannot be ruled out.
    */
-  public record Unseen(long id, int slot, boolean isSuspect, long afterStamp, List<Long> locks) {}
+  public record Unseen(long id, int slot, long afterStamp, List<Long> locks) {}
 
   /** Returns whether a batch with the first locks was made under one of the second. */
   public static boolean shareALock(List<Long> ofBatch, List<Long> held) {
@@ -120,7 +117,7 @@ public record Premises(
     }
     for (Unseen change : unseen) {
       out.writeVar(change.id)
-          .writeVar(2L * change.slot + (change.isSuspect ? 1 : 0))
+          .writeVar(2L * change.slot) // The lowest bit is unused. Stored logs may have it set.
           .writeVar(change.afterStamp);
       writeAll(out, change.locks);
     }
@@ -174,7 +171,7 @@ public record Premises(
     for (int left = locksAndFlag % 2 == 0 ? 0 : in.readCount(Integer.MAX_VALUE); left > 0; left--) {
       long id = Ids.read(in);
       int code = in.readInt(MAX_SLOT_CODE);
-      unseen.add(new Unseen(id, code / 2, code % 2 == 1, in.readVar(), readAll(in)));
+      unseen.add(new Unseen(id, code / 2, in.readVar(), readAll(in)));
     }
     return new Premises(dependencies, bases, locks, unseen);
   }

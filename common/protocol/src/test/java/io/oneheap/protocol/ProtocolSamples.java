@@ -148,6 +148,7 @@ final class ProtocolSamples {
     to.fixMoment(17, 59);
     to.closeMoment(17);
     to.done(3, 7);
+    to.keepLocks(new long[] {21, 22});
     to.fetchAt(18, 25, new long[] {19, 20});
     to.requireRecent(18, 25, 4000, new long[] {19, 20});
     to.scanAt(21, 25, 22, ID, Ids.bucket(23), 24);

@@ -1,5 +1,7 @@
 package io.oneheap.simulator;
 
+import java.util.stream.LongStream;
+import java.util.Arrays;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +16,6 @@ import io.oneheap.simulator.workload.TillWorker;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The promise {@code counted}. A thread of {@code a} reads a counter under one lock, and later adds
@@ -41,7 +42,6 @@ class ForgottenLockScenariosTest extends Story {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void anUpdateUnderTheRightLockIsSavedAfterARollingRestart() {
     Adder slow = new Adder(a).lock(OUTER).readCounter().finish();
     new Adder(b).lock(INNER).readCounter().addOne().unlock(INNER).finish();
@@ -50,6 +50,41 @@ class ForgottenLockScenariosTest extends Story {
     slow.lock(INNER).readCounter().addOne().unlock(INNER).unlock(OUTER).finish();
 
     assertThat(slow.failures).isEmpty();
+  }
+
+  /** The summary of old changes would excuse the second change for the sake of the first. */
+  @Test
+  void theUpdateIsRefusedHoweverOldTheChange_andOneUnderTheRightLockIsSaved() {
+    Adder slow = new Adder(a).lock(OUTER).readCounter().finish();
+    new Adder(b).lock(INNER).readCounter().addOne().unlock(INNER).finish();
+    new Adder(b).lock(RIVALS).readCounter().addOne().unlock(RIVALS).finish();
+    sim.world.runFor(SECOND);
+    fillTheHistory();
+    restartAll();
+    slow.lock(INNER).addOne().unlock(INNER).unlock(OUTER).finish();
+    assertThat(slow.failures).isNotEmpty().allMatch(BatchRefusedException.class::isInstance);
+
+    Adder right = new Adder(a).lock(OUTER).readCounter().finish();
+    new Adder(b).lock(INNER).readCounter().addOne().unlock(INNER).finish();
+    fillTheHistory();
+    right.lock(INNER).readCounter().addOne().unlock(INNER).unlock(OUTER).finish();
+    assertThat(right.failures).isEmpty();
+    assertThat(new Adder(join("c")).readCounter().finish().seen).isEqualTo(4);
+  }
+
+  /** A batch takes room there for each of its locks. */
+  private void fillTheHistory() {
+    Adder busy = new Adder(b);
+    long[] locks = LongStream.range(10, 2010).map(i -> Ids.named(i << 40)).toArray();
+    Arrays.stream(locks).forEach(busy::lock);
+    Handle other = b.handle(one.lock());
+    for (int i = 0; i < 900; i++) {
+      busy.lock(RIVALS);
+      busy.steps.add(() -> b.core.set(busy.strand, other, sim.layout.racedSlot, "R100000"));
+      busy.unlock(RIVALS);
+    }
+    Arrays.stream(locks).forEach(busy::unlock);
+    assertThat(busy.finish().failures).isEmpty();
   }
 
   private void restartAll() {

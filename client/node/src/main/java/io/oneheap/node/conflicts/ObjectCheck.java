@@ -240,11 +240,7 @@ final class ObjectCheck implements Edit.Finder {
 
   private void askStripe(int slot, long afterStamp, List<Long> locks) {
     int named = slot == Edit.ANY_SLOT ? Premises.ALL_SLOTS : slot;
-    long firstRead = readers.stream().mapToLong(each -> each.read.seen().time()).min().orElse(0);
-    boolean isSuspect =
-        strand.holds.all().stream()
-            .noneMatch(hold -> hold.takenAt <= firstRead && locks.contains(hold.lock.handle.id()));
-    unseen.add(new Unseen(handle.id(), named, isSuspect, afterStamp, locks));
+    unseen.add(new Unseen(handle.id(), named, afterStamp, locks));
   }
 
   /** Returns whether two versions agree in all that a write to the slot relies on. */

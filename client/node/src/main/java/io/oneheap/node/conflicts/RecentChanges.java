@@ -70,6 +70,7 @@ public final class RecentChanges {
   private final List<EarlyReads> early = new ArrayList<>();
   private final ChangeClock time;
   private final Memberships memberships;
+  private final SlowSections slowSections;
   private final long maxKeptBytes;
   private long keptBytes;
   private long ticks;
@@ -94,6 +95,7 @@ public final class RecentChanges {
     this.time = time;
     this.cache = cache;
     this.strands = strands;
+    slowSections = new SlowSections(memberships, strands);
   }
 
   /** Precedes a read. If it is the first of the strand's {@link EarlyReads}, changes are kept. */
@@ -160,6 +162,7 @@ public final class RecentChanges {
           new Change(time.now() + 1, null, memberships.of(handle.id()).timeline.through());
       Entry entry = touch(handle, change);
       entry.outdating = change;
+      slowSections.outdated(handle.id());
       expect(entry, Objects.requireNonNull(handle.copy()));
       if (keptBytes > maxKeptBytes) {
         dropVersions();
@@ -203,6 +206,7 @@ public final class RecentChanges {
 
   /** Does {@link #outdating} for each of a stripe's copies that an open section may have read. */
   public void outdatingAll(Membership owner) {
+    slowSections.repeat(entries.keySet());
     LongSet read = new LongOpenHashSet();
     boolean listed = addReadsTo(read);
     cache.forEach(
@@ -316,6 +320,7 @@ public final class RecentChanges {
       forgetUnread();
       pruneAt = MAX_UNREAD + entries.size() + entries.size() / 4;
     }
+    slowSections.tick(time.now());
     time.stamp(memberships.lowestThrough());
     if (++ticks % TICKS_BETWEEN_ENCODINGS == 0) {
       strands.forEach(strand -> strand.reads.encodeOlder());

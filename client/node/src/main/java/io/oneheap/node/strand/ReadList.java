@@ -1,5 +1,7 @@
 package io.oneheap.node.strand;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Horizon;
 import io.oneheap.node.state.KeptVersion;
@@ -70,6 +72,10 @@ public final class ReadList {
   /** Stands for every object that is not listed, once the list is full. */
   private @Nullable Read presumed;
 
+  /** The objects that were read from no good copy, and how many have been reported. Guarded by this. */
+  private @Nullable LongList unfollowed;
+
+  private int reported;
   private boolean hasOlder;
   private long olderBytes;
 
@@ -79,6 +85,8 @@ public final class ReadList {
     unsaved = null;
     table = null;
     presumed = null;
+    unfollowed = null;
+    reported = 0;
     hasOlder = false;
     olderBytes = 0;
   }
@@ -142,11 +150,42 @@ public final class ReadList {
   /** Notes that a read showed an older version than the latest. */
   synchronized void showed(long id, Older older) {
     Read known = first(id);
-    if (known != null && known.older == null && older.version != null) {
-      olderBytes += older.version.weightBytes();
+    if (known != null && known.older == null) {
+      olderBytes += older.version == null ? 0 : older.version.weightBytes();
+      addUnfollowed(id);
     }
     amend(id, olderBytes > MAX_OLDER_BYTES ? new Older(null, older.stamp) : older, false);
     hasOlder = true;
+  }
+
+  /** Notes a read after which the node may hear of no change to the object. */
+  public synchronized void addUnfollowed(long id) {
+    if (unfollowed == null) {
+      unfollowed = new LongArrayList(4);
+    }
+    if (unfollowed.size() < MAX_OBJECTS) {
+      unfollowed.add(id);
+    }
+  }
+
+  /**
+   * Adds the listed objects that are among {@code outdated} to a set, and those that were read from
+   * no good copy. It gives each of the latter once, unless it {@code repeats}.
+   */
+  synchronized void addMissedTo(LongSet missed, LongSet outdated, boolean repeats) {
+    for (int i = 0; i < count && !outdated.isEmpty(); i++) {
+      if (outdated.contains(ids[i])) {
+        missed.add(ids[i]);
+      }
+    }
+    Long2ObjectMap<Read> earlier = table;
+    if (earlier != null) {
+      outdated.longStream().filter(earlier::containsKey).forEach(missed::add);
+    }
+    if (unfollowed != null) {
+      missed.addAll(unfollowed.subList(repeats ? 0 : reported, unfollowed.size()));
+      reported = unfollowed.size();
+    }
   }
 
   synchronized void wrote(long id) {
@@ -208,6 +247,9 @@ public final class ReadList {
   synchronized void absorb(ReadList finished, boolean written, ChangeClock clock) {
     synchronized (finished) {
       hasOlder |= finished.hasOlder;
+      if (written && finished.unfollowed != null) {
+        finished.unfollowed.forEach((long id) -> addUnfollowed(id));
+      }
       finished
           .moveToTable()
           .forEach(

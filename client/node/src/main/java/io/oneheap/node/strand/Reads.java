@@ -27,7 +27,7 @@ public final class Reads {
   public final ReadList own = new ReadList();
   public final EarlyReads early = new EarlyReads();
   public final ShippedWrites shippedWrites = new ShippedWrites();
-  public final ShippedReads shippedReads = new ShippedReads();
+  public final ShippedReads shippedReads = new ShippedReads(own);
 
   /** While the strand serves a call that must report its reads: the stamp that each has shown. */
   private @Nullable Long2LongMap ofCall;
@@ -262,6 +262,11 @@ public final class Reads {
           listed[0] &= !list.isFull();
         });
     return listed[0];
+  }
+
+  /** Does {@link ReadList#addMissedTo} for the section and its tasks. */
+  public void addMissedTo(LongSet missed, LongSet outdated, boolean repeats) {
+    forEachList(list -> list.addMissedTo(missed, outdated, repeats));
   }
 
   /** Does {@link KeptVersion#encode} for the versions that the section's reads keep. */

@@ -19,7 +19,12 @@ public final class ShippedReads {
    */
   public record Read(long stamp, long answered, List<Long> locks, boolean isWritten) {}
 
+  private final ReadList section;
   private @Nullable Long2ObjectMap<Read> reads;
+
+  ShippedReads(ReadList section) {
+    this.section = section;
+  }
 
   public void add(long id, long stamp, long answered, long lock, boolean isWritten) {
     if (reads == null) {
@@ -27,6 +32,7 @@ public final class ShippedReads {
     }
     Read first = reads.get(id);
     if (first == null) {
+      section.addUnfollowed(id);
       reads.put(id, new Read(stamp, answered, List.of(lock), isWritten));
     } else if (isWritten) {
       List<Long> locks = Stream.concat(first.locks.stream(), Stream.of(lock)).distinct().toList();

@@ -1,5 +1,6 @@
 package io.oneheap.protocol.message;
 
+import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Part;
 import io.oneheap.protocol.Premises;
@@ -15,6 +16,7 @@ public final class CommitCodec {
   private static final int PREPARED = Tags.COMMIT + 6;
   private static final int DECIDED = Tags.COMMIT + 7;
   private static final int DONE = Tags.COMMIT + 8;
+  private static final int KEEP_LOCKS = Tags.COMMIT + 12;
 
   private CommitCodec() {}
 
@@ -43,6 +45,11 @@ public final class CommitCodec {
     default void done(long first, long last) {
       begin(DONE).writeVar(first).writeVar(last);
     }
+
+    @Override
+    default void keepLocks(long[] ids) {
+      Ids.writeAll(begin(KEEP_LOCKS), ids);
+    }
   }
 
   static void readToStripe(int tag, Input in, CommitMessages.ToStripe to) {
@@ -56,6 +63,7 @@ public final class CommitCodec {
         to.part(number, number - in.readVar(), Part.read(in), Premises.read(in), in.readSized());
       }
       case OUTCOME -> to.outcome(in.readVar(), in.readVar());
+      case KEEP_LOCKS -> to.keepLocks(Ids.readAll(in));
       case DONE -> to.done(in.readVar(), in.readVar());
       default -> throw Tags.unknown(tag);
     }

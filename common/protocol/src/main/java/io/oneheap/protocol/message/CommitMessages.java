@@ -40,6 +40,12 @@ public final class CommitMessages {
      * That stands still behind a part which waits for a stripe that is down.
      */
     void done(long first, long last);
+
+    /**
+     * Names objects that a slow section has read, and whose changes it may have missed. Its batch may
+     * ask about their locks long after those changes.
+     */
+    void keepLocks(long[] ids);
   }
 
   /** From a server to a node. */

@@ -108,6 +108,14 @@ public final class BatchLogger {
     }
   }
 
+  /** Has every server remember under which locks these objects are changed. */
+  public void keepLocks(long[] ids) {
+    long[] added = saved.lockHistory().notYetKept(ids);
+    if (added.length > 0) {
+      log.append(out -> Records.keepLocks(out, added));
+    }
+  }
+
   /** A refusal is saved. If it is a part's, that needs no outcome. */
   public void refused(Records.Batch batch) {
     openParts.close(PartId.of(batch));

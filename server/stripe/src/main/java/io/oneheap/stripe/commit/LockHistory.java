@@ -1,13 +1,18 @@
 package io.oneheap.stripe.commit;
 
+import java.util.Objects;
 import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Unseen;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -17,17 +22,25 @@ import org.jspecify.annotations.Nullable;
  */
 final class LockHistory {
   private static final int MAX_NUMBERS = 1 << 19;
+  private static final int CHUNK_NUMBERS = 1 << 16;
+
+  /** What a snapshot's chunk holds. The order is part of the disk format. */
+  private enum Part {
+    STAMPS,
+    NEWER,
+    OLDER,
+    OLDEST,
+    KEPT,
+    NAMED_LATELY,
+    NAMED_EARLIER
+  }
 
   /** The size of each half, and of the summary. A small batch takes about ten numbers. */
   private final int numbers;
 
-  /**
-   * For each batch: its locks, its {@link ChangedSlots}, both counts, its stamp and the highest
-   * stamp so far. So it can be read from the end, though stamps may fall.
-   */
-  private LongArrayList newer = new LongArrayList();
-
-  private LongArrayList older = new LongArrayList();
+  private LockLog newer = new LockLog(0);
+  private LockLog older = new LockLog(0);
+  private KeptLocks kept;
 
   /** Null until a batch has left those. */
   private @Nullable OldLocks oldest;
@@ -35,28 +48,23 @@ final class LockHistory {
   /** How much of {@link #older} is in there too. That is done bit by bit, so nothing pauses. */
   private int summarised;
 
-  /** Batches up to this stamp came before the history began. */
-  private long unknownThrough;
-
-  /** Those up to this one may have left it. */
+  /** Batches up to this stamp may have left both halves. */
   private long forgottenThrough;
 
-  private long highest;
-
-  /** Takes about a quarter of {@code javaBytes} at most. */
+  /** Takes about a third of {@code javaBytes} at most. */
   LockHistory(long javaBytes) {
     numbers = (int) Math.min(MAX_NUMBERS, Long.highestOneBit(javaBytes / 16 / Long.BYTES));
+    kept = new KeptLocks(numbers / 4);
   }
 
   /** Forgets everything. No batch so far is above {@code stamp}. */
   void startAfter(long stamp) {
-    newer.clear();
-    older.clear();
+    newer = new LockLog(0);
+    older = new LockLog(0);
+    kept = new KeptLocks(numbers / 4);
     oldest = null;
     summarised = 0;
-    unknownThrough = stamp;
     forgottenThrough = stamp;
-    highest = stamp;
   }
 
   void add(long stamp, Premises premises, Input changes) {
@@ -65,20 +73,14 @@ final class LockHistory {
     }
     if (newer.size() >= numbers) {
       summarise(older.size());
-      LongArrayList spare = older;
-      forgottenThrough = spare.isEmpty() ? forgottenThrough : spare.topLong();
-      spare.clear();
+      kept.absorb(older);
+      forgottenThrough = Math.max(forgottenThrough, older.highest());
       older = newer;
-      newer = spare;
+      newer = new LockLog(numbers + numbers / 16); // A snapshot may still be reading the last one.
       summarised = 0;
     }
     summarise(Math.min(newer.size(), older.size()));
-    newer.addAll(premises.locks());
-    int pairs = ChangedSlots.addTo(newer, premises.bases(), changes);
-    newer.add((long) premises.locks().size() << Integer.SIZE | pairs);
-    newer.add(stamp);
-    highest = Math.max(highest, stamp);
-    newer.add(highest);
+    newer.add(stamp, premises, changes);
   }
 
   private void summarise(int count) {
@@ -86,19 +88,22 @@ final class LockHistory {
       if (oldest == null) {
         oldest = new OldLocks(numbers);
       }
-      int end = older.size() - summarised;
-      int locksAt = locksAt(older, end);
-      oldest.add(older.elements(), locksAt, objectsAt(older, end), end - 3, older.getLong(end - 2));
-      summarised += end - locksAt;
+      LockLog.Entry batch = older.endingAt(older.size() - summarised);
+      oldest.add(batch);
+      summarised += batch.end - batch.locksAt;
     }
   }
 
-  private static int objectsAt(LongArrayList log, int end) {
-    return end - 3 - 2 * (int) log.getLong(end - 3);
+  /** Returns those of the objects for which {@link #keep} would change anything. */
+  long[] notYetKept(long[] ids) {
+    return Arrays.stream(ids).filter(id -> !kept.isRecent(id)).toArray();
   }
 
-  private static int locksAt(LongArrayList log, int end) {
-    return objectsAt(log, end) - (int) (log.getLong(end - 3) >>> Integer.SIZE);
+  /** Keeps the last changes to these objects' slots, however old they grow. */
+  void keep(long[] ids) {
+    for (long id : ids) {
+      kept.keep(id, forgottenThrough);
+    }
   }
 
   /**
@@ -118,8 +123,9 @@ final class LockHistory {
       byObject.computeIfAbsent(inquiry.unseen.id(), first -> new ArrayList<>()).add(inquiry);
       after = Math.min(after, inquiry.unseen.afterStamp());
     }
-    tell(byObject, newer, after);
-    tell(byObject, older, after);
+    for (LockLog log : List.of(newer, older, kept.log)) {
+      tell(byObject, log, after);
+    }
     return all.stream().filter(each -> !isExcused(each)).map(each -> each.unseen).toList();
   }
 
@@ -127,10 +133,9 @@ final class LockHistory {
     Unseen change = inquiry.unseen;
     if (inquiry.isGuilty || inquiry.hasExcuse) {
       return !inquiry.isGuilty;
-    } else if (change.afterStamp() >= forgottenThrough) {
+    } else if (change.afterStamp() >= forgottenThrough
+        || kept.isComplete(change.id(), change.afterStamp())) {
       return inquiry.hasChanged; // Then only other slots have.
-    } else if (change.afterStamp() < unknownThrough && !change.isSuspect()) {
-      return true; // A restart must not fail a section that had one lock throughout.
     }
     // A change that has left the history passes if it may have had the lock.
     OldLocks old = oldest;
@@ -139,20 +144,79 @@ final class LockHistory {
             .anyMatch(lock -> old.mayHaveChanged(change.id(), lock, change.afterStamp()));
   }
 
-  private static void tell(Long2ObjectMap<List<Inquiry>> byObject, LongArrayList log, long after) {
-    for (int end = log.size(); end > 0 && log.getLong(end - 1) > after; ) {
-      long stamp = log.getLong(end - 2);
-      int objectsAt = objectsAt(log, end);
-      int locksAt = locksAt(log, end);
-      for (int at = objectsAt; at < end - 3; at += 2) {
-        for (Inquiry inquiry : byObject.getOrDefault(log.getLong(at), List.of())) {
-          if (stamp > inquiry.unseen.afterStamp()) {
-            List<Long> locks = log.subList(locksAt, objectsAt);
-            inquiry.hear(log.getLong(at + 1), Premises.shareALock(locks, inquiry.unseen.locks()));
+  private static void tell(Long2ObjectMap<List<Inquiry>> byObject, LockLog log, long after) {
+    for (int end = log.size(); log.highestBefore(end) > after; ) {
+      LockLog.Entry batch = log.endingAt(end);
+      for (int at = batch.pairsAt; at < batch.pairsEnd; at += 2) {
+        for (Inquiry inquiry : byObject.getOrDefault(batch.idAt(at), List.of())) {
+          if (batch.stamp() > inquiry.unseen.afterStamp()) {
+            inquiry.hear(
+                batch.groupAt(at), Premises.shareALock(batch.locks(), inquiry.unseen.locks()));
           }
         }
       }
-      end = locksAt;
+      end = batch.locksAt;
+    }
+  }
+
+  /**
+   * Returns what writes each of a snapshot's chunks. They may run later: the logs only grow, and the
+   * summary may show later batches too.
+   */
+  List<Consumer<Output>> chunks() {
+    List<Consumer<Output>> chunks = new ArrayList<>();
+    split(chunks, Part.STAMPS, LongArrayList.of(forgottenThrough, kept.droppedThrough));
+    split(chunks, Part.NEWER, newer.numbers);
+    split(chunks, Part.OLDER, older.numbers);
+    split(chunks, Part.OLDEST, LongArrayList.wrap(oldest == null ? new long[0] : oldest.stamps));
+    split(chunks, Part.KEPT, kept.log.numbers);
+    split(chunks, Part.NAMED_LATELY, pairsOf(kept.recent));
+    split(chunks, Part.NAMED_EARLIER, pairsOf(kept.earlier));
+    return chunks;
+  }
+
+  private static LongArrayList pairsOf(Long2LongMap map) {
+    LongArrayList pairs = new LongArrayList(2 * map.size());
+    for (Long2LongMap.Entry each : map.long2LongEntrySet()) {
+      pairs.add(each.getLongKey());
+      pairs.add(each.getLongValue());
+    }
+    return pairs;
+  }
+
+  private static void split(List<Consumer<Output>> chunks, Part part, LongArrayList list) {
+    int size = list.size();
+    for (int next = 0; next < size; next += CHUNK_NUMBERS) {
+      int from = next;
+      chunks.add(
+          out -> {
+            out.writeChoice(part).writeVar(size).writeVar(from);
+            list.subList(from, Math.min(size, from + CHUNK_NUMBERS)).forEach((long each) -> out.writeVar(each));
+          });
+    }
+  }
+
+  void restore(Input chunk) {
+    Part part = chunk.readChoice(Part.values());
+    int size = chunk.readInt(Integer.MAX_VALUE);
+    int from = chunk.readInt(size);
+    if (part == Part.OLDEST && from == 0) {
+      oldest = new OldLocks(size);
+    }
+    for (int at = from; chunk.hasRemaining(); at++) {
+      long number = chunk.readVar();
+      switch (part) {
+        case STAMPS -> {
+          forgottenThrough = number;
+          kept.droppedThrough = chunk.readVar();
+        }
+        case NEWER -> newer.numbers.add(number);
+        case OLDER -> older.numbers.add(number);
+        case OLDEST -> Objects.requireNonNull(oldest).stamps[at] = number;
+        case KEPT -> kept.log.numbers.add(number);
+        case NAMED_LATELY -> kept.recent.put(number, chunk.readVar());
+        case NAMED_EARLIER -> kept.earlier.put(number, chunk.readVar());
+      }
     }
   }
 }

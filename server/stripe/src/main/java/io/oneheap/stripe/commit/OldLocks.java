@@ -1,5 +1,6 @@
 package io.oneheap.stripe.commit;
 
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.HashCommon;
 
 /**
@@ -13,25 +14,25 @@ final class OldLocks {
 
   private static final long ANY = 0;
 
-  private final long[] stamps;
+  final long[] stamps;
 
   /** The number of places is a power of two. */
   OldLocks(int places) {
     stamps = new long[places];
   }
 
-  /** Notes a batch: its locks, and then an id and slots for each of its objects. */
-  void add(long[] log, int locksAt, int objectsAt, int end, long stamp) {
-    boolean isWide = objectsAt - locksAt > FEW_LOCKS;
-    for (int object = objectsAt; isWide && object < end; object += 2) {
-      add(log[object], ANY, stamp);
+  void add(LockLog.Entry batch) {
+    LongList locks = batch.locks();
+    boolean isWide = locks.size() > FEW_LOCKS;
+    for (int pair = batch.pairsAt; isWide && pair < batch.pairsEnd; pair += 2) {
+      add(batch.idAt(pair), ANY, batch.stamp());
     }
-    for (int lock = locksAt; lock < objectsAt; lock++) {
+    for (int lock = 0; lock < locks.size(); lock++) {
       if (isWide) {
-        add(ANY, log[lock], stamp);
+        add(ANY, locks.getLong(lock), batch.stamp());
       }
-      for (int object = objectsAt; !isWide && object < end; object += 2) {
-        add(log[object], log[lock], stamp);
+      for (int pair = batch.pairsAt; !isWide && pair < batch.pairsEnd; pair += 2) {
+        add(batch.idAt(pair), locks.getLong(lock), batch.stamp());
       }
     }
   }

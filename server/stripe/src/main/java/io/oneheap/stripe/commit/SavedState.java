@@ -404,6 +404,11 @@ public final class SavedState implements Records.Visitor {
   }
 
   @Override
+  public void keepLocks(long[] ids) {
+    lockHistory.keep(ids);
+  }
+
+  @Override
   public void grace(Grace now) {
     grace = now;
   }
@@ -437,6 +442,7 @@ public final class SavedState implements Records.Visitor {
     parts.write(chunks.beginMany(SnapshotChunks.PARTS));
     Supplier<Output> trailsChunk = chunks.beginMany(SnapshotChunks.TRAILS);
     trails.forEach((id, trail) -> trail.write(trailsChunk.get().writeFixed(id)));
+    lockHistory.chunks().forEach(chunk -> chunks.later(SnapshotChunks.LOCK_HISTORY, chunk));
     store.beginSnapshot();
     return chunks;
   }
@@ -491,6 +497,7 @@ public final class SavedState implements Records.Visitor {
           trails.put(chunk.readFixed(), UnconfirmedBatches.read(chunk));
         }
       }
+      case SnapshotChunks.LOCK_HISTORY -> lockHistory.restore(chunk);
       case SnapshotChunks.OBJECTS -> store.restore(chunk);
       default -> throw new IllegalStateException("A snapshot has a chunk of unknown kind " + kind);
     }

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.commit;
 
+import java.util.function.Consumer;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.replication.base.StateMachine;
@@ -17,11 +18,13 @@ public final class SnapshotChunks implements StateMachine.Snapshot {
   static final int ANSWERS = 20;
   static final int TRAILS = 21;
   static final int PARTS = 22;
+  static final int LOCK_HISTORY = 30;
 
   private static final int CHUNK_BYTES = 1 << 20;
 
   private final ObjectStore store;
   private final ArrayDeque<Output> written = new ArrayDeque<>();
+  private final ArrayDeque<Supplier<Output>> putOff = new ArrayDeque<>();
   private final Output objects = new Output();
   private boolean objectsRemain = true;
 
@@ -55,10 +58,22 @@ public final class SnapshotChunks implements StateMachine.Snapshot {
     return () -> written.getLast().size() >= CHUNK_BYTES ? begin(kind) : written.getLast();
   }
 
+  /** Adds a chunk that is written only when its turn comes. */
+  void later(int kind, Consumer<Output> writer) {
+    putOff.add(
+        () -> {
+          Output out = Records.begin(new Output(), kind);
+          writer.accept(out);
+          return out;
+        });
+  }
+
   @Override
   public byte @Nullable [] nextChunk() {
     if (!written.isEmpty()) {
       return written.removeFirst().toArray();
+    } else if (!putOff.isEmpty()) {
+      return putOff.removeFirst().get().toArray();
     }
     if (!objectsRemain) {
       return null;

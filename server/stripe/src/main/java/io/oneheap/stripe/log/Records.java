@@ -17,7 +17,7 @@ public final class Records {
   /**
    * Later formats only added to it. Format 2 added the grace and the answers to delegated calls,
    * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches. Format
-   * 4 added past eras, the stripes in use, standing doubts and the mark of a recovery.
+   * 4 added past eras, the history of locks, the stripes in use, standing doubts and the mark of a recovery.
    */
   private static final int OLDEST_VERSION = 1;
 
@@ -41,6 +41,7 @@ public final class Records {
   private static final int OUTCOME = 23;
   private static final int BAR = 24;
   private static final int FORGET_COMMIT = 25;
+  private static final int KEEP_LOCKS = 30;
 
   private Records() {}
 
@@ -124,6 +125,9 @@ public final class Records {
 
     void free(long[] ids);
 
+    /** A later batch may ask under which locks these objects were changed. */
+    void keepLocks(long[] ids);
+
     void grace(Grace grace);
 
     void lease(long nanos);
@@ -201,6 +205,10 @@ public final class Records {
     Ids.writeAll(begin(out, FREE), ids);
   }
 
+  public static void keepLocks(Output out, long[] ids) {
+    Ids.writeAll(begin(out, KEEP_LOCKS), ids);
+  }
+
   public static void grace(Output out, Grace grace) {
     grace.writeRest(begin(out, GRACE).writeVar(grace.leftNanos()));
   }
@@ -250,6 +258,7 @@ public final class Records {
       case VERDICT -> to.verdict(in.hasRemaining() ? in.readVar() : 0);
       case PROMISE -> to.promise(in.readVar(), in.readVar(), in.hasRemaining() && in.readBoolean());
       case FREE -> to.free(Ids.readAll(in));
+      case KEEP_LOCKS -> to.keepLocks(Ids.readAll(in));
       case GRACE -> to.grace(Grace.readRest(in.readVar(), in));
       case LEASE -> to.lease(in.readVar());
       case CEILING -> to.ceiling(in.readVar());

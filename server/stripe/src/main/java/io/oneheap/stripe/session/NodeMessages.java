@@ -112,6 +112,12 @@ final class NodeMessages implements ToStripe {
   }
 
   @Override
+  public void keepLocks(long[] ids) {
+    session.checkedInNode();
+    active().batches.keepLocks(own().check(ids));
+  }
+
+  @Override
   public void acquire(long lock, Mode mode, List<Want> wants) {
     expect(mode != Mode.NONE, "a request for no mode");
     session.stream().checkBacklog();

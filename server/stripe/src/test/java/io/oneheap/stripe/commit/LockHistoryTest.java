@@ -1,5 +1,7 @@
 package io.oneheap.stripe.commit;
 
+import java.util.function.Consumer;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Changes;
@@ -50,7 +52,7 @@ class LockHistoryTest {
 
   @Test
   void aResizeAnswersForTheLastChangeToEachSlot_andAWriteForTheLastResize() {
-    Unseen resize = new Unseen(SHOW, Premises.ALL_SLOTS, true, 0, List.of(LOCK));
+    Unseen resize = new Unseen(SHOW, Premises.ALL_SLOTS, 0, List.of(LOCK));
     add(1, SHOW, 40, LOCK + 1);
     add(2, SHOW, 0, LOCK);
     assertThat(judge(resize)).containsExactly(resize);
@@ -98,13 +100,71 @@ class LockHistoryTest {
   }
 
   @Test
-  @ExpectedToFail(withExceptions = AssertionError.class)
   void anOldChangeUnderTheRightLockDoesNotExcuseALaterOne() {
     add(1, SHOW, 0, LOCK);
     add(2, SHOW, 0, LOCK + 1);
+    history.keep(new long[] {SHOW});
     addOthers(3);
 
     assertThat(isExcusedAfter(0)).isFalse();
+    restart();
+    assertThat(isExcusedAfter(0)).isFalse();
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void norDoesItIfNoNodeHasNamedTheObjectInTime() {
+    add(1, SHOW, 0, LOCK);
+    add(2, SHOW, 0, LOCK + 1);
+    addOthers(3);
+    history.keep(new long[] {SHOW});
+
+    assertThat(isExcusedAfter(0)).isFalse();
+  }
+
+  /** The long history is exact by itself, and the short one only by what it keeps. */
+  @Test
+  void aKeptObjectIsJudgedAsIfTheHistoryHadNoEnd() {
+    LockHistory whole = history;
+    LockHistory brief = new LockHistory(1 << 20);
+    brief.keep(new long[] {SHOW});
+    Random random = new Random(1);
+    for (long stamp = 1; stamp < 50_000; stamp++) {
+      long id = random.nextInt(300) == 0 ? SHOW : SHOW + 1;
+      Base base = new Base(id, 0, random.nextInt(40) == 0 ? Scope.WHOLE : Scope.FIELDS, 0);
+      int slot = random.nextInt(4) * 20;
+      List<Long> locks = List.of(LOCK + random.nextInt(2));
+      for (LockHistory each : List.of(whole, brief)) {
+        history = each;
+        add(stamp, base, slot, locks);
+      }
+      if (stamp % 100 == 0) {
+        restart(1 << 20);
+        brief = history;
+        int asked = random.nextInt(5) == 0 ? Premises.ALL_SLOTS : slot;
+        Unseen change = new Unseen(SHOW, asked, random.nextLong(stamp), List.of(LOCK));
+        List<Unseen> verdict = judge(change);
+        history = whole;
+        assertThat(verdict).isEqualTo(judge(change));
+      }
+    }
+  }
+
+  @Test
+  void theRightLockIsNotRefusedWhenTooMuchIsToBeKept() {
+    history = new LockHistory(1 << 20);
+    history.keep(new long[] {SHOW, SHOW + 1});
+    add(1, SHOW, 0, LOCK);
+    for (int stamp = 2; stamp < 100_000; stamp++) {
+      add(stamp, SHOW + 1, stamp, LOCK);
+      if (stamp > 50_000) {
+        history.keep(new long[] {SHOW + stamp});
+      }
+      if (stamp % 5000 == 0) {
+        assertThat(isExcusedAfter(0)).isTrue();
+      }
+    }
+    assertThat(history.notYetKept(new long[] {SHOW})).containsExactly(SHOW);
   }
 
   @Test
@@ -119,13 +179,20 @@ class LockHistoryTest {
   }
 
   @Test
-  void aChangeFromBeforeTheHistoryBeganIsExcusedOnlyByALockThatSpansTheRead() {
-    history.startAfter(5);
-    addOthers(6);
+  void aRestartChangesNoVerdict() {
+    add(1, SHOW, 0, LOCK);
+    add(2, SHOW, 0, LOCK + 1);
+    restart();
+    assertThat(isExcusedAfter(0)).isFalse();
+    add(3, SHOW, 0, LOCK);
+    restart();
+    assertThat(isExcusedAfter(0)).isTrue();
 
-    assertThat(judge(new Unseen(SHOW, 0, false, 4, List.of(LOCK)))).isEmpty();
-    assertThat(isExcusedAfter(4)).isFalse();
-    assertThat(isExcusedAfter(5)).isFalse();
+    add(4, SHOW, 1, LOCK + 1);
+    addOthers(5);
+    restart();
+    assertThat(isExcusedAfter(2)).isTrue();
+    assertThat(isExcusedAfter(3)).isFalse();
   }
 
   @Test
@@ -139,6 +206,21 @@ class LockHistoryTest {
 
     assertThat(isExcusedAfter(0)).as("the summary has only the lock").isTrue();
     assertThat(isExcusedAfter(1)).isFalse();
+  }
+
+  private void restart() {
+    restart(Long.MAX_VALUE);
+  }
+
+  private void restart(long javaBytes) {
+    List<Consumer<Output>> chunks = history.chunks();
+    history = new LockHistory(javaBytes);
+    history.startAfter(Long.MAX_VALUE - 1);
+    for (Consumer<Output> chunk : chunks) {
+      Output out = new Output();
+      chunk.accept(out);
+      history.restore(out.toInput());
+    }
   }
 
   private void addOthers(long firstStamp) {
@@ -161,7 +243,7 @@ class LockHistoryTest {
   }
 
   private boolean isExcusedAfter(long stamp) {
-    Unseen change = new Unseen(SHOW, 0, true, stamp, List.of(LOCK));
+    Unseen change = new Unseen(SHOW, 0, stamp, List.of(LOCK));
     return judge(change).isEmpty();
   }
 
