@@ -1,4 +1,4 @@
-# shipped-read-loses-update: fixed, but for what is left below
+# shipped-read-loses-update: fixed
 
 **Showed:** `n = show.sold(); show.sold = n + 1` under a cart's lock lost updates once the getter was shipped. In place it is refused.
 
@@ -10,7 +10,8 @@ has the stripe judge those changes. Up to the answer, the call's own lock excuse
 **Not chosen:** keeping a read-only section in place moves the hot lock, and misses a getter that also writes. Presuming that the call has
 read everything refuses correct hand-overs through a queue.
 
-**Left:** a shipped write that rests on its caller's read is not checked. And if a call wrote the object, and the caller's write to it then leaves with another offer, a change between that call's read and its save is not judged.
-Judging it would keep every second hot section of a request in place.
+**The other way round:** a shipped write may rest on its caller's read, as a setter's does. So a call carries its section's reads, those of earlier calls among them, each as a stamp. For each slot that the body
+writes in such an object, the run has the stripe judge the changes since. A refusal declines the whole run, and its calls try again; the guilty one ends up in place, where its thread gets the exception.
+A section that has read over 256 objects sends one stamp, as if it had read everything at its start. That can only cost a run, never refuse a thread.
 
-**Test:** `ShippedReadsIT`. **Cost:** about 15 bytes in the answer for each object read. A call that reads over 4,000 objects under its caller's write lock runs in place.
+**Test:** `ShippedReadsIT`. **Cost:** about 15 bytes in the answer for each object read, and about 6 in the call for each that its caller has read. A call that reads over 4,000 objects under its caller's write lock runs in place.

@@ -10,8 +10,12 @@ import java.util.List;
  * @param locks those that the caller holds, if the heap has several stripes. The call takes effect
  *     only while it still has them.
  */
-public record Origin(long floor, List<Holding> locks) {
+public record Origin(long floor, List<Holding> locks, CallersReads reads) {
   public static final Origin NONE = new Origin(0, List.of());
+
+  public Origin(long floor, List<Holding> locks) {
+    this(floor, locks, CallersReads.NONE);
+  }
 
   /** A lock, and its holder's incarnation on that lock's stripe. */
   public record Holding(long lock, long incarnation) {}
@@ -19,7 +23,7 @@ public record Origin(long floor, List<Holding> locks) {
   public Output write(Output out) {
     out.writeVar(floor).writeVar(locks.size());
     locks.forEach(held -> out.writeVar(held.lock).writeFixed(held.incarnation));
-    return out;
+    return reads.write(out);
   }
 
   public static Origin read(Input in) {
@@ -28,6 +32,6 @@ public record Origin(long floor, List<Holding> locks) {
     for (int left = in.readCount(Shipment.MAX_IDS); left > 0; left--) {
       locks.add(new Holding(Ids.read(in), in.readFixed()));
     }
-    return new Origin(floor, locks);
+    return new Origin(floor, locks, CallersReads.read(in));
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.node.conflicts;
 
+import io.oneheap.node.strand.ServedWrites;
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Copies;
@@ -37,9 +38,11 @@ public final class Conflicts {
   private final Cache cache;
   private final Copies copies;
   private final RecentChanges recent;
+  private final CallCheck calls;
   public Names names = Names.NUMBERS;
 
-  public Conflicts(Cache cache, Copies copies, RecentChanges recent) {
+  public Conflicts(Cache cache, Copies copies, RecentChanges recent, CallCheck calls) {
+    this.calls = calls;
     this.copies = copies;
     this.cache = cache;
     this.recent = recent;
@@ -56,7 +59,10 @@ public final class Conflicts {
         return refusal;
       }
     }
-    return null;
+    ServedWrites.Write served = calls.check(strand, unseen);
+    return served == null
+        ? null
+        : Failures.conflict(names.ofSlot(served.handle(), served.slot()), nameLocks(locksOf(strand)), null);
   }
 
   /**

@@ -1,5 +1,6 @@
 package io.oneheap.node.conflicts;
 
+import java.util.stream.Stream;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
@@ -281,6 +282,26 @@ public final class RecentChanges {
     return entry.gaps.stream()
         .filter(gap -> known == null || known.batch() == null || known.time() <= gap.time())
         .toList();
+  }
+
+  /** Returns a stamp before all of an object's changes that pass a test, or the largest stamp. */
+  long stampBefore(long id, Predicate<Change> test) {
+    Entry entry = entries.get(id);
+    if (entry == null) {
+      return Long.MAX_VALUE;
+    }
+    return Stream.of(entry.bySlot.values().stream(), entry.gaps.stream(), Stream.of(entry.resize, entry.outdating))
+        .<Change>flatMap(changes -> changes.filter(Objects::nonNull))
+        .filter(test)
+        .mapToLong(RecentChanges::stampBefore)
+        .min()
+        .orElse(Long.MAX_VALUE);
+  }
+
+  /** A batch whose result was lost with a connection has no stamp. */
+  private static long stampBefore(Change change) {
+    Batch batch = change.batch();
+    return batch == null ? change.afterStamp() : Math.max(0, batch.stamp - 1);
   }
 
   /** Returns the time of the last change that was forgotten though a section may have missed it. */

@@ -1,5 +1,6 @@
 package io.oneheap.node.core;
 
+import io.oneheap.node.conflicts.CallCheck;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Copies;
@@ -104,7 +105,8 @@ final class NodeAssembly {
     occupants = new Occupants(clock);
     recent =
         new RecentChanges(cache, settings.cacheBytes(), changes, memberships, occupants.strands());
-    conflicts = new Conflicts(cache, copies, recent);
+    CallCheck callCheck = new CallCheck(memberships, cache, copies, recent);
+    conflicts = new Conflicts(cache, copies, recent, callCheck);
     grants = new Grants(memberships, cache, occupants, changes, clock, this::servesCalls);
     locks = new Locks(memberships, grants, occupants, dependents, changes);
     drafting = new Drafting(copies);
@@ -140,6 +142,7 @@ final class NodeAssembly {
             locks,
             occupants,
             changes,
+            callCheck,
             clock);
     NewObjects newObjects = new NewObjects(this::newStrand, checks, batches, drafting);
     offers =

@@ -1,5 +1,6 @@
 package io.oneheap.node.delegation;
 
+import io.oneheap.node.conflicts.CallCheck;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapException;
@@ -104,6 +105,7 @@ public final class Calls {
   private final Locks locks;
   private final Occupants occupants;
   private final ChangeClock changes;
+  private final CallCheck callCheck;
   private final Sections sections;
   private final LongSupplier clock;
   private final Long2ObjectLinkedOpenHashMap<Call> open = new Long2ObjectLinkedOpenHashMap<>();
@@ -129,6 +131,7 @@ public final class Calls {
       Locks locks,
       Occupants occupants,
       ChangeClock changes,
+      CallCheck callCheck,
       LongSupplier clock) {
     this.memberships = memberships;
     this.checks = checks;
@@ -138,6 +141,7 @@ public final class Calls {
     this.locks = locks;
     this.occupants = occupants;
     this.changes = changes;
+    this.callCheck = callCheck;
     this.sections = sections;
     this.clock = clock;
     this.confirmAtNanos = clock.getAsLong();
@@ -250,7 +254,7 @@ public final class Calls {
     for (Lock lock : memberships.count() == 1 ? List.<Lock>of() : Batches.locksOf(strand)) {
       held.add(new Origin.Holding(lock.handle.id(), memberships.get(lock.stripe).id()));
     }
-    return new Origin(Math.max(stamp, strand.viewpoint().floor()), held);
+    return new Origin(Math.max(stamp, strand.viewpoint().floor()), held, callCheck.readsOf(strand));
   }
 
   /** Readies the arguments for {@link #send}, and returns whether the call can be made. */

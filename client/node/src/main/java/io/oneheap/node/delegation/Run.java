@@ -1,5 +1,6 @@
 package io.oneheap.node.delegation;
 
+import io.oneheap.protocol.CallersReads;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Drafts;
 import io.oneheap.node.strand.ShippedBody;
@@ -164,6 +165,12 @@ public final class Run {
     if (!Parcels.write(parcel, values)) {
       sendBack("hands back too much");
       return;
+    }
+    if (wrote && !call.origin.reads().equals(CallersReads.NONE)) {
+      strand.drafts.forEachUndoable(
+          (handle, edit) ->
+              strand.reads.servedWrites.add(
+                  handle, edit.undoableSlots(), call.origin.reads(), call.callersLocks));
     }
     if (wrote || !strand.drafts.hasUndoable()) {
       strand.drafts.keepUndoable();

@@ -142,6 +142,7 @@ public final class RunBatches {
   /** Drops whatever the run wrote and did not publish. */
   void end(Strand strand) {
     TaskOrder.dropped(strand);
+    strand.reads.servedWrites.clear();
     drafting.dropDrafts(strand);
   }
 }

@@ -215,6 +215,11 @@ public final class ReadList {
     return new Read(new Horizon(times[place], seen == null ? Dependencies.NONE : seen));
   }
 
+  /** Returns the number of objects, or a little more. */
+  public synchronized int size() {
+    return count + (table == null ? 0 : table.size());
+  }
+
   boolean isFull() {
     return presumed != null;
   }

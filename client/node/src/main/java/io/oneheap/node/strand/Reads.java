@@ -28,6 +28,7 @@ public final class Reads {
   public final EarlyReads early = new EarlyReads();
   public final ShippedWrites shippedWrites = new ShippedWrites();
   public final ShippedReads shippedReads = new ShippedReads(own);
+  public final ServedWrites servedWrites = new ServedWrites();
 
   /** While the strand serves a call that must report its reads: the stamp that each has shown. */
   private @Nullable Long2LongMap ofCall;
@@ -46,6 +47,7 @@ public final class Reads {
 
   private boolean inSection;
   private long start;
+  private long startStamp;
 
   /** A read of a good copy now shows every change up to this time. */
   private long time;
@@ -59,6 +61,7 @@ public final class Reads {
     changes = clock;
     inSection = true;
     start = clock.now();
+    startStamp = clock.stamp();
     time = start;
     own.clear();
   }
@@ -95,6 +98,11 @@ public final class Reads {
   /** Returns when the section began, or the largest time if there is none. */
   public long start() {
     return inSection ? start : Long.MAX_VALUE;
+  }
+
+  /** Returns a stamp up to which the section's reads of good copies lack no change. */
+  public long startStamp() {
+    return startStamp;
   }
 
   /** Notes that the reads which follow show the latest copies. Call it before loading one. */

@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import java.util.Map;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.List;
@@ -42,6 +43,10 @@ public final class ShippedReads {
 
   public @Nullable Read of(long id) {
     return reads == null ? null : reads.get(id);
+  }
+
+  public Map<Long, Read> all() {
+    return reads == null ? Map.of() : reads;
   }
 
   void clear() {

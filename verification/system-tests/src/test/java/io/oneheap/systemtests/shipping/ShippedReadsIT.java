@@ -1,5 +1,7 @@
 package io.oneheap.systemtests.shipping;
 
+import java.util.stream.Stream;
+import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,7 +19,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A write that rests on what another node has read for its thread is checked as any other is. */
 class ShippedReadsIT {
@@ -37,6 +38,7 @@ class ShippedReadsIT {
     static int localCount;
 
     final Cart cart = new Cart();
+    final List<Cart> others = Stream.generate(Cart::new).limit(300).toList();
     int sold;
     int visits;
 
@@ -63,6 +65,11 @@ class ShippedReadsIT {
     }
 
     synchronized void setSold(int count) {
+      sold = count;
+    }
+
+    @Delegated
+    synchronized void setSoldMarked(int count) {
       sold = count;
     }
 
@@ -160,12 +167,12 @@ class ShippedReadsIT {
     }
   }
 
-  @Test
-  @ExpectedToFail("The holder does not know what a section's caller has read")
-  void aShippedWriteThatRestsOnItsCallersReadIsChecked() {
+  @ParameterizedTest
+  @ValueSource(strings = {"field", "getter", "delegated", "many reads"})
+  void aShippedWriteThatRestsOnItsCallersReadIsChecked(String way) {
     for (int round = 0; round < 100; round++) { // The first offers find the lock cold.
       moveLockToHolder("reverse");
-      Pending<Boolean> saved = caller.submit(heap -> readHereAndWriteThere(show(heap, "reverse")));
+      Pending<Boolean> saved = caller.submit(heap -> readHereAndWriteThere(show(heap, "reverse"), way));
       caller.run(heap -> HAS_READ.acquire());
       holder.run(
           heap -> {
@@ -178,13 +185,20 @@ class ShippedReadsIT {
     }
   }
 
-  private static boolean readHereAndWriteThere(Show show) throws InterruptedException {
+  private static boolean readHereAndWriteThere(Show show, String way) throws InterruptedException {
     try {
       synchronized (show.cart) {
-        int sold = show.sold;
+        int sold = way.equals("getter") ? show.sold() : show.sold;
+        for (int i = 0; way.equals("many reads") && i < show.others.size(); i++) {
+          sold += show.others.get(i).seats;
+        }
         HAS_READ.release();
         GO_ON.acquire();
-        show.setSold(sold + 1);
+        if (way.equals("delegated")) {
+          show.setSoldMarked(sold + 1);
+        } else {
+          show.setSold(sold + 1);
+        }
       }
       return true;
     } catch (BatchRefusedException e) {

@@ -1,0 +1,116 @@
+package io.oneheap.node.conflicts;
+
+import io.oneheap.node.cache.Cache;
+import io.oneheap.node.cache.Copies;
+import io.oneheap.node.link.Memberships;
+import io.oneheap.node.state.Batch;
+import io.oneheap.node.state.Change;
+import io.oneheap.node.state.Creation;
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.HeldLock;
+import io.oneheap.node.strand.ReadList;
+import io.oneheap.node.strand.ServedWrites;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.protocol.CallersReads;
+import io.oneheap.protocol.CallersReads.Read;
+import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Premises;
+import io.oneheap.protocol.Premises.Unseen;
+import io.oneheap.protocol.Shipment;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.List;
+import java.util.Objects;
+import java.util.function.Predicate;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Checks the writes of a shipped or delegated call against what its caller has read. The caller's
+ * node turns those reads into stamps, and the holder has the changes since then judged with its run.
+ */
+public final class CallCheck {
+  private final Memberships memberships;
+  private final Cache cache;
+  private final Copies copies;
+  private final RecentChanges recent;
+
+  public CallCheck(Memberships memberships, Cache cache, Copies copies, RecentChanges recent) {
+    this.memberships = memberships;
+    this.cache = cache;
+    this.copies = copies;
+    this.recent = recent;
+  }
+
+  /** Returns what a strand that is about to make a call has read. */
+  public CallersReads readsOf(Strand strand) {
+    if (strand.holds.count() == 0) {
+      return CallersReads.NONE;
+    }
+    CallersReads everything = new CallersReads(List.of(), strand.reads.startStamp());
+    if (strand.reads.own.size() + strand.reads.shippedReads.all().size() > CallersReads.MAX_LISTED) {
+      return everything;
+    }
+    LongSet ids = new LongLinkedOpenHashSet();
+    strand.reads.addTo(ids);
+    List<Read> reads = new ArrayList<>(ids.size());
+    for (long id : ids) {
+      Handle handle = cache.peek(id);
+      if (!Ids.isBucket(id) && (handle == null || handle.creation == Creation.SAVED)) {
+        reads.add(new Read(id, stampOfRead(strand, id, handle), List.of()));
+      }
+    }
+    strand.reads.shippedReads.all().forEach(
+        (id, read) -> {
+          if (read.answered() > read.stamp()) {
+            reads.add(new Read(id, read.stamp(), read.locks()));
+          }
+          reads.add(new Read(id, read.answered(), List.of()));
+        });
+    boolean fits =
+        reads.size() <= CallersReads.MAX_LISTED
+            && reads.stream().allMatch(read -> read.locks().size() <= Shipment.MAX_IDS);
+    return fits ? new CallersReads(reads, CallersReads.NEVER) : everything;
+  }
+
+  /** Returns a stamp before every change that the section's first read of an object has missed. */
+  private long stampOfRead(Strand strand, long id, @Nullable Handle handle) {
+    ReadList.Read read = Objects.requireNonNull(strand.reads.own.first(id));
+    ReadList.Older older = read.older();
+    long through = memberships.of(id).timeline.through();
+    long held =
+        handle == null || !handle.hasCopy()
+            ? through
+            : handle.hasGoodCopy() ? Math.max(through, handle.stamp) : handle.goodThrough;
+    long missed =
+        recent.stampBefore(
+            id, change -> !read.seen().covers(change) && !strand.reads.knows(change.batch()));
+    return Math.min(older == null ? held : older.stamp(), missed);
+  }
+
+  /**
+   * Returns a write of a run that would replace an unsaved change which its caller never saw, or
+   * null. It adds to {@code unseen} what the stripe must check.
+   */
+  ServedWrites.@Nullable Write check(Strand run, Collection<Unseen> unseen) {
+    for (ServedWrites.Write write : run.reads.servedWrites.all()) {
+      Handle handle = write.handle();
+      List<Long> locks = HeldLock.ids(run.holds.writeLocks(), lock -> true);
+      locks.addAll(write.locks());
+      Predicate<Change> allowed =
+          change -> {
+            Batch batch = change.batch();
+            return batch == null || Premises.shareALock(batch.writeLocks, locks);
+          };
+      if (handle.hasOverlays && copies.overlays(handle).unseen(write.slot(), allowed) != null) {
+        return write;
+      } else if (!handle.hasGoodCopy() || handle.stamp > write.afterStamp()) {
+        int slot = write.slot() == Edit.ANY_SLOT ? Premises.ALL_SLOTS : write.slot();
+        unseen.add(new Unseen(handle.id(), slot, write.afterStamp(), locks));
+      }
+    }
+    return null;
+  }
+}

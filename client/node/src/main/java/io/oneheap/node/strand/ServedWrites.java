@@ -1,0 +1,56 @@
+package io.oneheap.node.strand;
+
+import io.oneheap.node.state.Creation;
+import io.oneheap.node.state.Edit;
+import io.oneheap.node.state.Handle;
+import io.oneheap.protocol.CallersReads;
+import io.oneheap.protocol.Ids;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** The writes of a run's calls that may rest on what their callers have read. */
+public final class ServedWrites {
+  /** Beyond this, a call counts as having written the object whole. */
+  private static final int MAX_SLOTS = 1 << 10;
+
+  /**
+   * A write to a slot, or to {@link Edit#ANY_SLOT}. Its caller has seen the changes up to a stamp,
+   * and any under these locks.
+   */
+  public record Write(Handle handle, int slot, long afterStamp, List<Long> locks) {}
+
+  private record Place(long id, int slot) {}
+
+  private final List<Write> writes = new ArrayList<>(0);
+
+  /** A later call replaces the run's own change there, which was made under its lock too. */
+  private final Set<Place> written = new HashSet<>(0);
+
+  /** Notes what one call has written to an object. */
+  public void add(Handle handle, int[] slots, CallersReads reads, List<Long> callersLocks) {
+    if (handle.creation != Creation.SAVED || Ids.isBucket(handle.id())) {
+      return;
+    }
+    List<CallersReads.Read> ofObject = reads.of(handle.id());
+    for (int slot : slots.length > MAX_SLOTS ? new int[] {Edit.ANY_SLOT} : slots) {
+      if (!ofObject.isEmpty() && written.add(new Place(handle.id(), slot))) {
+        for (CallersReads.Read read : ofObject) {
+          List<Long> locks = Stream.concat(callersLocks.stream(), read.locks().stream()).toList();
+          writes.add(new Write(handle, slot, read.stamp(), locks));
+        }
+      }
+    }
+  }
+
+  public List<Write> all() {
+    return writes;
+  }
+
+  public void clear() {
+    writes.clear();
+    written.clear();
+  }
+}
