@@ -61,10 +61,6 @@ public final class Failures {
                   + " @Delegated method, so it would wait for ever for that method's lock. Use the"
                   + " class once as the node starts, or take the lock outside the initialiser.");
 
-  private static final String RESTARTED =
-      " If a server has restarted since the thread's read, it may just not know that change's"
-          + " lock. Then leave all shared locks, and repeat the work.";
-
   private static final String ONE_LOCK =
       " Hold the same shared lock wherever that data is read and then written, for example by"
           + " synchronizing on the object that has it, or use an atomic. The monitor of a class or"
@@ -146,7 +142,7 @@ public final class Failures {
                 slot,
                 locks,
                 otherLocks == null ? "on another node, under another lock" : "under " + otherLocks,
-                otherLocks == null ? ONE_LOCK + RESTARTED : ONE_LOCK));
+                ONE_LOCK));
   }
 
   public static Supplier<HeapException> beyondServersMemory(long roomBytes) {
