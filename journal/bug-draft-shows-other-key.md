@@ -1,6 +1,6 @@
 # A draft of a collection showed another key's value
 
-Fixed for drafts.
+Fixed.
 
 **How it showed.** One thread put a key. Another, under another shared lock, removed one and put one. The first thread's `get` then returned its own value for the other's key. Only its release threw.
 
@@ -8,6 +8,7 @@ Fixed for drafts.
 
 **Fix.** When the version beneath a collection's draft changes, the read makes the release's check, and fails the section there. A task checks its parents' drafts too.
 
-An unsaved batch that the stripe is about to refuse is still laid over such a version, for the threads that took a lock behind it, until its refusal comes.
+An unsaved batch has the same flaw for the threads that took a lock behind it, until its refusal comes. So a read that has laid its steps over a version that they do not suit waits for its result.
+It does not fail at once, since the version may be an older moment's, and the batch sound.
 
-**Test.** `UnseenChangeIT.aDraftIsNeverReadOverACollectionWhoseEntriesHaveMoved`.
+**Test.** `UnseenChangeIT.aDraftIsNeverReadOverACollectionWhoseEntriesHaveMoved`, and `DoomedEditScenariosTest`.

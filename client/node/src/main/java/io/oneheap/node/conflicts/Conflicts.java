@@ -1,5 +1,6 @@
 package io.oneheap.node.conflicts;
 
+import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.node.strand.ServedWrites;
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
@@ -79,6 +80,30 @@ public final class Conflicts {
       draft.suits(version);
     }
     return refusal;
+  }
+
+  /**
+   * Follows a read. Returns an unsaved batch whose steps it has laid over a collection that they do
+   * not suit, or null. The stripe is about to refuse that batch.
+   */
+  public @Nullable Batch findUnsuited(Strand strand, Handle handle) {
+    return handle.hasOverlays && handle.scope != Scope.FIELDS
+        ? copies.overlays(handle).find(strand.shownBatches(), edit -> !suits(edit, handle.scope))
+        : null;
+  }
+
+  private static boolean suits(Edit edit, Scope scope) {
+    Slots version = edit.beneath();
+    Edit.Finder moved =
+        (slot, basis) ->
+            ObjectCheck.isSame(basis.version(), version, slot, scope)
+                ? null
+                : new Conflict(slot, null, false);
+    if (edit.mayNotSuit(version) && edit.findConflict(moved) != null) {
+      return false;
+    }
+    edit.suits(version);
+    return true;
   }
 
   private @Nullable Supplier<HeapException> check(

@@ -1,5 +1,6 @@
 package io.oneheap.node.sections;
 
+import io.oneheap.node.state.Batch;
 import io.oneheap.HeapException;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.node.cache.Copies;
@@ -126,6 +127,11 @@ public final class ObjectAccess {
               : null;
       if (version == Slots.COLLECTED) {
         throw checks.fail(strand, Failures.COLLECTED);
+      }
+      Batch unsuited = version == null ? null : conflicts.findUnsuited(strand, handle);
+      if (unsuited != null) {
+        unsuited.wakeWhenSettled(strand.waiter);
+        version = null;
       }
       if (!checks.finish(strand, version != null)) {
         strand.fetched = null; // After a lapse it could be any age.

@@ -147,6 +147,11 @@ public final class Edit {
     return new Base(id, stamp, scope, Premises.digest(seen));
   }
 
+  /** Returns the version that the steps were last laid over. */
+  public Slots beneath() {
+    return base;
+  }
+
   public Slots result() {
     return result;
   }

@@ -53,6 +53,16 @@ public final class Overlays {
     return null;
   }
 
+  /** Returns a visible batch that has no result yet, and whose edit passes a test. */
+  public @Nullable Batch find(Dependencies visible, Predicate<Edit> test) {
+    for (Overlay overlay : chain) {
+      if (!overlay.batch().isSettled() && test.test(overlay.edit()) && visible.contains(overlay.batch())) {
+        return overlay.batch();
+      }
+    }
+    return null;
+  }
+
   public boolean isEmpty() {
     return chain.isEmpty();
   }
