@@ -68,6 +68,8 @@ public final class Cashier extends TillWorker {
           last -> marker[0] = last.transfer.number < 0 ? null : last.batch.marker);
     } else if (TransferBody.PAY.equals(parcel[0])) {
       section.pay(transferIn(parcel), (Handle) parcel[2], body -> marker[0] = body.batch.marker);
+    } else if (parcel.length > 1) {
+      RacedSection.serve(this, current.strand(), parcel, answer -> marker[0] = answer);
     } else {
       steps.add(() -> core.set(current.strand(), current.lock(), 0, parcel[0]));
     }

@@ -22,6 +22,19 @@ public final class RaceCheck {
 
   private static final int WRITES_A_SECOND = 80;
 
+  /** The lock, of those that all racers take, that a write may be saved under. */
+  enum Common {
+    NONE("R"),
+    INNER("I"),
+    HOT("H");
+
+    private final String prefix;
+
+    Common(String prefix) {
+      this.prefix = prefix;
+    }
+  }
+
   /** One update. The first of each chain has no parent. */
   static final class Write {
     final String value;
@@ -47,6 +60,7 @@ public final class RaceCheck {
   private long rushEndNanos;
   private boolean open;
   private boolean ships;
+  private boolean hasServices;
 
   public RaceCheck(SimulatedCluster cluster) {
     this.cluster = cluster;
@@ -54,6 +68,7 @@ public final class RaceCheck {
 
   public void open() {
     open = true;
+    hasServices = cluster.world.oneIn(3);
   }
 
   /** Lets shipped sections carry some writes. The nodes must have cashiers. */
@@ -65,13 +80,22 @@ public final class RaceCheck {
     return ships;
   }
 
+  /** Returns whether only the racers that use a service update the list. */
+  boolean hasServices() {
+    return hasServices;
+  }
+
+  static boolean haveOneLock(String value, String other) {
+    return value.charAt(0) == other.charAt(0);
+  }
+
   public void close() {
     open = false;
   }
 
   public void staff(SimulatedNode node) {
     for (long count = open ? cluster.world.between(1, 2) : 0; count > 0; count--) {
-      racers.add(new Racer(cluster, node, this));
+      racers.add(new Racer(cluster, node, this, hasServices && count == 1));
     }
   }
 
@@ -89,13 +113,13 @@ public final class RaceCheck {
   }
 
   /** Starts the update of a thread that has read this value in an object. */
-  Write newWrite(long object, @Nullable Object read) {
+  Write newWrite(long object, @Nullable Object read, Common lock) {
     Write parent =
         HeapLayout.FIRST_RACED_VALUE.equals(read)
             ? origins.computeIfAbsent(
                 object, unused -> new Write(HeapLayout.FIRST_RACED_VALUE, null))
             : Objects.requireNonNull(writes.get(read));
-    Write write = new Write("R" + (NO_LEADING_ZEROS + 1 + writes.size()), parent);
+    Write write = new Write(lock.prefix + (NO_LEADING_ZEROS + 1 + writes.size()), parent);
     writes.put(write.value, write);
     return write;
   }

@@ -1,15 +1,25 @@
 package io.oneheap.simulator.workload;
 
+import static io.oneheap.simulator.workload.RacedSection.HOT_LOCK;
+import static java.util.Objects.requireNonNull;
+
 import io.oneheap.BatchRefusedException;
 import io.oneheap.HeapException;
-import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.Dependencies;
+import io.oneheap.node.strand.Parent;
+import io.oneheap.node.strand.Parents;
+import io.oneheap.node.strand.Strand;
+import io.oneheap.node.strand.UnsharedLocks;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.SimulatedCluster;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.model.HeapLayout;
+import io.oneheap.simulator.workload.RaceCheck.Common;
+import io.oneheap.simulator.workload.RaceCheck.Write;
 import io.oneheap.simulator.world.World;
 import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,15 +30,27 @@ final class Racer extends Worker {
   private static final List<Long> LOCKS = List.of(lock(1), lock(2), lock(3), lock(4));
   private static final long INNER_LOCK = lock(5);
 
-  private static final long HOT_LOCK = Ids.bucket(300L << 40);
-
   private final RaceCheck races;
-  private RaceCheck.@Nullable Write open;
+  private final Strand task;
+  private final UnsharedLocks unshared;
+
+  /** Whether it is its node's only user of a service, whose unshared lock guards the list. */
+  private final boolean usesService;
+
+  private @Nullable Write open;
   private boolean dozing = true;
 
-  Racer(SimulatedCluster cluster, SimulatedNode node, RaceCheck races) {
+  // The place that it is updating.
+  private long object;
+  private int slot;
+
+  Racer(SimulatedCluster cluster, SimulatedNode node, RaceCheck races, boolean usesService) {
     super(cluster, node);
     this.races = races;
+    this.usesService = usesService;
+    task = core.newStrand(steps::wake);
+    unshared = strand.reads.early.locks;
+    node.collector.addRoot(task);
     steps.drive(() -> world.oneIn(5) ? world.between(0, World.MILLISECOND) : 0, this::rest);
   }
 
@@ -44,66 +66,199 @@ final class Racer extends Worker {
 
   private void rest() {
     dozing = !races.isRush() || node.isLeaving();
-    if (!dozing) {
-      sleep(World.MILLISECOND);
-      update(world.pick(LOCKS), world.oneIn(3));
+    if (dozing) {
+      return;
+    }
+    sleep(World.MILLISECOND);
+    HeapLayout layout = cluster.layout;
+    boolean ofList = world.oneIn(3) && (usesService || !races.hasServices());
+    object = ofList ? layout.racedList : layout.groups.get(0).lock();
+    slot = ofList ? 0 : layout.racedSlot;
+    if (ofList && usesService) {
+      updateInService();
+    } else {
+      update(world.pick(LOCKS), ofList);
     }
   }
 
   private void update(long lock, boolean ofList) {
-    HeapLayout layout = cluster.layout;
-    long object = ofList ? layout.racedList : layout.groups.get(0).lock();
-    int slot = ofList ? 0 : layout.racedSlot;
-    steps.add(() -> core.acquire(strand, node.handle(lock), Mode.WRITE));
-    read(
-        strand,
-        object,
-        version -> {
-          RaceCheck.Write write = races.newWrite(object, version.get(slot));
-          open = write;
+    acquire(lock);
+    readSomehow(
+        value -> {
           if (world.oneIn(3)) {
-            dawdle(object);
+            dawdle();
           }
-          if (ofList) {
-            steps.add(() -> core.splice(strand, node.handle(object), slot, 1, 1));
-          }
-          steps.add(() -> core.set(strand, node.handle(object), slot, write.value));
-          if (races.ships() && world.oneIn(2)) {
-            shipWith(write);
-          }
-          steps.add(() -> core.release(strand, node.handle(lock)));
-          run(() -> returned(write));
+          writeSomehow(lock, (String) requireNonNull(value), ofList);
         });
   }
 
+  /** No shared lock spans the read and the write, and the setter's excuses nothing. */
+  private void updateInService() {
+    run(unshared::entered);
+    await(
+        () -> core.read(strand, node.handle(object), slot),
+        version -> {
+          Write write = begin(version.get(slot), Common.NONE);
+          sleep(5 * World.MILLISECOND);
+          acquire(INNER_LOCK);
+          steps.add(() -> core.set(strand, node.handle(object), slot, write.value));
+          release(INNER_LOCK);
+          run(unshared::exited);
+          run(() -> returned(write, "racer saves under an unshared lock"));
+        });
+  }
+
+  private void readSomehow(Consumer<@Nullable Object> then) {
+    RacedSection getter = new RacedSection(this, strand, INNER_LOCK, object, slot);
+    switch ((int) world.between(0, 7)) {
+      case 0 -> getter.get(then);
+      case 1 -> readInMoment(world.oneIn(2), then);
+      case 2 -> readInTask(then);
+      case 3, 4 -> call(new Object[] {RacedSection.GET, object, slot}, then);
+      default -> read(strand, object, version -> then.accept(version.get(slot)));
+    }
+  }
+
+  /** Another object opens the moment, so it may be old by the time of the read. */
+  private void readInMoment(boolean renders, Consumer<@Nullable Object> then) {
+    run(renders ? strand.viewpoint()::enterRendering : strand.viewpoint()::enterCall);
+    read(strand, world.pick(cluster.layout.groups).lock(), ignored -> {});
+    sleep(5 * World.MILLISECOND);
+    Consumer<@Nullable Object> leaving =
+        value -> {
+          strand.viewpoint().leave(false);
+          then.accept(value);
+        };
+    if (world.oneIn(3)) {
+      new RacedSection(this, strand, INNER_LOCK, object, slot).get(leaving);
+    } else {
+      read(strand, object, version -> leaving.accept(version.get(slot)));
+    }
+  }
+
+  /** Does what the node does when a section submits a task, and then waits for it. */
+  private void readInTask(Consumer<@Nullable Object> then) {
+    run(
+        () -> {
+          Parent parent = new Parent(strand, () -> {});
+          strand.asParent = parent;
+          task.parents.links(List.of(new Parents.Link(parent)));
+          core.taskMoments().begin(task, null);
+        });
+    read(
+        task,
+        object,
+        version -> {
+          endTask();
+          cluster.trace.note(node, "racer's task reads");
+          then.accept(version.get(slot));
+        });
+  }
+
+  private void endTask() {
+    task.parents.links(List.of());
+    task.dependencies = Dependencies.NONE;
+  }
+
+  /** Runs a getter or a setter on the hot lock, wherever that is. */
+  private void call(@Nullable Object[] parcel, Consumer<@Nullable Object> then) {
+    Runnable inPlace = () -> RacedSection.serve(this, strand, parcel, then);
+    if (!races.ships()) {
+      inPlace.run();
+      return;
+    }
+    offer(
+        HOT_LOCK,
+        parcel,
+        answer -> {
+          cluster.trace.note(node, "racer's " + parcel[0] + " is shipped");
+          then.accept(answer[0]);
+        },
+        inPlace);
+  }
+
+  private void writeSomehow(long lock, String read, boolean ofList) {
+    switch ((int) world.between(0, 4)) {
+      case 0 -> {
+        Write write = begin(read, Common.INNER);
+        new RacedSection(this, strand, INNER_LOCK, object, slot)
+            .set(read, write.value, wrote -> afterSetter(write, wrote));
+      }
+      case 1 -> {
+        Write write = begin(read, Common.HOT);
+        call(
+            new Object[] {RacedSection.SET, object, slot, read, write.value},
+            wrote -> afterSetter(write, Boolean.TRUE.equals(wrote)));
+      }
+      default -> {
+        writeInPlace(lock, read, ofList);
+        return;
+      }
+    }
+    release(lock);
+  }
+
+  private void afterSetter(Write write, boolean wrote) {
+    open = null;
+    if (wrote) {
+      returned(write, "racer saves under an inner lock");
+    }
+  }
+
+  private void writeInPlace(long lock, String read, boolean ofList) {
+    boolean ships = races.ships() && world.oneIn(2);
+    Write write = begin(read, ships ? Common.HOT : Common.NONE);
+    if (ofList) {
+      steps.add(() -> core.splice(strand, node.handle(object), slot, 1, 1));
+    }
+    steps.add(() -> core.set(strand, node.handle(object), slot, write.value));
+    if (ships) {
+      shipWith(write);
+    }
+    release(lock);
+    run(() -> returned(write, "racer saves"));
+  }
+
   /** Has a section on a hot lock carry the write. */
-  private void shipWith(RaceCheck.Write write) {
+  private void shipWith(Write write) {
     offer(
         HOT_LOCK,
         new Object[] {"race"},
-        answer -> {
-          cluster.trace.note(node, "racer's write is shipped");
-          returned(write);
-        },
+        answer -> returned(write, "racer's write is shipped"),
         () -> {
-          steps.add(() -> core.acquire(strand, node.handle(HOT_LOCK), Mode.WRITE));
-          steps.add(() -> core.release(strand, node.handle(HOT_LOCK)));
+          acquire(HOT_LOCK);
+          release(HOT_LOCK);
         });
   }
 
   /** Between its read and its write, the copy may be refreshed and another lock taken. */
-  private void dawdle(long object) {
+  private void dawdle() {
     sleep(world.oneIn(20) ? World.SECOND : 5 * World.MILLISECOND);
     if (world.oneIn(2)) {
-      steps.add(() -> core.acquire(strand, node.handle(INNER_LOCK), Mode.WRITE));
-      steps.add(() -> core.release(strand, node.handle(INNER_LOCK)));
+      acquire(INNER_LOCK);
+      release(INNER_LOCK);
     }
     read(strand, object, ignored -> {});
   }
 
-  private void returned(RaceCheck.Write write) {
+  private void acquire(long lock) {
+    steps.add(() -> core.acquire(strand, node.handle(lock), Mode.WRITE));
+  }
+
+  private void release(long lock) {
+    steps.add(() -> core.release(strand, node.handle(lock)));
+  }
+
+  private Write begin(@Nullable Object read, Common lock) {
+    Write write = races.newWrite(object, read, lock);
+    cluster.trace.note(node, "racer replaces", read, write);
+    open = write;
+    return write;
+  }
+
+  private void returned(Write write, String how) {
     open = null;
-    cluster.trace.note(node, "racer saves", write);
+    cluster.trace.note(node, how, write);
     races.saved(write);
   }
 
@@ -114,15 +269,19 @@ final class Racer extends Worker {
       races.refused(open);
     }
     open = null;
+    strand.viewpoint().leave(false);
+    endTask();
+    if (unshared.any()) {
+      unshared.exited();
+    }
     releaseIfHeld(INNER_LOCK);
     releaseIfHeld(HOT_LOCK);
     LOCKS.forEach(this::releaseIfHeld);
   }
 
   private void releaseIfHeld(long id) {
-    Handle lock = node.handle(id);
-    if (strand.holds(lock)) {
-      steps.add(() -> core.release(strand, node.handle(id)));
+    if (strand.holds(node.handle(id))) {
+      release(id);
     }
   }
 }
