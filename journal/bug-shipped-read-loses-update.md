@@ -14,4 +14,10 @@ read everything refuses correct hand-overs through a queue.
 writes in such an object, the run has the stripe judge the changes since. A refusal declines the whole run, and its calls try again; the guilty one ends up in place, where its thread gets the exception.
 A section that has read over 256 objects sends one stamp, as if it had read everything at its start. That can only cost a run, never refuse a thread.
 
-**Test:** `ShippedReadsIT`. **Cost:** about 15 bytes in the answer for each object read, and about 6 in the call for each that its caller has read. A call that reads over 4,000 objects under its caller's write lock runs in place.
+**What random runs then found**, in about one seed of 200, once the simulator's racers used shipped getters and setters:
+
+- A later call *of the same run* overwrote what a getter had read. The run has one stamp and names every caller's locks, so the caller's own lock excused it. A receipt now tells of the slots that later calls
+  have written, so a run's answers are encoded again at its end. And a lock that the caller has had since the read excuses only its own changes.
+- A node knows that its batch over several stripes is saved before they apply the outcome, so their history lacked it. The active now also looks at the commits that it has logged.
+
+**Test:** `ShippedReadsIT`, and `NO_LOST_UPDATE` in random runs. **Cost:** about 15 bytes in the answer for each object read, and about 6 in the call for each that its caller has read. A call that reads over 2,000 objects under its caller's write lock runs in place.

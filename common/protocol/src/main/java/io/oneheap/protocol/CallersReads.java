@@ -17,8 +17,8 @@ public record CallersReads(List<Read> listed, long restAfter) {
   /** The thread has seen an object's changes up to a stamp, and later ones under these locks. */
   public record Read(long id, long stamp, List<Long> locks) {}
 
-  /** Returns the reads that may have been of an object. */
-  public List<Read> of(long id) {
+  /** Returns the reads that may have been of an object, by a thread with these write locks. */
+  public List<Read> of(long id, List<Long> held) {
     List<Read> reads = new ArrayList<>(0);
     for (Read read : listed) {
       if (read.id == id) {
@@ -26,7 +26,7 @@ public record CallersReads(List<Read> listed, long restAfter) {
       }
     }
     if (restAfter != NEVER) {
-      reads.add(new Read(id, restAfter, List.of()));
+      reads.add(new Read(id, restAfter, held));
     }
     return reads;
   }

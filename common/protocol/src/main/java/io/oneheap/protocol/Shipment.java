@@ -13,6 +13,7 @@ import java.util.function.LongConsumer;
  * @param locks those that the caller holds. They stay on its node until the call has its answer.
  * @param needs the objects that the body is likely to use, each with the caller's version
  * @param bases what the drafts were based on
+ * @param unseen what the stripe must check of the drafts
  * @param drafts the caller's unpublished writes, as {@link Changes} that create nothing
  */
 public record Shipment(
@@ -21,6 +22,7 @@ public record Shipment(
     List<HeldLock> locks,
     List<Want> needs,
     List<Premises.Base> bases,
+    List<Premises.Unseen> unseen,
     Input drafts) {
   /** The most locks, and the most needs. */
   public static final int MAX_IDS = 64;
@@ -30,6 +32,11 @@ public record Shipment(
 
   /** A lock that the caller holds, so many times over. */
   public record HeldLock(long id, Mode mode, int depth) {}
+
+  /** Makes one whose drafts have missed no change. */
+  public Shipment(Origin origin, long afterBatch, List<HeldLock> locks, List<Want> needs, List<Premises.Base> bases, Input drafts) {
+    this(origin, afterBatch, locks, needs, bases, List.of(), drafts);
+  }
 
   public List<Long> writeLocks() {
     List<Long> ids = new ArrayList<>(locks.size());
@@ -49,7 +56,7 @@ public record Shipment(
     Want.writeAll(out, needs);
     out.writeSized(drafts.duplicate());
     if (drafts.hasRemaining()) {
-      new Premises(List.of(), bases).write(out);
+      new Premises(List.of(), bases).withUnseen(unseen).write(out);
     }
   }
 
@@ -65,8 +72,8 @@ public record Shipment(
     if (needs.size() > MAX_IDS || drafts.remaining() > Answers.PARCEL_BYTES) {
       throw new MalformedException("a shipped section carries too much");
     }
-    List<Premises.Base> bases = drafts.hasRemaining() ? Premises.read(in).bases() : List.of();
-    return new Shipment(origin, afterBatch, locks, needs, bases, drafts);
+    Premises premises = drafts.hasRemaining() ? Premises.read(in) : Premises.NONE;
+    return new Shipment(origin, afterBatch, locks, needs, premises.bases(), premises.unseen(), drafts);
   }
 
   @Override

@@ -1,5 +1,8 @@
 package io.oneheap.node.conflicts;
 
+import io.oneheap.protocol.Mode;
+import io.oneheap.node.strand.Hold;
+import java.util.stream.Stream;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Copies;
 import io.oneheap.node.link.Memberships;
@@ -59,15 +62,18 @@ public final class CallCheck {
     for (long id : ids) {
       Handle handle = cache.peek(id);
       if (!Ids.isBucket(id) && (handle == null || handle.creation == Creation.SAVED)) {
-        reads.add(new Read(id, stampOfRead(strand, id, handle), List.of()));
+        ReadList.Read read = Objects.requireNonNull(strand.reads.own.first(id));
+        List<Long> locks = excusing(strand, id, hold -> hold.takenAt > read.seen().time());
+        reads.add(new Read(id, stampOf(strand, read, id), locks));
       }
     }
     strand.reads.shippedReads.all().forEach(
         (id, read) -> {
+          List<Long> locks = excusing(strand, id, hold -> !read.held().contains(hold));
           if (read.answered() > read.stamp()) {
-            reads.add(new Read(id, read.stamp(), read.locks()));
+            reads.add(new Read(id, read.stamp(), Stream.concat(locks.stream(), Stream.of(read.lock())).toList()));
           }
-          reads.add(new Read(id, read.answered(), List.of()));
+          reads.add(new Read(id, read.answered() - (read.overtaken() == 0 ? 0 : 1), locks));
         });
     boolean fits =
         reads.size() <= CallersReads.MAX_LISTED
@@ -75,9 +81,21 @@ public final class CallCheck {
     return fits ? new CallersReads(reads, CallersReads.NEVER) : everything;
   }
 
+  /** A lock from before the read excuses only the section's own changes. */
+  private List<Long> excusing(Strand strand, long id, Predicate<Hold> isLater) {
+    Handle handle = cache.peek(id);
+    boolean hasWritten =
+        strand.reads.shippedWrites.lastAnswer(id, Edit.ANY_SLOT) != null
+            || (handle != null && recent.isChangedBy(strand, handle, Edit.ANY_SLOT));
+    return strand.holds.all().stream()
+        .filter(hold -> hold.mode == Mode.WRITE && (hasWritten || isLater.test(hold)))
+        .map(hold -> hold.lock.handle.id())
+        .toList();
+  }
+
   /** Returns a stamp before every change that the section's first read of an object has missed. */
-  private long stampOfRead(Strand strand, long id, @Nullable Handle handle) {
-    ReadList.Read read = Objects.requireNonNull(strand.reads.own.first(id));
+  private long stampOf(Strand strand, ReadList.Read read, long id) {
+    Handle handle = cache.peek(id);
     ReadList.Older older = read.older();
     long through = memberships.of(id).timeline.through();
     long held =
@@ -95,6 +113,7 @@ public final class CallCheck {
    * null. It adds to {@code unseen} what the stripe must check.
    */
   ServedWrites.@Nullable Write check(Strand run, Collection<Unseen> unseen) {
+    unseen.addAll(run.reads.servedWrites.unseen);
     for (ServedWrites.Write write : run.reads.servedWrites.all()) {
       Handle handle = write.handle();
       List<Long> locks = HeldLock.ids(run.holds.writeLocks(), lock -> true);

@@ -134,12 +134,19 @@ final class ObjectCheck implements Edit.Finder {
   /** The stripe judges the saved changes that a call's read may have missed. */
   private @Nullable Conflict findAfter(ShippedReads.Read read, int slot, Edit.Basis basis) {
     List<Long> locks = HeldLock.ids(basis.locks(), lock -> true);
-    long latest = handle.hasGoodCopy() ? handle.stamp : Long.MAX_VALUE;
-    if (latest > read.stamp() && read.answered() > read.stamp()) {
-      askStripe(slot, read.stamp(), Stream.concat(locks.stream(), read.locks().stream()).toList());
-    }
-    if (latest > read.answered()) {
-      askStripe(slot, read.answered(), locks);
+    Horizon written = strand.reads.shippedWrites.lastAnswer(handle.id(), slot);
+    boolean mayBeOwn =
+        (written != null && slot == Edit.ANY_SLOT) || recent.isChangedBy(strand, handle, slot);
+    List<Long> excusing =
+        mayBeOwn ? locks : locks.stream().filter(lock -> !read.isSpannedBy(strand, lock)).toList();
+    if (written != null && !mayBeOwn) {
+      askIfChanged(slot, written.stamp(), excusing);
+    } else {
+      if (read.answered() > read.stamp()) {
+        askIfChanged(slot, read.stamp(), Stream.concat(excusing.stream(), Stream.of(read.lock())).toList());
+      }
+      boolean isOvertaken = (read.overtaken() & ShippedReads.bitOf(slot)) != 0;
+      askIfChanged(slot, read.answered() - (isOvertaken ? 1 : 0), excusing);
     }
     Predicate<Change> allowed =
         change ->
@@ -202,10 +209,9 @@ final class ObjectCheck implements Edit.Finder {
       return false;
     } else if (batch != null) {
       return batch.publishedAt <= answered.time();
-    } else if (!handle.hasGoodCopy() || handle.stamp > answered.stamp()) {
-      // One invalidation may stand for that write and for later ones.
-      askStripe(slot, answered.stamp(), HeldLock.ids(basis.locks(), lock -> true));
     }
+    // One invalidation may stand for that write and for later ones.
+    askIfChanged(slot, answered.stamp(), HeldLock.ids(basis.locks(), lock -> true));
     return true;
   }
 
@@ -236,6 +242,12 @@ final class ObjectCheck implements Edit.Finder {
     Batch batch = change.batch();
     return lock.before().covers(change)
         || (batch != null && batch.publishedAt <= lock.before().time());
+  }
+
+  private void askIfChanged(int slot, long afterStamp, List<Long> locks) {
+    if (!handle.hasGoodCopy() || handle.stamp > afterStamp) {
+      askStripe(slot, afterStamp, locks);
+    }
   }
 
   private void askStripe(int slot, long afterStamp, List<Long> locks) {

@@ -272,6 +272,15 @@ public final class RecentChanges {
     return handle.hasOverlays || unseen(handle, slot, change -> change.batch() == null) != null;
   }
 
+  /** Returns whether a section or its tasks have saved the last dated change to a slot, or to any. */
+  boolean isChangedBy(Strand strand, Handle handle, int slot) {
+    return unseen(handle, slot, change -> !isFrom(strand, change.batch())) != null;
+  }
+
+  private static boolean isFrom(Strand strand, @Nullable Batch batch) {
+    return batch != null && (strand.reads.knows(batch) || batch.isFrom(strand.reads));
+  }
+
   /** Returns the times at which another node may have made a slot's last change, unknown here. */
   List<Change> gaps(Handle handle, int slot) {
     Entry entry = entries.get(handle.id());

@@ -1,5 +1,6 @@
 package io.oneheap.node.delegation;
 
+import io.oneheap.node.strand.ShippedReads;
 import io.oneheap.node.conflicts.CallCheck;
 import static java.util.Objects.requireNonNull;
 
@@ -191,24 +192,17 @@ public final class Calls {
   /** Has the strand count what a call has read and written as its own. Returns the written ids. */
   LongSet takeIn(Strand strand, Call call, Receipt receipt) {
     Horizon answered = new Horizon(call.answeredAt, Dependencies.NONE, call.fate.stamp);
-    LongSet written = new LongLinkedOpenHashSet(2);
-    receipt.forEachWrite(
-        (id, slot) -> {
-          strand.reads.shippedWrites.add(id, slot, answered);
-          written.add(id);
-        });
+    receipt.forEachWrite((id, slot) -> strand.reads.shippedWrites.add(id, slot, answered));
+    List<Hold> held = List.copyOf(strand.holds.all());
     receipt.forEachRead(
-        (id, stamp) ->
+        (id, stamp, overtaken) ->
             strand.reads.shippedReads.add(
                 id,
-                stamp,
-                Math.max(stamp, call.fate.stamp),
-                call.lock.id(),
-                written.contains((long) id)));
+                new ShippedReads.Read(stamp, Math.max(stamp, call.fate.stamp), call.lock.id(), overtaken, held)));
     if (receipt.isSaved()) {
       strand.noteSaved();
     }
-    return written;
+    return receipt.writtenIds();
   }
 
   /** The body's changes count as made under its caller's locks too. */

@@ -1,5 +1,8 @@
 package io.oneheap.node.delegation;
 
+import io.oneheap.protocol.CallersReads;
+import java.util.LinkedHashSet;
+import java.util.Set;
 import io.oneheap.node.cache.Wants;
 import io.oneheap.node.commit.Batches;
 import io.oneheap.node.commit.Drafting;
@@ -120,12 +123,12 @@ public final class Offers {
       if (strand.heard.haveUnsaved(parcel)) {
         return DECLINED; // Only here could the body see what the thread has been told of.
       }
-      List<Unseen> unseen = new ArrayList<>(0);
+      Set<Unseen> unseen = new LinkedHashSet<>(0);
       if (conflicts.check(strand, unseen) != null
-          || !unseen.stream().allMatch(each -> isOwnCall(strand, each))) {
+          || unseen.size() > CallersReads.MAX_LISTED) {
         return DECLINED; // In place, the release says whether anything is wrong.
       }
-      return send(strand, lock, parcel);
+      return send(strand, lock, parcel, List.copyOf(unseen));
     }
     @Nullable Object[] answer = calls.await(strand, call);
     if (answer == null) {
@@ -146,17 +149,8 @@ public final class Offers {
     return new Outcome(null, (String) answer[0]);
   }
 
-  /**
-   * Returns whether the only doubt is about what came before an earlier call's own write to the
-   * object. That doubt always arises, so it must not keep a section in place.
-   */
-  private static boolean isOwnCall(Strand strand, Unseen doubt) {
-    ShippedReads.Read read = strand.reads.shippedReads.of(doubt.id());
-    return read != null && read.isWritten() && doubt.afterStamp() == read.stamp();
-  }
-
   /** Makes the call, or first creates its new objects, and goes on with the offer. */
-  private @Nullable Outcome send(Strand strand, Handle lock, @Nullable Object[] parcel) {
+  private @Nullable Outcome send(Strand strand, Handle lock, @Nullable Object[] parcel, List<Unseen> unseen) {
     List<Handle> known = new ArrayList<>(strand.drafts.handles());
     Parcels.forEachHandle(parcel, known::add);
     List<Handle> unsaved = new ArrayList<>(known);
@@ -186,6 +180,7 @@ public final class Offers {
             locksOf(strand),
             footprints.needs(parcel[0], lock, known),
             bases,
+            unseen,
             drafts.toInput());
     // These matter only if the lock comes here.
     List<Want> wants = lock.isShipped ? List.of() : Wants.of(grants.likelyUnder(lock));

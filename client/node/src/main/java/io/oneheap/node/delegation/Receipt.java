@@ -1,5 +1,10 @@
 package io.oneheap.node.delegation;
 
+import io.oneheap.node.strand.ShippedReads;
+import java.util.Arrays;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.state.Edit;
@@ -22,12 +27,18 @@ import org.jspecify.annotations.Nullable;
  *
  * <p>Its parts are the types of the objects that the body had to wait for, each an {@code Integer}.
  * Then comes each object that the call wrote, as a {@code Long} and its slots. The last part, if
- * the call reports its reads, has the id and the stamp of each.
+ * the call reports its reads, has the id and the stamp of each, and the {@link ShippedReads#bitOf
+ * bits} of the slots that later calls of the run have written.
  */
 final class Receipt {
   /** Hears of one slot that a call wrote, or of {@link Edit#ANY_SLOT}. */
   interface Writes {
     void wrote(long id, int slot);
+  }
+
+  /** Hears of one object that a call read. */
+  interface Reads {
+    void read(long id, long stamp, long overtaken);
   }
 
   private static final int READ_ONLY = 0;
@@ -43,11 +54,18 @@ final class Receipt {
     this.value = value;
   }
 
-  /** {@code written} is null if the caller has no section that could go on to write. */
+  /**
+   * @param written the slots of each object, or none if the caller has no section that could go on
+   * @param later what the run has written since. The caller is not told that it wrote those slots.
+   */
   static Composite of(
-      boolean saved, List<Handle> fetched, @Nullable Drafts written, Long2LongMap reads) {
+      boolean saved,
+      List<Handle> fetched,
+      Long2ObjectMap<int[]> written,
+      Long2LongMap reads,
+      LaterWrites later) {
     int kind = saved ? SAVED : READ_ONLY;
-    if (fetched.isEmpty() && written == null && reads.isEmpty()) {
+    if (fetched.isEmpty() && written.isEmpty() && reads.isEmpty()) {
       return BARE[kind];
     }
     List<Object> parts = new ArrayList<>();
@@ -56,20 +74,20 @@ final class Receipt {
         parts.add(handle.type());
       }
     }
-    if (written != null) {
-      written.forEachUndoable(
-          (handle, edit) -> {
-            int[] slots = edit.undoableSlots();
-            parts.add(handle.id());
-            for (int slot : slots.length > MAX_SLOTS ? new int[] {Edit.ANY_SLOT} : slots) {
-              parts.add(slot);
-            }
-          });
-    }
+    written.forEach(
+        (id, slots) -> {
+          parts.add(id);
+          int[] lasting = Arrays.stream(slots).filter(slot -> !later.has(id, slot)).toArray();
+          if (slots.length <= MAX_SLOTS) {
+            Arrays.stream(lasting).forEach(parts::add);
+          } else if (lasting.length == slots.length) {
+            parts.add(Edit.ANY_SLOT);
+          }
+        });
     if (!reads.isEmpty()) {
-      List<Long> pairs = new ArrayList<>(2 * reads.size());
-      reads.forEach((id, stamp) -> Collections.addAll(pairs, id, stamp));
-      parts.add(new Composite(0, pairs.toArray()));
+      List<Long> triples = new ArrayList<>(3 * reads.size());
+      reads.forEach((id, stamp) -> Collections.addAll(triples, id, stamp, later.bitsOf(id)));
+      parts.add(new Composite(0, triples.toArray()));
     }
     return new Composite(kind, parts.toArray());
   }
@@ -85,6 +103,12 @@ final class Receipt {
         .forEach(type -> action.accept((Integer) type));
   }
 
+  LongSet writtenIds() {
+    LongSet ids = new LongLinkedOpenHashSet(2);
+    value.parts().stream().filter(Long.class::isInstance).forEach(id -> ids.add((long) id));
+    return ids;
+  }
+
   void forEachWrite(Writes writes) {
     long id = 0;
     for (Object part : value.parts()) {
@@ -96,13 +120,13 @@ final class Receipt {
     }
   }
 
-  void forEachRead(BiConsumer<Long, Long> idAndStamp) {
+  void forEachRead(Reads to) {
     List<@Nullable Object> parts = value.parts();
     if (!parts.isEmpty() && parts.get(parts.size() - 1) instanceof Composite reads) {
       for (Iterator<@Nullable Object> each = reads.parts().iterator(); each.hasNext(); ) {
         long id = (Long) requireNonNull(each.next());
         long stamp = (Long) requireNonNull(each.next());
-        idAndStamp.accept(id, stamp);
+        to.read(id, stamp, (Long) requireNonNull(each.next()));
       }
     }
   }

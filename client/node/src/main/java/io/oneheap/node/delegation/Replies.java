@@ -30,7 +30,7 @@ final class Replies {
         .send(
             stripe ->
                 Answers.readList(
-                    run.answers.toInput(),
+                    run.answers.encoded().toInput(),
                     (caller, number, parcel) -> stripe.reply(caller, number, stamp, parcel)));
   }
 }

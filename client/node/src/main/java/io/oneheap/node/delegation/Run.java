@@ -1,5 +1,6 @@
 package io.oneheap.node.delegation;
 
+import io.oneheap.node.strand.ServedWrites;
 import io.oneheap.protocol.CallersReads;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Drafts;
@@ -34,7 +35,7 @@ public final class Run {
   private static final long RUN_NANOS = 5_000_000;
 
   final CallExecutor executor;
-  final Output answers;
+  final RunAnswers answers;
   final List<ServedCall> answered;
 
   /** What the answers refer to must exist, and stay, until they are saved. */
@@ -51,7 +52,6 @@ public final class Run {
   private final RunBatches batches;
   private final LongSupplier clock;
   private final long startNanos;
-  private final Output parcel = new Output();
 
   /** What the present call has read, if its caller could go on to write. */
   private final Long2LongMap reads = new Long2LongLinkedOpenHashMap(4);
@@ -73,7 +73,7 @@ public final class Run {
       @Nullable Run unsent,
       RunBatches batches,
       LongSupplier clock) {
-    this.answers = unsent == null ? new Output() : unsent.answers;
+    this.answers = unsent == null ? new RunAnswers() : unsent.answers;
     this.answered = unsent == null ? new ArrayList<>() : unsent.answered;
     this.results = unsent == null ? new ArrayList<>() : unsent.results;
     this.holdings = unsent == null ? new LinkedHashSet<>() : unsent.holdings;
@@ -158,32 +158,37 @@ public final class Run {
       return;
     }
     boolean wrote = strand.writes().count() != writesBefore;
-    parcel.clear();
     List<Handle> fetched = body == null ? List.of() : body.fetched;
-    Drafts written = wrote && call.goesOn() ? strand.drafts : null;
-    Values.write(parcel, Receipt.of(wrote, fetched, written, reads));
-    if (!Parcels.write(parcel, values)) {
+    if (!answers.add(call, fetched, wrote ? strand.drafts : null, reads, values)) {
       sendBack("hands back too much");
       return;
     }
-    if (wrote && !call.origin.reads().equals(CallersReads.NONE)) {
-      strand.drafts.forEachUndoable(
-          (handle, edit) ->
-              strand.reads.servedWrites.add(
-                  handle, edit.undoableSlots(), call.origin.reads(), call.callersLocks));
+    if (wrote) {
+      noteWrites(call);
     }
     if (wrote || !strand.drafts.hasUndoable()) {
       strand.drafts.keepUndoable();
     } else {
       core.execute(() -> batches.undoCall(strand)); // Its caller keeps its drafts.
     }
-    Answers.add(answers, call.caller, call.number, parcel.toInput());
     answered.add(call);
     if (wrote) {
       holdings.addAll(call.origin.locks());
     }
     results.add(values);
     end();
+  }
+
+  private void noteWrites(ServedCall call) {
+    ServedWrites served = strand.reads.servedWrites;
+    if (call.shipment != null) {
+      served.unseen.addAll(call.shipment.unseen());
+    }
+    if (!call.origin.reads().equals(CallersReads.NONE)) {
+      strand.drafts.forEachUndoable(
+          (handle, edit) ->
+              served.add(handle, edit.undoableSlots(), call.origin.reads().of(handle.id(), call.callersLocks)));
+    }
   }
 
   /** Leaves the present call to its caller, because this node cannot run it. */

@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
@@ -24,22 +25,23 @@ public final class ServedWrites {
 
   private record Place(long id, int slot) {}
 
+  /** What the stripe must check of the drafts that the calls have carried. */
+  public final List<Unseen> unseen = new ArrayList<>(0);
+
   private final List<Write> writes = new ArrayList<>(0);
 
   /** A later call replaces the run's own change there, which was made under its lock too. */
   private final Set<Place> written = new HashSet<>(0);
 
   /** Notes what one call has written to an object. */
-  public void add(Handle handle, int[] slots, CallersReads reads, List<Long> callersLocks) {
+  public void add(Handle handle, int[] slots, List<CallersReads.Read> ofObject) {
     if (handle.creation != Creation.SAVED || Ids.isBucket(handle.id())) {
       return;
     }
-    List<CallersReads.Read> ofObject = reads.of(handle.id());
     for (int slot : slots.length > MAX_SLOTS ? new int[] {Edit.ANY_SLOT} : slots) {
       if (!ofObject.isEmpty() && written.add(new Place(handle.id(), slot))) {
         for (CallersReads.Read read : ofObject) {
-          List<Long> locks = Stream.concat(callersLocks.stream(), read.locks().stream()).toList();
-          writes.add(new Write(handle, slot, read.stamp(), locks));
+          writes.add(new Write(handle, slot, read.stamp(), read.locks()));
         }
       }
     }
@@ -50,6 +52,7 @@ public final class ServedWrites {
   }
 
   public void clear() {
+    unseen.clear();
     writes.clear();
     written.clear();
   }

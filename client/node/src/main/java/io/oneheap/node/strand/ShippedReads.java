@@ -1,5 +1,6 @@
 package io.oneheap.node.strand;
 
+import io.oneheap.node.state.Edit;
 import java.util.Map;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -14,11 +15,21 @@ import org.jspecify.annotations.Nullable;
 public final class ShippedReads {
   /**
    * An object's first such read. It showed every change up to {@code stamp}, and those up to {@code
-   * answered} that were made under the calls' {@code locks}.
+   * answered} that were made under the call's {@code lock}.
    *
-   * @param isWritten whether a call has also written the object
+   * @param overtaken the {@link #bitOf bits} of the slots that later calls of its run have written
+   * @param held the thread's locks at that time
    */
-  public record Read(long stamp, long answered, List<Long> locks, boolean isWritten) {}
+  public record Read(long stamp, long answered, long lock, long overtaken, List<Hold> held) {
+    /**
+     * Returns whether the strand has had a lock ever since. Then no other thread's change was made
+     * under it, though a run that served both threads names it.
+     */
+    public boolean isSpannedBy(Strand strand, long lockId) {
+      return held.stream()
+          .anyMatch(hold -> hold.lock.handle.id() == lockId && strand.holds.all().contains(hold));
+    }
+  }
 
   private final ReadList section;
   private @Nullable Long2ObjectMap<Read> reads;
@@ -27,17 +38,17 @@ public final class ShippedReads {
     this.section = section;
   }
 
-  public void add(long id, long stamp, long answered, long lock, boolean isWritten) {
+  /** Slots share their bits, and {@link Edit#ANY_SLOT} has them all. */
+  public static long bitOf(int slot) {
+    return slot == Edit.ANY_SLOT ? -1 : 1L << (slot % Long.SIZE);
+  }
+
+  public void add(long id, Read read) {
     if (reads == null) {
       reads = new Long2ObjectOpenHashMap<>(8);
     }
-    Read first = reads.get(id);
-    if (first == null) {
+    if (reads.putIfAbsent(id, read) == null) {
       section.addUnfollowed(id);
-      reads.put(id, new Read(stamp, answered, List.of(lock), isWritten));
-    } else if (isWritten) {
-      List<Long> locks = Stream.concat(first.locks.stream(), Stream.of(lock)).distinct().toList();
-      reads.put(id, new Read(first.stamp, answered, locks, true));
     }
   }
 

@@ -30,6 +30,7 @@ public final class BatchLogger {
   private final Consumer<Input> beforeLogging;
   private final OpenParts openParts;
   private final Forecast forecast;
+  private final ComingCommits comingCommits;
 
   /** A batch, or a part's share of one, as its node has sent it. */
   public record Sent(
@@ -57,6 +58,7 @@ public final class BatchLogger {
     this.beforeLogging = beforeLogging;
     this.openParts = new OpenParts(saved.parts());
     this.forecast = saved.store().newForecast();
+    this.comingCommits = new ComingCommits(saved);
   }
 
   public void batch(Sent sent, BatchWindow window) {
@@ -97,6 +99,9 @@ public final class BatchLogger {
       return false;
     }
     log.append(out -> Records.outcome(out, id, stamp));
+    if (stamp != Part.ABORTED) {
+      comingCommits.add(id, stamp);
+    }
     openParts.close(id);
     return true;
   }
@@ -179,7 +184,7 @@ public final class BatchLogger {
         premises.unseen().isEmpty()
             ? premises
             : premises.withUnseen(
-                saved.lockHistory().underOtherLocks(premises.unseen(), saved.store()::stamp));
+                comingCommits.underOtherLocks(premises.unseen()));
     return new Records.Batch(
         sent.incarnation(), sent.number(), sent.confirmed(), judged, stamp, full, sent.changes());
   }

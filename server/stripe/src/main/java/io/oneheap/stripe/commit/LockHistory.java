@@ -109,9 +109,10 @@ final class LockHistory {
   /**
    * Returns those of the changes that were not made under any of the locks that they name.
    *
+   * @param coming batches that count as the latest
    * @param stampOf gives the stamp of an object's last change
    */
-  List<Unseen> underOtherLocks(List<Unseen> changes, LongUnaryOperator stampOf) {
+  List<Unseen> underOtherLocks(List<Unseen> changes, LockLog coming, LongUnaryOperator stampOf) {
     List<Inquiry> all =
         changes.stream()
             .filter(change -> stampOf.applyAsLong(change.id()) > change.afterStamp())
@@ -123,7 +124,7 @@ final class LockHistory {
       byObject.computeIfAbsent(inquiry.unseen.id(), first -> new ArrayList<>()).add(inquiry);
       after = Math.min(after, inquiry.unseen.afterStamp());
     }
-    for (LockLog log : List.of(newer, older, kept.log)) {
+    for (LockLog log : List.of(coming, newer, older, kept.log)) {
       tell(byObject, log, after);
     }
     return all.stream().filter(each -> !isExcused(each)).map(each -> each.unseen).toList();

@@ -28,6 +28,9 @@ public final class PreparedPart {
   public final LongList ids = new LongArrayList(4);
 
   final long growthBytes;
+
+  /** The stamp of its commit, if this server has logged one, or 0. See {@link ComingCommits}. */
+  long loggedCommit;
   private @Nullable LongSet maps;
 
   PreparedPart(Records.Batch batch, Part part, long growthBytes) {

@@ -248,6 +248,6 @@ class LockHistoryTest {
   }
 
   private List<Unseen> judge(Unseen change) {
-    return history.underOtherLocks(List.of(change), id -> Long.MAX_VALUE);
+    return history.underOtherLocks(List.of(change), new LockLog(0), id -> Long.MAX_VALUE);
   }
 }

@@ -1,0 +1,49 @@
+package io.oneheap.stripe.commit;
+
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import io.oneheap.stripe.log.PartId;
+import io.oneheap.protocol.Premises.Unseen;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The parts whose commits are logged but not yet applied. Their writers know of them, and may ask
+ * about their locks before the {@link LockHistory} has them.
+ */
+final class ComingCommits {
+  private final SavedState saved;
+
+  ComingCommits(SavedState saved) {
+    this.saved = saved;
+  }
+
+  void add(PartId id, long stamp) {
+    PreparedPart part = saved.parts().undecided(id);
+    if (part != null) {
+      part.loggedCommit = stamp;
+    }
+  }
+
+  /** Does {@link LockHistory#underOtherLocks} as if they had been applied. */
+  List<Unseen> underOtherLocks(List<Unseen> changes) {
+    LockLog coming = new LockLog(0);
+    changes.stream()
+        .map(change -> saved.parts().changing(change.id()))
+        .filter(Objects::nonNull)
+        .filter(part -> part.loggedCommit != 0)
+        .distinct()
+        .forEach(part -> coming.add(stampOf(part), part.batch.premises(), part.batch.changes()));
+    return saved
+        .lockHistory()
+        .underOtherLocks(
+            changes,
+            coming,
+            id -> Math.max(saved.store().stamp(id), stampOf(saved.parts().changing(id))));
+  }
+
+  private static long stampOf(@Nullable PreparedPart part) {
+    return part == null ? 0 : part.loggedCommit;
+  }
+}
