@@ -16,7 +16,7 @@ class RandomRunTest {
   private static final int SEEDS = 300;
 
   /** Any change to the cores deals the seeds afresh, so a rare trouble may need more of them. */
-  private static final int MOST_SEEDS = 600;
+  private static final int MOST_SEEDS = 1500;
 
   private static final List<String> TROUBLES =
       List.of(
