@@ -34,7 +34,13 @@ public record Shipment(
   public record HeldLock(long id, Mode mode, int depth) {}
 
   /** Makes one whose drafts have missed no change. */
-  public Shipment(Origin origin, long afterBatch, List<HeldLock> locks, List<Want> needs, List<Premises.Base> bases, Input drafts) {
+  public Shipment(
+      Origin origin,
+      long afterBatch,
+      List<HeldLock> locks,
+      List<Want> needs,
+      List<Premises.Base> bases,
+      Input drafts) {
     this(origin, afterBatch, locks, needs, bases, List.of(), drafts);
   }
 
@@ -73,7 +79,8 @@ public record Shipment(
       throw new MalformedException("a shipped section carries too much");
     }
     Premises premises = drafts.hasRemaining() ? Premises.read(in) : Premises.NONE;
-    return new Shipment(origin, afterBatch, locks, needs, premises.bases(), premises.unseen(), drafts);
+    return new Shipment(
+        origin, afterBatch, locks, needs, premises.bases(), premises.unseen(), drafts);
   }
 
   @Override

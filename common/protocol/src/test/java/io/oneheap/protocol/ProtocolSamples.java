@@ -18,7 +18,11 @@ import java.util.List;
 /** One of every value, step and message, with the means to record them. */
 final class ProtocolSamples {
   private static final long ID = Ids.of(300, 5);
-  private static final Origin ORIGIN = new Origin(58, List.of(new Origin.Holding(ID, -59)), new CallersReads(List.of(new CallersReads.Read(ID, 56, List.of(ID))), 57));
+  private static final Origin ORIGIN =
+      new Origin(
+          58,
+          List.of(new Origin.Holding(ID, -59)),
+          new CallersReads(List.of(new CallersReads.Read(ID, 56, List.of(ID))), 57));
 
   private ProtocolSamples() {}
 

@@ -105,7 +105,10 @@ class DoomedEditScenariosTest extends Story {
     }
 
     User readAll() {
-      read(strand, map.id(), all -> IntStream.range(0, all.length()).forEach(slot -> seen.add(all.get(slot))));
+      read(
+          strand,
+          map.id(),
+          all -> IntStream.range(0, all.length()).forEach(slot -> seen.add(all.get(slot))));
       return this;
     }
 

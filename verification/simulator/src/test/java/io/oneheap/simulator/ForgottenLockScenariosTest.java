@@ -1,7 +1,5 @@
 package io.oneheap.simulator;
 
-import java.util.stream.LongStream;
-import java.util.Arrays;
 import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -14,7 +12,9 @@ import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedServer;
 import io.oneheap.simulator.workload.TillWorker;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 /**

@@ -1,8 +1,5 @@
 package io.oneheap.node.conflicts;
 
-import io.oneheap.protocol.Mode;
-import io.oneheap.node.strand.Hold;
-import java.util.stream.Stream;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Copies;
 import io.oneheap.node.link.Memberships;
@@ -12,12 +9,14 @@ import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.HeldLock;
+import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.ReadList;
 import io.oneheap.node.strand.ServedWrites;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.CallersReads;
 import io.oneheap.protocol.CallersReads.Read;
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Mode;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.protocol.Shipment;
@@ -28,11 +27,13 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Checks the writes of a shipped or delegated call against what its caller has read. The caller's
- * node turns those reads into stamps, and the holder has the changes since then judged with its run.
+ * node turns those reads into stamps, and the holder has the changes since then judged with its
+ * run.
  */
 public final class CallCheck {
   private final Memberships memberships;
@@ -53,7 +54,8 @@ public final class CallCheck {
       return CallersReads.NONE;
     }
     CallersReads everything = new CallersReads(List.of(), strand.reads.startStamp());
-    if (strand.reads.own.size() + strand.reads.shippedReads.all().size() > CallersReads.MAX_LISTED) {
+    if (strand.reads.own.size() + strand.reads.shippedReads.all().size()
+        > CallersReads.MAX_LISTED) {
       return everything;
     }
     LongSet ids = new LongLinkedOpenHashSet();
@@ -67,14 +69,22 @@ public final class CallCheck {
         reads.add(new Read(id, stampOf(strand, read, id), locks));
       }
     }
-    strand.reads.shippedReads.all().forEach(
-        (id, read) -> {
-          List<Long> locks = excusing(strand, id, hold -> !read.held().contains(hold));
-          if (read.answered() > read.stamp()) {
-            reads.add(new Read(id, read.stamp(), Stream.concat(locks.stream(), Stream.of(read.lock())).toList()));
-          }
-          reads.add(new Read(id, read.answered() - (read.overtaken() == 0 ? 0 : 1), locks));
-        });
+    strand
+        .reads
+        .shippedReads
+        .all()
+        .forEach(
+            (id, read) -> {
+              List<Long> locks = excusing(strand, id, hold -> !read.held().contains(hold));
+              if (read.answered() > read.stamp()) {
+                reads.add(
+                    new Read(
+                        id,
+                        read.stamp(),
+                        Stream.concat(locks.stream(), Stream.of(read.lock())).toList()));
+              }
+              reads.add(new Read(id, read.answered() - (read.overtaken() == 0 ? 0 : 1), locks));
+            });
     boolean fits =
         reads.size() <= CallersReads.MAX_LISTED
             && reads.stream().allMatch(read -> read.locks().size() <= Shipment.MAX_IDS);

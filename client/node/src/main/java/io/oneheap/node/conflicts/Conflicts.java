@@ -1,7 +1,5 @@
 package io.oneheap.node.conflicts;
 
-import io.oneheap.protocol.Premises.Scope;
-import io.oneheap.node.strand.ServedWrites;
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Copies;
@@ -13,10 +11,12 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.HeldLock;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Failures;
+import io.oneheap.node.strand.ServedWrites;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Premises;
 import io.oneheap.protocol.Premises.Base;
+import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Premises.Unseen;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -63,7 +63,8 @@ public final class Conflicts {
     ServedWrites.Write served = calls.check(strand, unseen);
     return served == null
         ? null
-        : Failures.conflict(names.ofSlot(served.handle(), served.slot()), nameLocks(locksOf(strand)), null);
+        : Failures.conflict(
+            names.ofSlot(served.handle(), served.slot()), nameLocks(locksOf(strand)), null);
   }
 
   /**

@@ -143,7 +143,8 @@ final class ObjectCheck implements Edit.Finder {
       askIfChanged(slot, written.stamp(), excusing);
     } else {
       if (read.answered() > read.stamp()) {
-        askIfChanged(slot, read.stamp(), Stream.concat(excusing.stream(), Stream.of(read.lock())).toList());
+        askIfChanged(
+            slot, read.stamp(), Stream.concat(excusing.stream(), Stream.of(read.lock())).toList());
       }
       boolean isOvertaken = (read.overtaken() & ShippedReads.bitOf(slot)) != 0;
       askIfChanged(slot, read.answered() - (isOvertaken ? 1 : 0), excusing);

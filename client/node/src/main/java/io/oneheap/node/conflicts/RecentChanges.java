@@ -1,6 +1,5 @@
 package io.oneheap.node.conflicts;
 
-import java.util.stream.Stream;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
@@ -25,6 +24,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -272,7 +272,9 @@ public final class RecentChanges {
     return handle.hasOverlays || unseen(handle, slot, change -> change.batch() == null) != null;
   }
 
-  /** Returns whether a section or its tasks have saved the last dated change to a slot, or to any. */
+  /**
+   * Returns whether a section or its tasks have saved the last dated change to a slot, or to any.
+   */
   boolean isChangedBy(Strand strand, Handle handle, int slot) {
     return unseen(handle, slot, change -> !isFrom(strand, change.batch())) != null;
   }
@@ -299,7 +301,10 @@ public final class RecentChanges {
     if (entry == null) {
       return Long.MAX_VALUE;
     }
-    return Stream.of(entry.bySlot.values().stream(), entry.gaps.stream(), Stream.of(entry.resize, entry.outdating))
+    return Stream.of(
+            entry.bySlot.values().stream(),
+            entry.gaps.stream(),
+            Stream.of(entry.resize, entry.outdating))
         .<Change>flatMap(changes -> changes.filter(Objects::nonNull))
         .filter(test)
         .mapToLong(RecentChanges::stampBefore)

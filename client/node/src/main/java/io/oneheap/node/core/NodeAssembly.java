@@ -1,6 +1,5 @@
 package io.oneheap.node.core;
 
-import io.oneheap.node.conflicts.CallCheck;
 import io.oneheap.NodeStatistics;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.cache.Copies;
@@ -10,6 +9,7 @@ import io.oneheap.node.commit.Drafting;
 import io.oneheap.node.commit.Results;
 import io.oneheap.node.commit.SpanningBatches;
 import io.oneheap.node.commit.Windows;
+import io.oneheap.node.conflicts.CallCheck;
 import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.conflicts.LocalLockCheck;
 import io.oneheap.node.conflicts.RecentChanges;

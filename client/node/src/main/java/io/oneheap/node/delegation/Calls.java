@@ -1,12 +1,11 @@
 package io.oneheap.node.delegation;
 
-import io.oneheap.node.strand.ShippedReads;
-import io.oneheap.node.conflicts.CallCheck;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.HeapException;
 import io.oneheap.node.cache.Cache;
 import io.oneheap.node.commit.Batches;
+import io.oneheap.node.conflicts.CallCheck;
 import io.oneheap.node.conflicts.Conflicts;
 import io.oneheap.node.link.Membership;
 import io.oneheap.node.link.Memberships;
@@ -25,6 +24,7 @@ import io.oneheap.node.strand.ChangeClock;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.SectionChecks;
+import io.oneheap.node.strand.ShippedReads;
 import io.oneheap.node.strand.Stalls;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Answers;
@@ -35,7 +35,6 @@ import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Shipment;
 import io.oneheap.protocol.message.ToStripe;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -198,7 +197,8 @@ public final class Calls {
         (id, stamp, overtaken) ->
             strand.reads.shippedReads.add(
                 id,
-                new ShippedReads.Read(stamp, Math.max(stamp, call.fate.stamp), call.lock.id(), overtaken, held)));
+                new ShippedReads.Read(
+                    stamp, Math.max(stamp, call.fate.stamp), call.lock.id(), overtaken, held)));
     if (receipt.isSaved()) {
       strand.noteSaved();
     }

@@ -24,7 +24,8 @@ final class LaterWrites {
   /** Takes a slot, or {@link Edit#ANY_SLOT}. */
   boolean has(long id, int slot) {
     IntSet all = slots.get(id);
-    return all != null && (slot == Edit.ANY_SLOT || all.contains(slot) || all.contains(Edit.ANY_SLOT));
+    return all != null
+        && (slot == Edit.ANY_SLOT || all.contains(slot) || all.contains(Edit.ANY_SLOT));
   }
 
   long bitsOf(long id) {

@@ -1,8 +1,5 @@
 package io.oneheap.node.delegation;
 
-import io.oneheap.protocol.CallersReads;
-import java.util.LinkedHashSet;
-import java.util.Set;
 import io.oneheap.node.cache.Wants;
 import io.oneheap.node.commit.Batches;
 import io.oneheap.node.commit.Drafting;
@@ -16,9 +13,9 @@ import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.SectionChecks;
-import io.oneheap.node.strand.ShippedReads;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.CallersReads;
 import io.oneheap.protocol.Changes;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Origin;
@@ -31,7 +28,9 @@ import io.oneheap.protocol.Want;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -124,8 +123,7 @@ public final class Offers {
         return DECLINED; // Only here could the body see what the thread has been told of.
       }
       Set<Unseen> unseen = new LinkedHashSet<>(0);
-      if (conflicts.check(strand, unseen) != null
-          || unseen.size() > CallersReads.MAX_LISTED) {
+      if (conflicts.check(strand, unseen) != null || unseen.size() > CallersReads.MAX_LISTED) {
         return DECLINED; // In place, the release says whether anything is wrong.
       }
       return send(strand, lock, parcel, List.copyOf(unseen));
@@ -150,7 +148,8 @@ public final class Offers {
   }
 
   /** Makes the call, or first creates its new objects, and goes on with the offer. */
-  private @Nullable Outcome send(Strand strand, Handle lock, @Nullable Object[] parcel, List<Unseen> unseen) {
+  private @Nullable Outcome send(
+      Strand strand, Handle lock, @Nullable Object[] parcel, List<Unseen> unseen) {
     List<Handle> known = new ArrayList<>(strand.drafts.handles());
     Parcels.forEachHandle(parcel, known::add);
     List<Handle> unsaved = new ArrayList<>(known);

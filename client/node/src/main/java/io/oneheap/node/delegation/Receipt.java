@@ -1,23 +1,21 @@
 package io.oneheap.node.delegation;
 
-import io.oneheap.node.strand.ShippedReads;
-import java.util.Arrays;
-import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
-import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import static java.util.Objects.requireNonNull;
 
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Drafts;
+import io.oneheap.node.strand.ShippedReads;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Ids;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
-import java.util.function.BiConsumer;
 import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 

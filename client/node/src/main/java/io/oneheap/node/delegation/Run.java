@@ -1,16 +1,12 @@
 package io.oneheap.node.delegation;
 
-import io.oneheap.node.strand.ServedWrites;
-import io.oneheap.protocol.CallersReads;
 import io.oneheap.node.state.Handle;
-import io.oneheap.node.strand.Drafts;
+import io.oneheap.node.strand.ServedWrites;
 import io.oneheap.node.strand.ShippedBody;
 import io.oneheap.node.strand.Strand;
-import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.CallersReads;
 import io.oneheap.protocol.Origin;
-import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Shipment;
-import io.oneheap.protocol.Values;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
@@ -187,7 +183,10 @@ public final class Run {
     if (!call.origin.reads().equals(CallersReads.NONE)) {
       strand.drafts.forEachUndoable(
           (handle, edit) ->
-              served.add(handle, edit.undoableSlots(), call.origin.reads().of(handle.id(), call.callersLocks)));
+              served.add(
+                  handle,
+                  edit.undoableSlots(),
+                  call.origin.reads().of(handle.id(), call.callersLocks)));
     }
   }
 

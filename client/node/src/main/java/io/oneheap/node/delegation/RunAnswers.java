@@ -1,10 +1,10 @@
 package io.oneheap.node.delegation;
 
-import io.oneheap.protocol.Invariants;
-import io.oneheap.protocol.Input;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.strand.Drafts;
 import io.oneheap.protocol.Answers;
+import io.oneheap.protocol.Input;
+import io.oneheap.protocol.Invariants;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Values;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
@@ -24,6 +24,7 @@ import org.jspecify.annotations.Nullable;
  * only a {@link Receipt} can tell a caller what later calls have written over.
  */
 final class RunAnswers {
+  @SuppressWarnings("ArrayRecordComponent") // Answers are never compared or changed.
   private record Answer(
       ServedCall call,
       boolean saved,
@@ -53,10 +54,12 @@ final class RunAnswers {
     if (drafts != null) {
       drafts.forEachUndoable((handle, edit) -> written.put(handle.id(), edit.undoableSlots()));
     }
-    Long2LongMap read = reads.isEmpty() ? Long2LongMaps.EMPTY_MAP : new Long2LongLinkedOpenHashMap(reads);
+    Long2LongMap read =
+        reads.isEmpty() ? Long2LongMaps.EMPTY_MAP : new Long2LongLinkedOpenHashMap(reads);
     Answer answer = new Answer(call, drafts != null, fetched, written, read, values);
     // The bits for each read may yet grow to a whole number.
-    if (!write(answer, none) || parcel.size() + (Long.BYTES + 1L) * reads.size() > Answers.PARCEL_BYTES) {
+    if (!write(answer, none)
+        || parcel.size() + (Long.BYTES + 1L) * reads.size() > Answers.PARCEL_BYTES) {
       return false;
     }
     answers.add(answer);

@@ -108,7 +108,8 @@ public final class RunBatches {
     run.answered.forEach(call -> nodes.add(call.caller));
     int stripe = run.answered.get(0).membership.stripe;
     return batches.encode(
-        run.strand(), new Callers(stripe, run.answers.encoded(), writeLocksOf(run), nodes, run.holdings));
+        run.strand(),
+        new Callers(stripe, run.answers.encoded(), writeLocksOf(run), nodes, run.holdings));
   }
 
   /** Returns whether the run has written, or has read what is not yet saved. */

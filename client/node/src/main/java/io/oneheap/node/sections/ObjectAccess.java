@@ -1,6 +1,5 @@
 package io.oneheap.node.sections;
 
-import io.oneheap.node.state.Batch;
 import io.oneheap.HeapException;
 import io.oneheap.UnlockedWriteException;
 import io.oneheap.node.cache.Copies;
@@ -11,6 +10,7 @@ import io.oneheap.node.conflicts.LocalLockCheck;
 import io.oneheap.node.locks.Locks;
 import io.oneheap.node.moments.MomentLostException;
 import io.oneheap.node.moments.Moments;
+import io.oneheap.node.state.Batch;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;

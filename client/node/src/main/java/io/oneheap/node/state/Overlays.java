@@ -56,7 +56,9 @@ public final class Overlays {
   /** Returns a visible batch that has no result yet, and whose edit passes a test. */
   public @Nullable Batch find(Dependencies visible, Predicate<Edit> test) {
     for (Overlay overlay : chain) {
-      if (!overlay.batch().isSettled() && test.test(overlay.edit()) && visible.contains(overlay.batch())) {
+      if (!overlay.batch().isSettled()
+          && test.test(overlay.edit())
+          && visible.contains(overlay.batch())) {
         return overlay.batch();
       }
     }

@@ -1,13 +1,13 @@
 package io.oneheap.node.strand;
 
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Horizon;
 import io.oneheap.node.state.KeptVersion;
 import it.unimi.dsi.fastutil.HashCommon;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
@@ -72,7 +72,9 @@ public final class ReadList {
   /** Stands for every object that is not listed, once the list is full. */
   private @Nullable Read presumed;
 
-  /** The objects that were read from no good copy, and how many have been reported. Guarded by this. */
+  /**
+   * The objects that were read from no good copy, and how many have been reported. Guarded by this.
+   */
   private @Nullable LongList unfollowed;
 
   private int reported;

@@ -1,16 +1,15 @@
 package io.oneheap.node.strand;
 
-import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.node.state.Creation;
 import io.oneheap.node.state.Edit;
 import io.oneheap.node.state.Handle;
 import io.oneheap.protocol.CallersReads;
 import io.oneheap.protocol.Ids;
+import io.oneheap.protocol.Premises.Unseen;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
-import java.util.stream.Stream;
 
 /** The writes of a run's calls that may rest on what their callers have read. */
 public final class ServedWrites {

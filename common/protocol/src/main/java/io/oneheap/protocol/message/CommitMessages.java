@@ -42,8 +42,8 @@ public final class CommitMessages {
     void done(long first, long last);
 
     /**
-     * Names objects that a slow section has read, and whose changes it may have missed. Its batch may
-     * ask about their locks long after those changes.
+     * Names objects that a slow section has read, and whose changes it may have missed. Its batch
+     * may ask about their locks long after those changes.
      */
     void keepLocks(long[] ids);
   }

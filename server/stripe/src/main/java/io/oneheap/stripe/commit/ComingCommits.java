@@ -1,12 +1,10 @@
 package io.oneheap.stripe.commit;
 
+import io.oneheap.protocol.Premises.Unseen;
+import io.oneheap.stripe.log.PartId;
+import java.util.List;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
-import io.oneheap.stripe.log.PartId;
-import io.oneheap.protocol.Premises.Unseen;
-import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 
 /**
  * The parts whose commits are logged but not yet applied. Their writers know of them, and may ask

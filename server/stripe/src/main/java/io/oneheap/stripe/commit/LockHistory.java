@@ -1,6 +1,5 @@
 package io.oneheap.stripe.commit;
 
-import java.util.Objects;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
 import io.oneheap.protocol.Premises;
@@ -12,6 +11,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.LongUnaryOperator;
 import org.jspecify.annotations.Nullable;
@@ -161,8 +161,8 @@ final class LockHistory {
   }
 
   /**
-   * Returns what writes each of a snapshot's chunks. They may run later: the logs only grow, and the
-   * summary may show later batches too.
+   * Returns what writes each of a snapshot's chunks. They may run later: the logs only grow, and
+   * the summary may show later batches too.
    */
   List<Consumer<Output>> chunks() {
     List<Consumer<Output>> chunks = new ArrayList<>();
@@ -192,7 +192,8 @@ final class LockHistory {
       chunks.add(
           out -> {
             out.writeChoice(part).writeVar(size).writeVar(from);
-            list.subList(from, Math.min(size, from + CHUNK_NUMBERS)).forEach((long each) -> out.writeVar(each));
+            list.subList(from, Math.min(size, from + CHUNK_NUMBERS))
+                .forEach((long each) -> out.writeVar(each));
           });
     }
   }

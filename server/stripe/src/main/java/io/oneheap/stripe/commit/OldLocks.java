@@ -1,7 +1,7 @@
 package io.oneheap.stripe.commit;
 
-import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.HashCommon;
+import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
  * When each object was last changed under each lock, among the batches that have left the {@link

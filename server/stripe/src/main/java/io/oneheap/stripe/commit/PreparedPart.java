@@ -31,6 +31,7 @@ public final class PreparedPart {
 
   /** The stamp of its commit, if this server has logged one, or 0. See {@link ComingCommits}. */
   long loggedCommit;
+
   private @Nullable LongSet maps;
 
   PreparedPart(Records.Batch batch, Part part, long growthBytes) {

@@ -17,7 +17,8 @@ public final class Records {
   /**
    * Later formats only added to it. Format 2 added the grace and the answers to delegated calls,
    * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches. Format
-   * 4 added past eras, the history of locks, the stripes in use, standing doubts and the mark of a recovery.
+   * 4 added past eras, the history of locks, the stripes in use, standing doubts and the mark of a
+   * recovery.
    */
   private static final int OLDEST_VERSION = 1;
 

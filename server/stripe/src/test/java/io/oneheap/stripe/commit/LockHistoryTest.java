@@ -1,7 +1,5 @@
 package io.oneheap.stripe.commit;
 
-import java.util.function.Consumer;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Changes;
@@ -12,6 +10,8 @@ import io.oneheap.protocol.Premises.Scope;
 import io.oneheap.protocol.Premises.Unseen;
 import io.oneheap.protocol.Values;
 import java.util.List;
+import java.util.Random;
+import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;

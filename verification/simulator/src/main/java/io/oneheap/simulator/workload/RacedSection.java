@@ -21,11 +21,16 @@ record RacedSection(Worker worker, Strand strand, long lock, long object, int sl
       Worker worker, Strand strand, @Nullable Object[] parcel, Consumer<@Nullable Object> answer) {
     RacedSection section =
         new RacedSection(
-            worker, strand, HOT_LOCK, (Long) requireNonNull(parcel[1]), (Integer) requireNonNull(parcel[2]));
+            worker,
+            strand,
+            HOT_LOCK,
+            (Long) requireNonNull(parcel[1]),
+            (Integer) requireNonNull(parcel[2]));
     if (GET.equals(parcel[0])) {
       section.get(answer);
     } else {
-      section.set((String) requireNonNull(parcel[3]), (String) requireNonNull(parcel[4]), answer::accept);
+      section.set(
+          (String) requireNonNull(parcel[3]), (String) requireNonNull(parcel[4]), answer::accept);
     }
   }
 
@@ -47,7 +52,8 @@ record RacedSection(Worker worker, Strand strand, long lock, long object, int sl
           String present = (String) requireNonNull(version.get(slot));
           boolean writes = present.equals(expected) || !RaceCheck.haveOneLock(present, value);
           if (writes) {
-            worker.steps.add(() -> worker.core.set(strand, worker.node.handle(object), slot, value));
+            worker.steps.add(
+                () -> worker.core.set(strand, worker.node.handle(object), slot, value));
           }
           leave(() -> then.accept(writes));
         });

@@ -1,7 +1,5 @@
 package io.oneheap.systemtests.shipping;
 
-import java.util.stream.Stream;
-import java.util.List;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -13,7 +11,9 @@ import io.oneheap.junit.Pending;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.Semaphore;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -172,7 +172,8 @@ class ShippedReadsIT {
   void aShippedWriteThatRestsOnItsCallersReadIsChecked(String way) {
     for (int round = 0; round < 100; round++) { // The first offers find the lock cold.
       moveLockToHolder("reverse");
-      Pending<Boolean> saved = caller.submit(heap -> readHereAndWriteThere(show(heap, "reverse"), way));
+      Pending<Boolean> saved =
+          caller.submit(heap -> readHereAndWriteThere(show(heap, "reverse"), way));
       caller.run(heap -> HAS_READ.acquire());
       holder.run(
           heap -> {
