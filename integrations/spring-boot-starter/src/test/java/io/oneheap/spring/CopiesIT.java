@@ -193,6 +193,9 @@ class CopiesIT extends OnTripSite {
     for (int i = 0; i < 10; i++) {
       assertThat(socket.echo("s")).isEqualTo(seats + "s");
       user.get(b, "/add?seat=r");
+      for (int more = 0; more < i; more++) { // So that the lock comes to belong there.
+        user.get(b, "/show");
+      }
       seats += "sr";
     }
     assertEverywhere("10 " + seats);

@@ -168,7 +168,8 @@ final class SessionLocks {
 
   static boolean isSoonTaken(Lock lock) {
     try {
-      return lock.tryLock(SOON.toNanos(), TimeUnit.NANOSECONDS);
+      // The second try waits for an idle lock to come from another node, however long that takes.
+      return lock.tryLock(SOON.toNanos(), TimeUnit.NANOSECONDS) || lock.tryLock();
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       return lock.tryLock();
