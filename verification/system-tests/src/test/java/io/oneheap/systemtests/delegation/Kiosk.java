@@ -16,10 +16,10 @@ import java.util.function.UnaryOperator;
 
 /** A shared object with delegated methods of every shape. */
 class Kiosk implements UnaryOperator<String> {
-  /** On each node: the kiosks at which a body is held up, and those at which it may go on. */
   @SuppressWarnings("StaticAssignmentOfThrowable")
   static final IllegalStateException REFUSAL = new IllegalStateException("Closed");
 
+  /** On each node: the kiosks at which a body is held up, and those at which it may go on. */
   static final Set<String> PAUSED = ConcurrentHashMap.newKeySet();
 
   static final Set<String> RESUMED = ConcurrentHashMap.newKeySet();
