@@ -210,6 +210,7 @@ public final class Sections {
     }
     if (failure == null && strand.section.published) {
       strand.noteSaved();
+      TaskOrder.saved(strand);
     }
     HeapException thrown = failure == null ? null : checks.fail(strand, failure);
     endIfLast(strand);

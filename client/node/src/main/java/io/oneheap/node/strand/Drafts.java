@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One strand's unpublished edits, in the order that it first wrote each object. */
 public final class Drafts {
-  /** Set from when another thread may have been told of them, until the section ends. */
+  /** Set from when another thread may have been told of them, until all that is saved. */
   public volatile @Nullable Teller teller;
 
   private final Map<Handle, Edit> edits = new LinkedHashMap<>();

@@ -64,6 +64,20 @@ public final class TaskOrder {
       strand.asParent.end();
       strand.asParent = null;
     }
+    endTelling(strand);
+  }
+
+  /**
+   * Call this when all that a strand has written is saved. Nobody has been told of its later
+   * writes, unless it has tasks or has yet to leave an unshared lock.
+   */
+  public static void saved(Strand strand) {
+    if (strand.asParent == null && !strand.reads.early.locks.any()) {
+      endTelling(strand);
+    }
+  }
+
+  private static void endTelling(Strand strand) {
     Teller teller = strand.drafts.teller;
     if (teller != null) {
       strand.drafts.teller = null;

@@ -238,6 +238,28 @@ class OrderingsIT {
         });
   }
 
+  @Test
+  void aSignalTellsOfNothingThatIsWrittenAfterTheNextSave() {
+    node.run(
+        heap -> {
+          Order order = heap.root("saved", Order::new);
+          Signal signal = signal(Way.ATOMIC);
+          List<Boolean> go = new Vector<>();
+          Signal told = new Signal(() -> {}, () -> signal.isTold.getAsBoolean() && !go.isEmpty());
+          Reader reader = new Reader(told, () -> List.of(order.paid, order.shipped));
+          synchronized (order) {
+            order.paid = 1;
+            signal.tell.run();
+            synchronized (order.payment) {
+              order.payment.cents = 1;
+            }
+            order.shipped = 1;
+            go.add(true);
+            assertThat(reader.result.get()).isEqualTo(List.of(1, 0));
+          }
+        });
+  }
+
   @ParameterizedTest
   @EnumSource(names = {"MAP", "SET", "LIST"})
   void aCallSeesWhatTheWriterOfAnEntryHadSaved(Way way) {
