@@ -158,6 +158,9 @@ class JavaHeapTest {
 
     slow.forEach(node -> core.mayReadLargeFrame(node, 35 << 20, 20 << 20));
     assertThat(core.mayReadLargeFrame(greeted(core), 2 << 20, 1 << 20)).isTrue();
+
+    slow.forEach(node -> core.mayReadLargeFrame(node, 35 << 20, 24 << 20));
+    assertThat(core.mayReadLargeFrame(greeted(core), 2 << 20, 0)).as("past the reserve").isFalse();
   }
 
   private static Connection greeted(ServerCore core) {
