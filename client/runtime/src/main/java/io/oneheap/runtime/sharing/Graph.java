@@ -178,9 +178,10 @@ final class Graph {
             return member;
           });
     }
-    if (!(verdict instanceof ValueKind kind)) {
-      throw refusal(value, referrer, index, ((Kinds.Refusal) verdict).reason());
+    if (verdict instanceof Kinds.Refusal refused) {
+      throw refusal(value, referrer, index, refused.reason());
     }
+    ValueKind kind = ((ValueKind) verdict).forInstance(value);
     if (depth >= Limits.VALUE_DEPTH) {
       String reason = "Immutable values nest " + depth + " deep at most. Use a class of your own.";
       throw refusal(value, referrer, index, reason);

@@ -208,7 +208,7 @@ final class Parcel {
       throw new CannotSend("a Set.of or Map.of, whose order differs between nodes");
     } else if (kind instanceof ValueKind valueKind) {
       @Nullable Object[] parts = packAll(valueKind.parts(value), depth);
-      Composite copy = new Composite(Kinds.typeOf(valueKind), parts);
+      Composite copy = new Composite(Kinds.typeOf(valueKind.forInstance(value)), parts);
       String name = JdkConstants.nameOf(value);
       return name == null
           ? copy

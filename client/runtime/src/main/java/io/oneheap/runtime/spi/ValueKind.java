@@ -10,5 +10,10 @@ public interface ValueKind {
   /** Returns the value's parts, as Java values. Equal values give equal parts. */
   @Nullable Object[] parts(Object value);
 
+  /** Returns the kind to store a value as, where instances of one class behave differently. */
+  default ValueKind forInstance(Object value) {
+    return this;
+  }
+
   Object make(@Nullable Object[] parts);
 }

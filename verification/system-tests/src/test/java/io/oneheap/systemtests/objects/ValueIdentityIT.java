@@ -1,5 +1,6 @@
 package io.oneheap.systemtests.objects;
 
+import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.cluster.Await;
@@ -99,6 +100,24 @@ class ValueIdentityIT extends TwoNodes {
                   booking.constants,
                   List.of(BigDecimal.ZERO, Instant.MAX, Locale.UK, Duration.ZERO));
             });
+  }
+
+  private static List<List<Integer>> equalLists() {
+    List<Integer> strict = List.of(1, 2, 3);
+    List<Integer> lenient = strict.stream().toList();
+    return List.of(strict, lenient, strict.subList(0, 1), lenient.subList(0, 1), List.of(1));
+  }
+
+  private static List<Boolean> whichRefuseNull(List<List<Integer>> lists) {
+    return lists.stream().map(list -> catchThrowable(() -> list.contains(null)) != null).toList();
+  }
+
+  @Test
+  void equalListsThatTreatNullDifferentlyStayTwo() {
+    share(ValueIdentityIT::equalLists)
+        .on(
+            bob,
+            lists -> assertThat(whichRefuseNull(lists)).isEqualTo(whichRefuseNull(equalLists())));
   }
 
   @Test

@@ -1,5 +1,8 @@
 package io.oneheap.runtime.collections.values;
 
+import java.lang.invoke.VarHandle;
+import io.oneheap.runtime.spi.ValueKind;
+import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.collections.maps.SharedMap;
 import java.util.Arrays;
 import java.util.Collection;
@@ -17,12 +20,24 @@ public record Immutable(
     String name, Function<@Nullable Object[], Object> maker, List<Object> samples)
     implements CollectionValue {
 
+  /** What {@link Stream#toList} gives. Earlier releases stored every {@code List.of} so too. */
+  private static final Immutable LIST =
+      new Immutable(
+          "java.util.List.of",
+          parts -> Arrays.stream(parts).toList(),
+          List.of(List.of(), List.of(1), List.of(1).subList(0, 1)));
+
+  /** It has the same classes, but throws even if it is only asked for a null. */
+  private static final Immutable LIST_WITHOUT_NULLS =
+      new Immutable("java.util.List.of, without nulls", List::of, List.of());
+
+  private static final Class<?> ANY_LENGTH = List.of().getClass();
+  private static final VarHandle ALLOWS_NULLS = PrivateFields.find(ANY_LENGTH, "allowNulls");
+
   public static final List<Immutable> ALL =
       List.of(
-          new Immutable(
-              "java.util.List.of",
-              Immutable::list,
-              List.of(List.of(), List.of(1), List.of(1).subList(0, 1))),
+          LIST,
+          LIST_WITHOUT_NULLS,
           new Immutable("java.util.Set.of", Set::of, List.of(Set.of(), Set.of(1))),
           new Immutable("java.util.Map.of", Immutable::map, List.of(Map.of(), Map.of(1, 1))),
           new Immutable(
@@ -60,9 +75,23 @@ public record Immutable(
     return maker.apply(parts);
   }
 
-  /** {@link Stream#toList} gives the same class as {@link List#of}, but allows nulls. */
-  private static Object list(@Nullable Object[] parts) {
-    return Arrays.stream(parts).toList();
+  @Override
+  public ValueKind forInstance(Object value) {
+    return equals(LIST) && !allowsNulls((List<?>) value) ? LIST_WITHOUT_NULLS : this;
+  }
+
+  /** Only a sublist is tried, since an exception takes long. */
+  private static boolean allowsNulls(List<?> list) {
+    if (list.getClass() == ANY_LENGTH) {
+      return (boolean) ALLOWS_NULLS.get(list);
+    } else if (list.getClass() == List.of(1).getClass()) {
+      return false;
+    }
+    try {
+      return list.indexOf(null) < list.size();
+    } catch (NullPointerException refused) {
+      return false;
+    }
   }
 
   private static Object map(@Nullable Object[] pairs) {
