@@ -3,6 +3,10 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.time.Duration;
+import com.google.common.util.concurrent.Uninterruptibles;
+import io.oneheap.junit.TestNode;
+import java.util.concurrent.Semaphore;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -52,6 +56,52 @@ class FairnessAndClocksIT extends TwoNodes {
             });
   }
 
+  /** A fair lock, and the places in the order in which they were served. */
+  static final class Counter {
+    final Lock lock = new ReentrantLock(true);
+    final List<Integer> served = new ArrayList<>();
+  }
+
+  private static final List<Thread> QUEUED = new ArrayList<>();
+  private static final Semaphore LEAVE = new Semaphore(0);
+
+  /** Alice queues two threads before Bob's, while a third node has the lock. */
+  @Test
+  void aFairLockServesTheThreadsOfAllNodesInOneOrder() throws InterruptedException {
+    Root<Counter> root = share(Counter::new);
+    TestNode carol = CLUSTER.node();
+    root.on(carol, FairnessAndClocksIT::holdUntilTold);
+    for (int place = 0; place < 3; place++) {
+      int own = place;
+      root.on(
+          place == 2 ? bob : alice,
+          counter -> QUEUED.add(queue(counter.lock, counter.served, own)));
+    }
+    carol.run(heap -> LEAVE.release());
+    for (TestNode node : List.of(alice, bob)) {
+      node.run(
+          heap -> {
+            for (Thread thread : QUEUED) {
+              thread.join();
+            }
+          });
+    }
+    root.on(alice, counter -> assertThat(counter.served).containsExactly(0, 1, 2));
+  }
+
+  private static void holdUntilTold(Counter counter) throws InterruptedException {
+    Semaphore held = new Semaphore(0);
+    new Thread(
+            () -> {
+              counter.lock.lock();
+              held.release();
+              LEAVE.acquireUninterruptibly();
+              counter.lock.unlock();
+            })
+        .start();
+    held.acquire();
+  }
+
   private static Thread queue(Lock lock, List<Integer> served, int place)
       throws InterruptedException {
     Thread thread = new Thread(() -> serve(lock, served, place));
@@ -72,6 +122,7 @@ class FairnessAndClocksIT extends TwoNodes {
     lock.lock();
     try {
       served.add(place);
+      Uninterruptibles.sleepUninterruptibly(Duration.ofMillis(20)); // Longer than a node's turn.
     } finally {
       lock.unlock();
     }
