@@ -1,7 +1,20 @@
-# A shared fair lock let its holder jump the queue
+# A shared fair lock let threads jump the queue
 
-- **Showed:** the thread that unlocked and locked again was served before eight that waited.
-- **Cause:** a node lets a running thread pass sleeping ones, and did not know that the lock was fair.
-- **Fix:** the lock's handle says so, and then only the head of the node's queue may enter.
-- **Left:** nodes take turns, so there is no single order among them. A reader can pass a writer that is still at the gate, behind another writer.
-- **Test:** `FairnessAndClocksIT`. **Cost:** a fair lock wakes a thread at each contended hand-over, as the JDK's does.
+Fixed among the threads of one node. A fix between nodes was built, and taken out again.
+
+- **Showed:** the thread that unlocked and locked again was served before eight that waited. A reader passed a writer that waited behind another writer.
+- **Cause:** a node lets a running thread pass sleeping ones, and did not know that the lock was fair. A second writer waits at the gate, where readers did not see it.
+- **Fix:** the lock's handle says that it is fair, and then only the head of the node's queue may enter. A fair lock's readers pass through the gate, sharing it with each other.
+- **Test:** `FairnessAndClocksIT`. **Cost:** a fair lock wakes a thread at each contended hand-over, as the JDK's does. A reader needs two grants.
+
+## Between nodes
+
+The stripe queues nodes, and a node serves its waiting threads in turns, so a thread can pass one that has waited longer elsewhere. `aFairLockServesTheThreadsOfAllNodesInOneOrder` shows it.
+
+The commit "Put all nodes' waiters for a fair lock in one line" passes that test. Each waiter holds a lock of its own as its place, and waits for the place before it. But three nodes of eight threads
+then made 207, 371 and 538 locked writes a second, against 2,674, 3,589 and 3,766 without it (three rounds of 3 s each, on a very busy machine). That is the collapse which turns and shipping exist to prevent, and worse than the bug.
+
+A leaner line, kept by the stripe, would save some messages, and an idle lock could skip it. Neither would end the collapse. Threads of different nodes arrive interleaved, so one order moves the lock at nearly every
+acquisition, and each move waits for a save. So no fix is left to try that keeps a hot fair lock usable.
+
+No thread starves meanwhile. `getQueueLength` and `hasQueuedThread` throw, so a program can tell the order of two nodes' waiters only by the time, or by a thread's state.

@@ -248,10 +248,10 @@ final class LockCore implements Assembly, Holdable {
     HeapLock lock = requireNonNull(shared);
     boolean taken =
         limit == null
-            ? acquireShared(lock, mode, attempt)
+            ? lock.acquire(mode, attempt)
             : Boolean.TRUE.equals(
                 limit.<Boolean, E>run(
-                    Shared.node().strand(), lock.handle(), () -> acquireShared(lock, mode, attempt)));
+                    Shared.node().strand(), lock.handle(), () -> lock.acquire(mode, attempt)));
     try {
       if (taken) {
         ExplicitHolds.add(lock, mode);
@@ -260,11 +260,6 @@ final class LockCore implements Assembly, Holdable {
       throw Shared.node().breakDown(e); // The program will not unlock.
     }
     return taken;
-  }
-
-  private <E extends Exception> boolean acquireShared(
-      HeapLock lock, Mode mode, HeapLock.Attempt<E> attempt) throws E {
-    return isFair() ? FairLine.acquire(lock, mode, attempt) : lock.acquire(mode, attempt);
   }
 
   void unlock(Mode mode) {

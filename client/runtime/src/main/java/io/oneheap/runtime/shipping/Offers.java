@@ -53,7 +53,7 @@ public final class Offers {
 
   /** Tells whether a lock may be hot, and this thread is free to have its work done elsewhere. */
   public static boolean isWorthOffering(Handle lock) {
-    if (lock.isIdleHere() || lock.isFair || !enabled) {
+    if (lock.isIdleHere() || !enabled) {
       return false;
     }
     Node node = Shared.node();

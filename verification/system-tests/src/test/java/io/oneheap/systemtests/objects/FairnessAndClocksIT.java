@@ -67,6 +67,9 @@ class FairnessAndClocksIT extends TwoNodes {
 
   /** Alice queues two threads before Bob's, while a third node has the lock. */
   @Test
+  @ExpectedToFail(
+      value = "The stripe queues nodes, not threads",
+      withExceptions = AssertionError.class)
   void aFairLockServesTheThreadsOfAllNodesInOneOrder() throws InterruptedException {
     Root<Counter> root = share(Counter::new);
     TestNode carol = CLUSTER.node();
