@@ -147,6 +147,7 @@ public final class Moments {
       if (moment.lost || moment.younger.contains(handle)) {
         throw giveUp(moment);
       }
+      moment.awaitedId = handle.id();
       if (!moment.asked.contains(handle)) {
         fetch(moment, List.of(handle));
         fetchAhead(strand, moment); // More of their copies have come, and may be too new as well.

@@ -53,6 +53,9 @@ public final class Moment {
 
   public final Set<Handle> asked = new LinkedHashSet<>();
 
+  /** The object that the strand last had to wait for. Its version is never dropped. */
+  public long awaitedId;
+
   private long bytes;
 
   public Moment(long number, Strand strand, long stamp) {
@@ -67,7 +70,7 @@ public final class Moment {
 
   public void keep(Handle handle, Slots version) {
     if (bytes > MAX_BYTES) {
-      versions.clear();
+      versions.keySet().removeIf(kept -> kept.id() != awaitedId);
       bytes = 0;
     }
     versions.put(handle, version);

@@ -1,7 +1,7 @@
 package io.oneheap.systemtests.objects;
 
-import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.cluster.Await;
 import io.oneheap.junit.TestNode;

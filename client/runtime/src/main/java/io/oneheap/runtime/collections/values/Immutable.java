@@ -1,9 +1,9 @@
 package io.oneheap.runtime.collections.values;
 
-import java.lang.invoke.VarHandle;
-import io.oneheap.runtime.spi.ValueKind;
-import io.oneheap.runtime.jvm.PrivateFields;
 import io.oneheap.runtime.collections.maps.SharedMap;
+import io.oneheap.runtime.jvm.PrivateFields;
+import io.oneheap.runtime.spi.ValueKind;
+import java.lang.invoke.VarHandle;
 import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
