@@ -110,6 +110,7 @@ final class ClassWeaver {
       ReflectionWeaver.weave(method);
       ListingWeaver.weave(reader, method);
       NameWeaver.weave(node.name, method);
+      ClockWeaver.weave(method);
       if (readsOneMoment) {
         CallWeaver.weave(outline, method);
       }

@@ -137,6 +137,7 @@ final class LibraryWeaver {
       ReflectionWeaver.weave(method);
       ListingWeaver.weave(reader, method);
       NameWeaver.weave(node.name, method);
+      ClockWeaver.weave(method);
       LockWeaver.weaveLibrary(node.name, method, (need & Survey.CALLS_BACK) != 0);
     }
   }

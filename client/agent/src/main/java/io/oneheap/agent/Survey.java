@@ -55,7 +55,7 @@ final class Survey {
   private static final int ENUM_VALUES_LENGTH = 10;
   private static final int METHOD_HANDLE_TAG = 15;
 
-  /** The method uses a monitor, a lock or reflection, or it pauses. */
+  /** The method uses a monitor, a lock, a clock or reflection, or it pauses. */
   static final int HOOKED = 1;
 
   /** It uses an array, which matters only with {@link #GETS_ARRAY}. */
@@ -392,6 +392,7 @@ final class Survey {
           || PauseWeaver.mayBringNews(owner, name)
           || ReflectionWeaver.hooks(virtual)
           || ListingWeaver.hooks(virtual)
+          || ClockWeaver.hooks(virtual)
           || NameWeaver.hooks(reader.getClassName(), virtual)
           || MonitorWeaver.hooks(virtual)
           || MonitorWeaver.hooks(new MethodInsnNode(INVOKESTATIC, owner, name, descriptor))) {

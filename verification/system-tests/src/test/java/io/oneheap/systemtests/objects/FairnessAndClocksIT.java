@@ -3,6 +3,7 @@ package io.oneheap.systemtests.objects;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.base.Ticker;
 import com.google.common.util.concurrent.Uninterruptibles;
 import io.oneheap.junit.TestNode;
 import java.time.Duration;
@@ -169,9 +170,6 @@ class FairnessAndClocksIT extends TwoNodes {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "A call through an interface is not followed",
-      withExceptions = AssertionError.class)
   void aDelayQueueRefusesAClockBehindAnInterface() {
     share(() -> new DelayQueue<Timer>())
         .on(
@@ -179,6 +177,41 @@ class FairnessAndClocksIT extends TwoNodes {
             timers ->
                 assertThatThrownBy(() -> timers.add(new ByTicker(0)))
                     .hasMessageContaining("nanoTime"));
+  }
+
+  /** Guava is a library here. */
+  record ByLibrary(long due) implements Timer {
+    @Override
+    public long getDelay(TimeUnit unit) {
+      return unit.convert(due - Ticker.systemTicker().read(), TimeUnit.NANOSECONDS);
+    }
+  }
+
+  record Timed(long due) implements Timer {
+    static long lastAsked;
+
+    private static void note() {
+      lastAsked = ByTicker.TICKER.getAsLong();
+    }
+
+    @Override
+    public long getDelay(TimeUnit unit) {
+      note();
+      return unit.convert(due - System.currentTimeMillis(), TimeUnit.MILLISECONDS);
+    }
+  }
+
+  @Test
+  void aDelayQueueRefusesALibrarysClockButNotAMeasurement() {
+    share(() -> new DelayQueue<Timer>())
+        .on(
+            bob,
+            timers -> {
+              assertThatThrownBy(() -> timers.add(new ByLibrary(0)))
+                  .hasMessageContaining("nanoTime");
+              timers.add(new Timed(0));
+              assertThat(timers).containsExactly(new Timed(0));
+            });
   }
 
   record ByDate(long due) implements Timer {
