@@ -21,6 +21,12 @@ so no request could have shipped. A semaphore is a lock until it shows a second 
 **Other writes.** A `getAndSet` is judged as a `set`, unless its result is used and its value is a constant: `if (n.get() > 0) send(n.getAndSet(0))` is right on two nodes.
 An addition is judged against the size that the program last asked for. Only a collection's shell can note that, since `add` itself calls `size`.
 
+No object holds the size of a concurrent hash map, so a thread that has counted one takes a turn to add, and counts again.
+
+**What no check can see.** Threads may be kept apart with no lock: by one executor thread, a spin on a flag, a coroutine's mutex, or the function of an unshared map's `compute`. And a write may rest on a read of some other place.
+A thread that calls `getSold()` and then `setSold(5)` is right on two nodes, and the heap sees the very same calls from one that has worked out the 5. Under a lock we refuse both, since the lock says that the read matters.
+With no such sign, refusing would fail every request that overwrites what its pool thread once read.
+
 **Cost.** Under an unshared lock, each read of a field takes the node's mutex, and nothing ships. A write that ignores what the thread read may now be refused, if another node raced it.
 More library methods are woven, and each call on a JDK lock costs a thread-local look-up.
 

@@ -92,13 +92,23 @@ public final class LocalLockCheck {
         Ids.isBucket(handle.id())
             ? "a key of a concurrent map"
             : conflicts.names.ofSlot(handle, slot);
-    String cause =
-        seen == null
-            ? "It may overwrite a change to %s that this thread never saw: it has read over %d values under one unshared lock."
-                .formatted(what, ReadList.MAX_OBJECTS)
-            : "It would overwrite a change to %s that this thread never saw: another node made it after this thread's read under an unshared lock."
-                .formatted(what);
-    return () -> new BatchRefusedException("None of the batch was saved. " + cause + REMEDY);
+    return () -> seen == null ? presumed(what) : missed(what);
+  }
+
+  public static HeapException missed(String what) {
+    return refusal(
+        "It would overwrite a change to %s that this thread never saw: another node made it after this thread's read under an unshared lock."
+            .formatted(what));
+  }
+
+  private static HeapException presumed(String what) {
+    return refusal(
+        "It may overwrite a change to %s that this thread never saw: it has read over %d values under one unshared lock."
+            .formatted(what, ReadList.MAX_OBJECTS));
+  }
+
+  private static HeapException refusal(String cause) {
+    return new BatchRefusedException("None of the batch was saved. " + cause + REMEDY);
   }
 
   private static boolean hasFixedSlots(Handle handle) {

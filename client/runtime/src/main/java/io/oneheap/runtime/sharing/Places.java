@@ -5,6 +5,7 @@ import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.SeenValues;
 import io.oneheap.node.strand.Strand;
+import java.util.OptionalLong;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -75,7 +76,7 @@ public final class Places {
   }
 
   /** Follows a call that tells the program how large a collection is, or all that is in it. */
-  public static void sawLength(long id, int length) {
+  public static void sawLength(long id, long length) {
     Strand strand = Shared.node().strand();
     strand.reads.saw(strand.viewpoint(), id, SeenValues.LENGTH, length);
   }
@@ -108,6 +109,16 @@ public final class Places {
     } finally {
       values.isMuted = wasMuted;
     }
+  }
+
+  /** Returns the length that was noted, if any, for the one addition that may rest on it. */
+  public static OptionalLong takeLength(long id) {
+    SeenValues.Seen seen = areNoted() ? values().get(id, SeenValues.LENGTH) : null;
+    if (seen == null) {
+      return OptionalLong.empty();
+    }
+    values().forget(id, SeenValues.LENGTH);
+    return OptionalLong.of(seen.digest());
   }
 
   /** Follows the answer that a collection is not empty, which no addition can falsify. */

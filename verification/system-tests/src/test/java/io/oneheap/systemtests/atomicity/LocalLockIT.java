@@ -35,6 +35,7 @@ import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.ObjIntConsumer;
 import java.util.function.ToIntFunction;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -230,6 +231,9 @@ class LocalLockIT {
     EMPTY_SET(show -> show.set.isEmpty() ? 0 : 1, (show, n) -> show.set.add(unique())),
     MAP(show -> show.map.size(), (show, n) -> show.map.put(unique(), n)),
     SORTED(show -> show.sorted.size(), (show, n) -> show.sorted.put(unique(), n)),
+    CONCURRENT(show -> show.concurrent.size(), (show, n) -> show.concurrent.put(unique(), n)),
+    KEYS(show -> show.keys.size(), (show, n) -> show.keys.addAll(List.of(unique(), unique()))),
+    EMPTY_KEYS(show -> show.keys.isEmpty() ? 0 : 1, (show, n) -> show.keys.add(unique())),
     QUEUE(show -> show.queue.size(), (show, n) -> show.queue.add(n)),
     EMPTY_QUEUE(show -> show.queue.isEmpty() ? 0 : 1, (show, n) -> show.queue.add(n));
 
@@ -272,6 +276,28 @@ class LocalLockIT {
           addition.add.accept(show, 2);
         };
     assertThat(stage(other, neverAsks, rival)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void twoNodesNeverFillAConcurrentMapPastTheirLimit() {
+    Stream.of(one, other)
+        .map(node -> node.start(heap -> fill(heap.root("limited", Show::new).keys)))
+        .toList()
+        .forEach(filling -> filling.get());
+    assertThat(one.<List<String>>call(heap -> List.copyOf(heap.root("limited", Show::new).keys)))
+        .hasSize(100);
+  }
+
+  private static void fill(Set<String> keys) {
+    for (boolean hasRoom = true; hasRoom; ) {
+      try {
+        synchronized (SERVICE) {
+          hasRoom = keys.size() < 100 && keys.add(Addition.unique());
+        }
+      } catch (BatchRefusedException e) {
+        assertThat(e).hasMessageContaining(REFUSED);
+      }
+    }
   }
 
   @Test

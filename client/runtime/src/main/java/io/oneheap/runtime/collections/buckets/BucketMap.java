@@ -11,7 +11,6 @@ import io.oneheap.node.state.Slots;
 import io.oneheap.node.strand.Strand;
 import io.oneheap.node.threads.Node;
 import io.oneheap.protocol.Ids;
-import io.oneheap.runtime.calls.CallMoments;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.LateSpliterators;
 import io.oneheap.runtime.collections.contents.Shell;
@@ -41,6 +40,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class BucketMap<K, V> extends BulkOperations<K, V> implements ConcurrentMap<K, V> {
   final BucketTable table;
+  final CountedAdditions additions;
   final StoredKeys storedKeys;
   final KeyTexts texts;
   private final Node node;
@@ -52,6 +52,7 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
     table = new BucketTable(node, contents.handle());
     storedKeys = new StoredKeys(this);
     texts = new KeyTexts(contents);
+    additions = new CountedAdditions(node, contents.handle(), table);
     bulk = new BulkWrites<>(this);
   }
 
@@ -275,39 +276,42 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
       UnaryOperator<@Nullable V> change,
       boolean isBlind) {
     Strand strand = node.strand();
-    Update<V> done =
-        table.write(
-            strand,
-            bucket,
-            version -> {
-              V before = valueIn(version, key);
-              if (before == null) {
-                beforeMiss(key);
-              }
-              if (!condition.test(before)) {
-                return new Update<>(before, before, false);
-              }
-              V after = change.apply(before);
-              // The function may have written to this very bucket.
-              Slots latest = node.read(strand, bucket);
-              if (latest != version && !Objects.equals(before, valueIn(latest, key))) {
-                throw new IllegalStateException("Recursive update");
-              }
-              int entry = find(latest, key);
-              if (!isBlind) {
-                saw(bucket.id(), latest, key);
-              }
-              Runnable save = () -> save(strand, bucket, entry, key, after);
-              Runnable writes = () -> overwrite(strand, bucket, latest, key, entry, save);
-              if (entry == ABSENT && after != null) {
-                texts.adding(strand, key, writes);
-              } else if (entry != ABSENT && after == null) {
-                texts.removing(strand, key, writes);
-              } else {
-                writes.run();
-              }
-              return new Update<>(before, after, true);
-            });
+    Update<V> done;
+    try (CountedAdditions.Call adding = additions.open()) {
+      done =
+          table.write(
+              strand,
+              bucket,
+              version -> {
+                V before = valueIn(version, key);
+                if (before == null) {
+                  beforeMiss(key);
+                }
+                if (!condition.test(before)) {
+                  return new Update<>(before, before, false);
+                }
+                V after = change.apply(before);
+                // The function may have written to this very bucket.
+                Slots latest = node.read(strand, bucket);
+                if (latest != version && !Objects.equals(before, valueIn(latest, key))) {
+                  throw new IllegalStateException("Recursive update");
+                }
+                int entry = find(latest, key);
+                if (!isBlind) {
+                  saw(bucket.id(), latest, key);
+                }
+                Runnable save = () -> save(strand, bucket, entry, key, after);
+                Runnable writes = () -> overwrite(strand, bucket, latest, key, entry, save);
+                if (entry == ABSENT && after != null) {
+                  adding.add(strand, () -> texts.adding(strand, key, writes));
+                } else if (entry != ABSENT && after == null) {
+                  texts.removing(strand, key, writes);
+                } else {
+                  writes.run();
+                }
+                return new Update<>(before, after, true);
+              });
+    }
     if (done.before == null && done.after != null) {
       storedKeys.afterStore(key);
     }
@@ -370,8 +374,12 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   }
 
   public long mappingCount() {
-    Strand strand = reader();
-    return CallMoments.call(() -> table.count(strand));
+    return additions.count(reader(), false);
+  }
+
+  @Override
+  public boolean isEmpty() {
+    return additions.count(reader(), true) == 0;
   }
 
   @Override

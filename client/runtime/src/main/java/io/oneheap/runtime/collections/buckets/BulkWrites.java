@@ -86,26 +86,26 @@ final class BulkWrites<K, V> {
       @Nullable Object[] pair = {pairs[i], pairs[i + 1]};
       stored.add(Shared.encodeAll(pair, Ids.partition(buckets[i / 2]), contents.name()));
     }
-    boolean[] added = {false};
-    table.writeAll(
-        strand,
-        buckets,
-        (i, bucket, version) -> {
-          Object key = requireNonNull(pairs[2 * i]);
-          int entry = map.find(version, key);
-          added[0] |= entry == ABSENT;
-          Runnable writes =
-              entry == ABSENT
-                  ? () -> table.append(strand, bucket, stored.get(i)[0], stored.get(i)[1])
-                  : () -> table.replace(strand, bucket, entry, stored.get(i)[1]);
-          Runnable overwrite = () -> map.overwrite(strand, bucket, version, key, entry, writes);
-          if (entry == ABSENT) {
-            map.texts.adding(strand, key, overwrite);
-          } else {
-            overwrite.run();
-          }
-        });
-    return added[0];
+    try (CountedAdditions.Call adding = map.additions.open()) {
+      table.writeAll(
+          strand,
+          buckets,
+          (i, bucket, version) -> {
+            Object key = requireNonNull(pairs[2 * i]);
+            int entry = map.find(version, key);
+            Runnable writes =
+                entry == ABSENT
+                    ? () -> table.append(strand, bucket, stored.get(i)[0], stored.get(i)[1])
+                    : () -> table.replace(strand, bucket, entry, stored.get(i)[1]);
+            Runnable overwrite = () -> map.overwrite(strand, bucket, version, key, entry, writes);
+            if (entry == ABSENT) {
+              adding.add(strand, () -> map.texts.adding(strand, key, overwrite));
+            } else {
+              overwrite.run();
+            }
+          });
+      return adding.hasAdded();
+    }
   }
 
   void clear() {

@@ -39,6 +39,11 @@ public final class MapViews {
     }
 
     @Override
+    public boolean isEmpty() {
+      return map.isEmpty();
+    }
+
+    @Override
     public void clear() {
       map.clear();
     }
