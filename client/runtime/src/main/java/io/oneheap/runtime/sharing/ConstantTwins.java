@@ -2,6 +2,7 @@ package io.oneheap.runtime.sharing;
 
 import io.oneheap.runtime.jvm.HashHeaders;
 import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.types.JoinedHeap;
 import io.oneheap.runtime.types.StableHash;
 import java.util.Objects;
 import java.util.Set;
@@ -15,7 +16,14 @@ import org.jspecify.annotations.Nullable;
  * Not for programs.
  */
 public final class ConstantTwins {
-  private static final Set<Integer> HASHES = ConcurrentHashMap.newKeySet();
+  /** Those of each class's constants. */
+  private static final ClassValue<Set<Integer>> HASHES =
+      new ClassValue<>() {
+        @Override
+        protected Set<Integer> computeValue(Class<?> type) {
+          return ConcurrentHashMap.newKeySet();
+        }
+      };
 
   /** An {@code equals} method mostly begins with {@code ==}, which must not come here again. */
   private static final ThreadLocal<Boolean> COMPARING = ThreadLocal.withInitial(() -> false);
@@ -27,14 +35,16 @@ public final class ConstantTwins {
     if (mayBeTwin(constant)) {
       int hash = Shared.identityHashFor(StableHash.ofText(declarer.getName() + "#" + field));
       if (HashHeaders.offer(constant, hash)) {
-        HASHES.add(hash);
+        HASHES.get(constant.getClass()).add(hash);
       }
     }
   }
 
   /** Tells whether an object has the hash of a constant. */
   public static boolean include(@Nullable Object object) {
-    return object != null && mayBeTwin(object) && HASHES.contains(System.identityHashCode(object));
+    return object != null
+        && mayBeTwin(object)
+        && HASHES.get(object.getClass()).contains(System.identityHashCode(object));
   }
 
   /** Tells whether two objects are one constant, as two JVMs made it, and are still equal. */
@@ -43,6 +53,8 @@ public final class ConstantTwins {
         && other != null
         && one.getClass() == other.getClass()
         && mayBeTwin(one)
+        && JoinedHeap.exists()
+        && !HASHES.get(one.getClass()).isEmpty()
         && (Shared.handleOf(one) != null || Shared.handleOf(other) != null)
         && haveOneName(one, other);
   }

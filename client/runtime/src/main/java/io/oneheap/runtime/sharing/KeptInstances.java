@@ -3,10 +3,15 @@ package io.oneheap.runtime.sharing;
 import io.oneheap.node.state.Handle;
 import io.oneheap.runtime.jvm.WeakIdentityMap;
 import io.oneheap.runtime.spi.Shareable;
+import io.oneheap.runtime.spi.Woven;
+import io.oneheap.runtime.types.JoinedHeap;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
 import java.lang.ref.Reference;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentMap;
 import java.util.concurrent.atomic.AtomicLong;
@@ -28,6 +33,23 @@ public final class KeptInstances {
   private static volatile SoftReference<Table> table = new SoftReference<>(null);
 
   private static volatile boolean hasWarned;
+
+  private static final ClassValue<Optional<VarHandle>> STATE_FIELDS =
+      new ClassValue<>() {
+        @Override
+        protected Optional<VarHandle> computeValue(Class<?> type) {
+          if (!type.isAnnotationPresent(Woven.class)) {
+            return type.getSuperclass() == null ? Optional.empty() : get(type.getSuperclass());
+          }
+          try {
+            return Optional.of(
+                MethodHandles.privateLookupIn(type, MethodHandles.lookup())
+                    .findVarHandle(type, Woven.STATE_FIELD, Object.class));
+          } catch (ReflectiveOperationException e) {
+            throw new LinkageError(type + " is woven, but has no handle", e);
+          }
+        }
+      };
 
   private record Table(ConcurrentMap<Long, Kept> byId, AtomicLong bytes) {}
 
@@ -61,11 +83,21 @@ public final class KeptInstances {
         && !reference.getClass().getName().startsWith("io.oneheap.")) {
       // Noted first, so that a thread which is sharing it sees that, or this one sees its handle.
       WATCHED.putIfAbsent(referent, true);
-      Handle handle = Shared.handleOf(referent);
+      Handle handle = JoinedHeap.exists() ? handleOf(referent) : null;
       if (handle != null) {
         shared(referent, handle, 0);
       }
     }
+  }
+
+  /** Calls no method of a woven object: a mock would record that, and make a weak reference. */
+  private static @Nullable Handle handleOf(Object referent) {
+    VarHandle state =
+        referent instanceof Shareable ? STATE_FIELDS.get(referent.getClass()).orElse(null) : null;
+    if (state == null) {
+      return Shared.handleOf(referent);
+    }
+    return (Object) state.getVolatile(referent) instanceof Handle handle ? handle : null;
   }
 
   private static boolean mayBeShared(Class<?> type) {
