@@ -26,6 +26,9 @@ import org.jspecify.annotations.Nullable;
 public final class NativeCalls {
   private static final String CALLER_FROM_OUTSIDE = "of this thread";
 
+  /** The methods with which the JVM begins a thread of its own. */
+  private static final Set<String> STARTED_BY_JVM = Set.of("run", "main", "<clinit>", "premain");
+
   /** The program's innermost native method that the thread is in, if any. */
   private static final ThreadLocal<@Nullable String> CALLEE =
       ThreadLocal.withInitial(() -> isAttachedThread() ? CALLER_FROM_OUTSIDE : null);
@@ -97,7 +100,7 @@ public final class NativeCalls {
   private static boolean isAttachedThread() {
     return StackWalker.getInstance()
         .walk(frames -> frames.reduce((above, below) -> below))
-        .filter(first -> !Set.of("run", "main").contains(first.getMethodName()))
+        .filter(first -> !STARTED_BY_JVM.contains(first.getMethodName()))
         .isPresent();
   }
 
