@@ -74,7 +74,7 @@ final class Bells {
       sleep(nanos);
     } else if (keepers.get() >= MANY_CARRIERS
         && strand.holds.count() == 0
-        && LooseHolders.hasKeptLong(strand.waiter.awaited)) {
+        && (strand.waiter.hasCalled || LooseHolders.hasKeptLong(strand.waiter.awaited))) {
       sleepLong(nanos);
     } else {
       keepers.incrementAndGet();

@@ -199,6 +199,12 @@ final class CoreRunner {
     return repeat(attempt, null);
   }
 
+  /** Does {@link #block} for a call on a lock, whose holder may need the thread's carrier. */
+  <T> T blockForAnswer(Supplier<@Nullable T> attempt, Strand caller) {
+    StackRoom.forCore();
+    return repeat(attempt, caller);
+  }
+
   void blockUntil(BooleanSupplier attempt) {
     block(() -> attempt.getAsBoolean() ? attempt : null);
   }

@@ -404,7 +404,7 @@ public final class Node implements AutoCloseable {
     if (!strand.heard.isEmpty() && runner.call(() -> strand.heard.haveUnsaved(arguments))) {
       return new Object[0]; // Only here could the body see what the thread has been told of.
     }
-    return runner.block(() -> core.call(strand, lock, arguments));
+    return runner.blockForAnswer(() -> core.call(strand, lock, arguments), strand);
   }
 
   /** See {@link Handle#isIdleHere}. */
@@ -419,7 +419,7 @@ public final class Node implements AutoCloseable {
 
   /** See {@link NodeCore#offer}. */
   public Outcome offer(Strand strand, Handle lock, @Nullable Object[] parcel) {
-    return runner.block(() -> core.offer(strand, lock, parcel));
+    return runner.blockForAnswer(() -> core.offer(strand, lock, parcel), strand);
   }
 
   /** Makes a strand the current thread's, and returns the one that was. */
