@@ -16,7 +16,7 @@ its recall, and there are about 120 looks in half an idle hour.
 
 **Left.** A change in place to an object that was kept while another node changed the attribute, or that races with that node's request.
 A long poll that has since taken the object over saves it only with its own output, which widens that race: saving for it could tear its blocks.
-It is also lost if the node dies, or evicts the session, before the next look. `aChangeInPlaceToAnOutdatedObject…` shows the first.
+It is also lost if the node dies or evicts the session before the next look, or loses its lease in that save. `aChangeInPlaceToAnOutdatedObject…` shows the first.
 Looking cannot refuse a write that has already returned. Only a barrier on each write could. The agent has one for the
 program's fields, but none for a `StringBuilder`, a library's list or Spring's objects, and such a part is what makes an attribute a copy.
 A barrier on the program's fields alone was not built, and is left to try.

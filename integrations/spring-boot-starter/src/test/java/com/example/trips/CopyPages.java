@@ -142,6 +142,19 @@ class CopyPages {
     pause(gate);
   }
 
+  @GetMapping("/takeElsewhere")
+  CompletableFuture<Void> takeElsewhere(HttpSession session, String gate) {
+    return CompletableFuture.runAsync(
+        () -> {
+          Trip trip = Trip.of(session);
+          Train train = Trip.train(session);
+          synchronized (train) {
+            trip.take(train, "1A");
+            pause(gate);
+          }
+        });
+  }
+
   @GetMapping("/decline")
   String decline(HttpSession session) {
     Trip trip = Trip.of(session);

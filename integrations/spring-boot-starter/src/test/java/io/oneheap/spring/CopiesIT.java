@@ -211,9 +211,10 @@ class CopiesIT extends OnTripSite {
     assertEverywhere("10 1A9Z");
   }
 
-  @Test
-  void aLostLeaseDropsTheChangeToACopyToo_andFreesTheSession() {
-    var request = paused("/take");
+  @ParameterizedTest
+  @ValueSource(strings = {"/take", "/takeElsewhere"})
+  void aLostLeaseDropsTheChangeToACopyToo_andFreesTheSession(String path) {
+    var request = paused(path);
     a.process().freeze();
     try {
       assertThat(user.get(b, "/show")).isEqualTo("10 ");
