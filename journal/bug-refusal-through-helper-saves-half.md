@@ -8,7 +8,7 @@
 
 ## A refusal that the JDK catches: fixed
 
-- **Showed:** `thenAccept(transfer).whenComplete((result, e) -> lock.unlock())` saved the debit. So did a `FutureTask` that ran inside a block, and a pool that unlocks in `afterExecute`.
+- **Showed:** `thenAccept(transfer).whenComplete((result, e) -> lock.unlock())` saved the debit. So did a `FutureTask` that ran inside a block, and a pool that unlocks in `afterExecute`, a thread's handler of uncaught exceptions, and `onClose` inside `flatMap`.
 - **Fix:** `FutureWeaver` hooks the catch clauses of the JDK's futures and pools. A refusal that they catch on a thread with drafts stays noted, and fails the release. The note goes when the program has seen it: `get` or `join` throws it, or the function of `handle` or `exceptionally` returns.
 - **Decided:** an unlock *inside* such a function saves nothing, since programs use `handle` as a `finally`. A library's catch clause that does not throw again counts as the program's own. Otherwise a test's `assertThrows` under a lock would fail the section.
-- **Test:** `FutureLocksIT`, `HelperLocksIT`. **Cost:** one more JDK class is rewritten at the start. A program that only asks `isCompletedExceptionally` and goes on is now refused.
+- **Test:** `FutureLocksIT`, `HelperLocksIT`. **Cost:** one more JDK class is rewritten at the start, and those of `flatMap` as the node joins. A program that only asks `isCompletedExceptionally` and goes on is now refused.

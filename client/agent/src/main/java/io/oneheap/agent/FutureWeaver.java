@@ -1,6 +1,7 @@
 package io.oneheap.agent;
 
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
+import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.RETURN;
@@ -10,23 +11,28 @@ import io.oneheap.agent.classfile.Bracket;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.runtime.monitors.Unwinding;
+import java.lang.reflect.Method;
+import java.util.ArrayList;
 import java.util.LinkedHashSet;
+import java.util.List;
 import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.tree.AbstractInsnNode;
+import org.objectweb.asm.tree.ClassNode;
 import org.objectweb.asm.tree.InsnList;
 import org.objectweb.asm.tree.InsnNode;
 import org.objectweb.asm.tree.LabelNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
 import org.objectweb.asm.tree.TryCatchBlockNode;
+import org.objectweb.asm.tree.VarInsnNode;
 
 /**
- * Does for the JDK's futures and pools what {@link UnwindingWeaver} does for other code. They catch
- * whatever a task throws, and the program learns of it later or never.
+ * Does for the JDK's futures, pools and threads what {@link UnwindingWeaver} does for other code.
+ * They catch whatever a task throws, and the program learns of it later or never.
  */
 final class FutureWeaver {
   private static final String CONCURRENT = "java/util/concurrent/";
@@ -48,7 +54,15 @@ final class FutureWeaver {
 
   static void weave(String owner, MethodNode method) {
     int inner = owner.indexOf('$');
-    if (!owner.startsWith(CONCURRENT)
+    if (owner.equals("java/lang/Thread") && method.name.equals("dispatchUncaughtException")) {
+      method.instructions.insert(
+          Code.listOf(
+              Bridge.TASK_THREW.load(),
+              new VarInsnNode(ALOAD, 1),
+              new InsnNode(ACONST_NULL),
+              Bridge.TASK_THREW.call()));
+      return;
+    } else if (!owner.startsWith(CONCURRENT)
         || !CLASSES.contains(
             owner.substring(CONCURRENT.length(), inner < 0 ? owner.length() : inner))) {
       return;
@@ -56,6 +70,40 @@ final class FutureWeaver {
       weaveReport(method);
       return;
     }
+    weaveHandlers(method);
+    String where = owner + "." + method.name;
+    if (where.contains("Handle") || where.contains("Exceptionally")) {
+      weaveRecovery(method);
+    }
+  }
+
+  /** Returns the classes for {@link #weaveFlatMap}. They are anonymous, and vary with the JDK. */
+  static List<Class<?>> flatMappers() throws ClassNotFoundException {
+    List<Class<?>> sinks = new ArrayList<>();
+    for (String kind : List.of("Reference", "Int", "Long", "Double")) {
+      for (Class<?> member :
+          Class.forName("java.util.stream." + kind + "Pipeline").getNestMembers()) {
+        Class<?> stage = member.getEnclosingClass();
+        Method operation = stage == null ? null : stage.getEnclosingMethod();
+        if (operation != null && operation.getName().startsWith("flatMap")) {
+          sinks.add(member);
+        }
+      }
+    }
+    return sinks;
+  }
+
+  /** A {@code flatMap} closes each stream before it throws again, and that may unlock. */
+  static void weaveFlatMap(ClassNode sink) {
+    for (MethodNode method : sink.methods) {
+      if (!method.tryCatchBlocks.isEmpty()) {
+        weaveHandlers(method);
+        weaveReport(method);
+      }
+    }
+  }
+
+  private static void weaveHandlers(MethodNode method) {
     Set<LabelNode> handlers = new LinkedHashSet<>();
     for (TryCatchBlockNode range : method.tryCatchBlocks) {
       if (range.type != null && UnwindingWeaver.catchesAll(range.type)) {
@@ -70,10 +118,6 @@ final class FutureWeaver {
         hooks.add(Code.listOf(mark.load(), Bridge.TASK_THREW.call()));
       }
       UnwindingWeaver.ifException(method, handler, hooks);
-    }
-    String where = owner + "." + method.name;
-    if (where.contains("Handle") || where.contains("Exceptionally")) {
-      weaveRecovery(method);
     }
   }
 

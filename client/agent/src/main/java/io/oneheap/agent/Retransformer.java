@@ -134,6 +134,8 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
       change(
           List.of(Class.forName(JdkCallWeaver.PIPELINE)),
           classFile -> rewrite(classFile, JdkCallWeaver::weaveStreams));
+      change(
+          FutureWeaver.flatMappers(), classFile -> rewrite(classFile, FutureWeaver::weaveFlatMap));
       change(JdkCallWeaver.PRINTERS, classFile -> rewrite(classFile, JdkCallWeaver::weavePrinter));
       change(
           JdkCallWeaver.connectWalks(), classFile -> rewrite(classFile, JdkCallWeaver::weaveWalks));

@@ -110,9 +110,9 @@ public final class ExplicitHolds {
     ExplicitHolds current = CURRENT.get();
     Taken taken = current.holds.remove(index);
     if (taken.lock.holds(taken.mode) > 0) {
-      Shared.node().fail(Shared.node().strand(), cause);
       current.abandoned.add(taken);
       try {
+        Shared.node().fail(Shared.node().strand(), cause);
         taken.lock.release(taken.mode);
       } catch (HeapException again) {
         // The exception that is on its way says the same.

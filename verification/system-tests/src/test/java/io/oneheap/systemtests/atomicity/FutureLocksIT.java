@@ -18,6 +18,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
@@ -115,6 +116,46 @@ class FutureLocksIT {
       case "exceptionally" -> refusedStage(ledger).exceptionally(thrown -> null);
       default -> refusedStage(ledger).exceptionallyCompose(thrown -> completedFuture(null));
     };
+  }
+
+  @Test
+  void aStreamThatFlatMapClosesSavesNoHalf() {
+    node.run(
+        heap -> {
+          Ledger ledger = heap.root("flat", Ledger::new);
+          Stream<Ledger> locking =
+              Stream.of(ledger).flatMap(each -> Stream.of(each).onClose(each.keeper.open()::close));
+          assertThatThrownBy(() -> locking.forEach(Ledger::refusedTransfer))
+              .isInstanceOf(UnshareableException.class);
+          assertThat(ledger.balances()).isEqualTo("100+0");
+
+          synchronized (ledger) {
+            catchThrowable(
+                () -> Stream.of(ledger).flatMap(Stream::of).forEach(Ledger::refusedTransfer));
+            ledger.to += 10;
+          }
+          assertThat(ledger.balances()).isEqualTo("90+10");
+        });
+  }
+
+  @Test
+  void aHandlerOfUncaughtExceptionsThatUnlocksSavesNoHalf() {
+    node.run(
+        heap -> {
+          Ledger ledger = heap.root("uncaught", Ledger::new);
+          Thread thread =
+              new Thread(
+                  () -> {
+                    ledger.lock.lock();
+                    ledger.refusedTransfer();
+                  });
+          thread.setUncaughtExceptionHandler((ended, thrown) -> ledger.lock.unlock());
+          thread.start();
+          thread.join();
+          assertThat(ledger.lock.tryLock(30, TimeUnit.SECONDS)).isTrue();
+          ledger.lock.unlock();
+          assertThat(ledger.balances()).isEqualTo("100+0");
+        });
   }
 
   private static ExecutorService lockingPool(Ledger ledger) {
