@@ -13,6 +13,7 @@ import static org.objectweb.asm.Opcodes.F_NEW;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import io.oneheap.agent.classfile.Code;
+import io.oneheap.agent.classfile.Fills;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.node.state.Handle;
@@ -65,6 +66,11 @@ final class Accessors {
     return new Method(Woven.SETTER_PREFIX + field, Type.VOID_TYPE, parameters);
   }
 
+  /** Returns the setter of a lazy transient field for the code that {@link Fills fills} it. */
+  static Method filler(String declarer, String field, String descriptor) {
+    return setter(declarer, "fill$" + field, descriptor);
+  }
+
   void addTo(ClassNode node) {
     if (ancestors.stream().noneMatch(Outline::shareable)) {
       node.methods.stream().filter(method -> method.name.equals("<init>")).forEach(this::noteMaker);
@@ -106,15 +112,18 @@ final class Accessors {
     for (FieldNode field : watched) {
       names.visit(null, field.name);
     }
-    outline.fields().stream()
-        .filter(outline::hasCheckedWrites)
-        .forEach(field -> addCheckingSetter(node, field));
+    for (FieldNode field : outline.fields().stream().filter(outline::hasCheckedWrites).toList()) {
+      addCheckingSetter(node, field, setter(node.name, field.name, field.desc), "writing");
+      if (outline.watched().getOrDefault(field.name, false)) {
+        addCheckingSetter(node, field, filler(node.name, field.name, field.desc), "filling");
+      }
+    }
   }
 
   /** The field stays a real one. {@link LocalFields} may refuse a shared object's write. */
-  private void addCheckingSetter(ClassNode node, FieldNode field) {
+  private void addCheckingSetter(ClassNode node, FieldNode field, Method setter, String check) {
     Type type = Type.getType(field.desc);
-    GeneratorAdapter code = addAccessor(node, field, setter(node.name, field.name, field.desc));
+    GeneratorAdapter code = addAccessor(node, field, setter);
     Label write = code.newLabel();
     loadState(code);
     code.instanceOf(HANDLE);
@@ -125,7 +134,7 @@ final class Accessors {
     code.push(field.name);
     code.invokeStatic(
         Type.getType(LocalFields.class),
-        Method.getMethod("void writing(Object, Object, Class, String)"));
+        Method.getMethod("void " + check + "(Object, Object, Class, String)"));
     code.mark(write);
     code.visitFrame(F_NEW, 2, new Object[] {node.name, Code.inFrame(type)}, 0, null);
     code.loadArgs();

@@ -10,6 +10,7 @@ import static org.objectweb.asm.Opcodes.PUTFIELD;
 
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
+import io.oneheap.agent.classfile.Fills;
 import io.oneheap.agent.classfile.Hierarchy;
 import io.oneheap.agent.classfile.Outline;
 import io.oneheap.runtime.fields.ObjectCopies;
@@ -39,7 +40,8 @@ final class FieldWeaver {
     this.hierarchy = hierarchy;
   }
 
-  private record SharedField(String declarer, boolean isFinal) {}
+  /** {@code lazyIn} is the declarer of a transient field that is worked out lazily. */
+  private record SharedField(String declarer, boolean isFinal, @Nullable Outline lazyIn) {}
 
   static void weave(MethodNode method, StackTypes stacks, Hierarchy hierarchy) {
     FieldWeaver weaver = new FieldWeaver(method, stacks, hierarchy);
@@ -67,8 +69,13 @@ final class FieldWeaver {
     if (stacks.isUnconstructedThis(access, type.getSize())) {
       return;
     }
+    Outline lazyIn = field.lazyIn();
     MethodInsnNode setter =
-        call(access, Accessors.setter(field.declarer(), access.name, access.desc));
+        call(
+            access,
+            lazyIn != null && Fills.include(method.instructions, access, lazyIn)
+                ? Accessors.filler(field.declarer(), access.name, access.desc)
+                : Accessors.setter(field.declarer(), access.name, access.desc));
     if (field.isFinal()) {
       // A constructor may have shared its object already, so the write goes both ways.
       Temporary value = Temporary.in(method, type);
@@ -126,11 +133,14 @@ final class FieldWeaver {
         boolean isFinal = (field.access & ACC_FINAL) != 0;
         boolean hasAccessor =
             outline.isShared(field) || (isWrite && outline.hasCheckedWrites(field));
-        return hasAccessor ? new SharedField(outline.name(), isFinal) : null;
+        Outline lazyIn = outline.watched().getOrDefault(name, false) ? outline : null;
+        return hasAccessor ? new SharedField(outline.name(), isFinal, lazyIn) : null;
       }
     }
     // A class that is yet to be generated. If this guess is wrong, the call fails to link.
-    return lineage.isEmpty() && hierarchy.isNamed(owner) ? new SharedField(owner, false) : null;
+    return lineage.isEmpty() && hierarchy.isNamed(owner)
+        ? new SharedField(owner, false, null)
+        : null;
   }
 
   private static MethodInsnNode call(FieldInsnNode access, Method accessor) {

@@ -4,17 +4,14 @@ import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
-import static org.objectweb.asm.Opcodes.DUP;
+import static org.objectweb.asm.Opcodes.ANEWARRAY;
+import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IASTORE;
 import static org.objectweb.asm.Opcodes.ICONST_0;
-import static org.objectweb.asm.Opcodes.IFEQ;
-import static org.objectweb.asm.Opcodes.IFNE;
-import static org.objectweb.asm.Opcodes.IFNONNULL;
-import static org.objectweb.asm.Opcodes.IFNULL;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
-import static org.objectweb.asm.Opcodes.LCMP;
 import static org.objectweb.asm.Opcodes.LCONST_0;
+import static org.objectweb.asm.Opcodes.NEWARRAY;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
@@ -30,10 +27,10 @@ import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
+import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
-import org.objectweb.asm.tree.VarInsnNode;
 
 /**
  * Finds the transient fields that are part of an object's state, and so are shared. Such a field is
@@ -46,12 +43,7 @@ final class Transients {
           "writeExternal(Ljava/io/ObjectOutput;)V",
           "writeReplace()Ljava/lang/Object;");
 
-  private static final Set<Integer> TESTS = Set.of(IFNULL, IFNONNULL, IFEQ, IFNE);
-
   private static final Set<Integer> DEFAULTS = Set.of(ACONST_NULL, ICONST_0, LCONST_0);
-
-  /** What may stand between the read of a field and its test. */
-  private static final Set<Integer> PASSED = Set.of(DUP, LCONST_0, LCMP);
 
   /** How the names of the methods that change a collection or an array start. */
   private static final Pattern CHANGE =
@@ -83,7 +75,7 @@ final class Transients {
         : new Verdict(Set.of(), Map.of());
   }
 
-  private static boolean isTransient(FieldNode field) {
+  static boolean isTransient(FieldNode field) {
     return (field.access & (ACC_STATIC | ACC_TRANSIENT)) == ACC_TRANSIENT;
   }
 
@@ -128,21 +120,35 @@ final class Transients {
     return !fillers.isEmpty() && !(isCollection && mayChangeInPlace(field, fillers));
   }
 
-  /** Tells whether some method that can get at a collection changes one. */
+  /** Tells whether some method that can get at a collection changes one, once it is filled. */
   private boolean mayChangeInPlace(FieldNode field, List<MethodNode> fillers) {
-    return code.methods()
-        .filter(each -> code.fieldsIn(code.stepsFrom(each::equals), GETFIELD).contains(field.name))
-        .flatMap(each -> stepsAfterFilling(each, field, fillers))
-        .anyMatch(Transients::changes);
+    return fillers.stream().anyMatch(filler -> leavesEmpty(filler, field))
+        || code.methods()
+            .filter(
+                each -> code.fieldsIn(code.stepsFrom(each::equals), GETFIELD).contains(field.name))
+            .anyMatch(
+                each ->
+                    OwnCode.stepsOf(each)
+                        .anyMatch(
+                            step ->
+                                changes(step) && !Fills.include(each.instructions, step, outline)));
   }
 
-  private Stream<AbstractInsnNode> stepsAfterFilling(
-      MethodNode method, FieldNode field, List<MethodNode> fillers) {
-    return OwnCode.stepsOf(method)
-        .dropWhile(
-            step ->
-                fillers.contains(method)
-                    && !code.fieldsIn(Stream.of(step), PUTFIELD).contains(field.name));
+  /** A collection that is stored new, and gets nothing, is there for callers to change. */
+  private boolean leavesEmpty(MethodNode filler, FieldNode field) {
+    return OwnCode.stepsOf(filler).noneMatch(Transients::changes)
+        && OwnCode.stepsOf(filler)
+            .filter(
+                step ->
+                    step.getOpcode() == PUTFIELD && ((FieldInsnNode) step).name.equals(field.name))
+            .map(step -> step.getPrevious().getOpcode() == CHECKCAST ? step.getPrevious() : step)
+            .anyMatch(step -> makesEmpty(step.getPrevious()));
+  }
+
+  private static boolean makesEmpty(AbstractInsnNode step) {
+    return step instanceof MethodInsnNode call
+        ? call.name.matches("<init>|new.*") && call.desc.matches("\\(I?\\).*")
+        : step.getOpcode() == NEWARRAY || step.getOpcode() == ANEWARRAY;
   }
 
   private static boolean changes(AbstractInsnNode step) {
@@ -162,17 +168,9 @@ final class Transients {
                     step.getPrevious() != null
                         && !DEFAULTS.contains(step.getPrevious().getOpcode()));
     Set<String> tested =
-        code.fieldsIn(OwnCode.stepsOf(method).filter(Transients::isTested), GETFIELD);
+        code.fieldsIn(OwnCode.stepsOf(method).filter(read -> Fills.testOf(read) != null), GETFIELD);
     return code.fieldsIn(fills, PUTFIELD).contains(field.name)
         && node.fields.stream().anyMatch(each -> isTransient(each) && tested.contains(each.name));
-  }
-
-  private static boolean isTested(AbstractInsnNode read) {
-    AbstractInsnNode use = Code.firstReal(read.getNext());
-    while (use != null && (use instanceof VarInsnNode || PASSED.contains(use.getOpcode()))) {
-      use = Code.firstReal(use.getNext());
-    }
-    return use != null && TESTS.contains(use.getOpcode());
   }
 
   /** A serialization proxy is given the whole object, and may read any of it. */

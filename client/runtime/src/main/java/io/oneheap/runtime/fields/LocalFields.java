@@ -33,10 +33,9 @@ public final class LocalFields {
 
   /** One field. It is lazy if a method that finds it unset gives it a value. */
   private record Local(Field field, boolean isListed, boolean isLazy) {
-    /** Any node can work such a value out again. A collection that starts empty is filled later. */
+    /** Any node can work such a value out again. */
     boolean isWorkedOutLazily(@Nullable Object value) {
-      Collection<?> elements = value == null ? null : elementsOf(value);
-      return isLazy && !Shared.isDefault(value) && (elements == null || !elements.isEmpty());
+      return isLazy && !Shared.isDefault(value);
     }
 
     /** A flag that is set lazily says that something was done, which must not be done again. */
@@ -122,11 +121,20 @@ public final class LocalFields {
   public static void writing(
       Object instance, @Nullable Object value, Class<?> declarer, String name) {
     Local local = named(declarer, name);
+    boolean isFirst = local.isWorkedOutLazily(value) && Shared.isDefault(local.get(instance));
+    write(instance, value, local, isFirst);
+  }
+
+  /** Does {@link #writing} for code that has found a lazy field unset, whatever it then stores. */
+  public static void filling(
+      Object instance, @Nullable Object value, Class<?> declarer, String name) {
+    write(instance, value, named(declarer, name), true);
+  }
+
+  private static void write(Object instance, @Nullable Object value, Local local, boolean isFill) {
     // A collection that is made under a lock may well be changed under it, by any class.
     boolean isCache =
-        local.isWorkedOutLazily(value)
-            && Shared.isDefault(local.get(instance))
-            && !(isContainer(local.field.getType()) && Shared.node().strand().holdsWriteLock());
+        isFill && !(isContainer(local.field.getType()) && Shared.node().strand().holdsWriteLock());
     if (!local.isListed
         && !isCache
         && (value == null ? holdsData(local.field.getType()) : isData(value, 0))) {

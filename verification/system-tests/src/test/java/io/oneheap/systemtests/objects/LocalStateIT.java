@@ -7,6 +7,7 @@ import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -239,6 +240,74 @@ class LocalStateIT extends TwoNodes {
     root.on(bob, catalog -> assertThat(catalog.hadAtFirst("a")).isTrue());
     assertRefused(() -> root.on(bob, catalog -> catalog.has("b")), "Catalog#index = shared");
     assertRefused(() -> root.on(bob, Catalog::log), "Catalog#log = shared");
+  }
+
+  static class Basket {
+    final List<Integer> prices = List.of();
+    transient int total;
+    transient boolean isKnown;
+    transient long steps;
+    transient List<Integer> sorted;
+    transient Map<Integer, Integer> index;
+    transient volatile String text;
+
+    int total() {
+      if (total == 0) {
+        total = prices.size();
+      }
+      return total;
+    }
+
+    long steps() {
+      if (isKnown) {
+        return steps;
+      }
+      for (int step = 0; step < 3; step++) {
+        steps += 1;
+      }
+      isKnown = true;
+      return steps;
+    }
+
+    List<Integer> sorted() {
+      if (sorted == null) {
+        sorted = prices.stream().sorted().toList();
+      }
+      return sorted;
+    }
+
+    boolean has(int price) {
+      if (index == null) {
+        index = new HashMap<>();
+        for (int each : prices) {
+          index.put(each, each);
+        }
+      }
+      return index.containsKey(price);
+    }
+
+    String text(Runnable meanwhile) {
+      if (text == null) {
+        meanwhile.run();
+        text = prices.toString();
+      }
+      return text;
+    }
+  }
+
+  @Test
+  void aLazyValueMayBeZeroOrEmptyOrWorkedOutTwice() {
+    share(Basket::new)
+        .on(
+            bob,
+            basket -> {
+              assertThat(basket.total()).isZero();
+              assertThat(basket.steps()).isEqualTo(3);
+              assertThat(basket.sorted()).isEmpty();
+              assertThat(basket.has(1)).isFalse();
+              assertThat(basket.text(() -> basket.text(() -> {}))).isEqualTo("[]");
+              assertRefused(() -> basket.text = null, "Basket#text = shared");
+            });
   }
 
   static class Label {
