@@ -26,6 +26,7 @@ class ForgottenLockScenariosTest extends Story {
   private static final long OUTER = Ids.named(1L << 40);
   private static final long INNER = Ids.named(2L << 40);
   private static final long RIVALS = Ids.named(3L << 40);
+  private static final long OTHER = Ids.named(4L << 40);
 
   @Test
   void theUpdateIsRefusedAfterAFailover() {
@@ -56,13 +57,16 @@ class ForgottenLockScenariosTest extends Story {
   @Test
   void theUpdateIsRefusedHoweverOldTheChange_andOneUnderTheRightLockIsSaved() {
     Adder slow = new Adder(a).lock(OUTER).readCounter().finish();
+    Adder slower = new Adder(a).lock(OTHER).readCounter().finish();
     new Adder(b).lock(INNER).readCounter().addOne().unlock(INNER).finish();
     new Adder(b).lock(RIVALS).readCounter().addOne().unlock(RIVALS).finish();
     sim.world.runFor(SECOND);
     fillTheHistory();
-    restartAll();
     slow.lock(INNER).addOne().unlock(INNER).unlock(OUTER).finish();
     assertThat(slow.failures).isNotEmpty().allMatch(BatchRefusedException.class::isInstance);
+    restartAll();
+    slower.lock(INNER).addOne().unlock(INNER).unlock(OTHER).finish();
+    assertThat(slower.failures).isNotEmpty().allMatch(BatchRefusedException.class::isInstance);
 
     Adder right = new Adder(a).lock(OUTER).readCounter().finish();
     new Adder(b).lock(INNER).readCounter().addOne().unlock(INNER).finish();
@@ -159,9 +163,9 @@ class ForgottenLockScenariosTest extends Story {
     @Override
     public void failed(HeapException failure, long sinceNanos) {
       failures.add(failure);
-      if (strand.holds(home.handle(OUTER))) {
-        unlock(OUTER);
-      }
+      LongStream.of(OUTER, OTHER)
+          .filter(lock -> strand.holds(home.handle(lock)))
+          .forEach(this::unlock);
     }
   }
 }

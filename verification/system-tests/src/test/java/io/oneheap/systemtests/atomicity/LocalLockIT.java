@@ -3,13 +3,13 @@ package io.oneheap.systemtests.atomicity;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.base.Suppliers;
 import com.google.common.util.concurrent.Monitor;
 import com.google.common.util.concurrent.Striped;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.Heap;
 import io.oneheap.junit.TestNode;
 import io.oneheap.systemtests.harness.TestCluster;
+import io.oneheap.unwoven.Gate;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -367,14 +367,8 @@ class LocalLockIT {
             monitor.leave();
           }
         }),
-    CALLBACK(
-        work ->
-            Suppliers.memoize(
-                    () -> {
-                      work.run();
-                      return true;
-                    })
-                .get());
+    LIBRARY_METHOD(work -> new Gate().pass(work)),
+    LIBRARY_BLOCK(work -> new Gate().passInBlock(work));
 
     final Consumer<Runnable> around;
 
