@@ -30,6 +30,10 @@ class TrafficIT {
   private static final int LARGE = 100_000;
   private static final int TRIES = 5;
   private static final int MAX_CHANGE_BYTES = 128;
+
+  /** On several stripes a batch's stamp follows the date, and takes up to eight bytes, not two. */
+  private static final int DATED_STAMP_BYTES = 6;
+
   private static final long SMALL_CACHE_BYTES = 2 << 20;
 
   @RegisterExtension static final TestCluster CLUSTER = new TestCluster();
@@ -56,6 +60,7 @@ class TrafficIT {
         "PRIORITY_QUEUE"
       })
   void oneChangeInAHundredThousandShipsAboutOneElement(Species species) {
+    long limit = MAX_CHANGE_BYTES + (CLUSTER.servers().stripes() == 1 ? 0 : DATED_STAMP_BYTES);
     writer.run(
         heap -> {
           Object shared = species.create();
@@ -66,7 +71,7 @@ class TrafficIT {
           Shelf.of(heap, species.name()).share(shared);
           List<Long> bytes = changes.stream().map(each -> bytesSent(heap, shared, each)).toList();
           System.err.println(species + " sent these bytes to add, remove and replace: " + bytes);
-          assertThat(bytes).allMatch(sent -> sent > 0 && sent <= MAX_CHANGE_BYTES);
+          assertThat(bytes).allMatch(sent -> sent > 0 && sent <= limit);
         });
   }
 
@@ -90,7 +95,7 @@ class TrafficIT {
   @EnumSource(names = {"LARGE_ENUM_SET", "ENUM_MAP"})
   void oneConstantAmongAllShipsAlone(Species species) {
     // An id takes five bytes on the first stripe, and eight on the others.
-    long limit = CLUSTER.servers().stripes() == 1 ? 48 : 48 + 3;
+    long limit = CLUSTER.servers().stripes() == 1 ? 48 : 48 + 3 + DATED_STAMP_BYTES;
     writer.run(
         heap -> {
           Object shared = species.create();
