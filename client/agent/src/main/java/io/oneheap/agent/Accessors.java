@@ -12,6 +12,7 @@ import static org.objectweb.asm.Opcodes.ALOAD;
 import static org.objectweb.asm.Opcodes.F_NEW;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
+import io.oneheap.agent.classfile.Caching;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Fills;
 import io.oneheap.agent.classfile.Hierarchy;
@@ -106,16 +107,25 @@ final class Accessors {
             .toList();
     AnnotationVisitor lazy = woven.visitArray("lazyFields");
     watched.stream()
-        .filter(field -> outline.watched().getOrDefault(field.name, false))
+        .filter(field -> outline.cachingOf(field.name) != Caching.NONE)
         .forEach(field -> lazy.visit(null, field.name));
     AnnotationVisitor names = woven.visitArray("watchedFields");
     for (FieldNode field : watched) {
       names.visit(null, field.name);
     }
     for (FieldNode field : outline.fields().stream().filter(outline::hasCheckedWrites).toList()) {
-      addCheckingSetter(node, field, setter(node.name, field.name, field.desc), "writing");
-      if (outline.watched().getOrDefault(field.name, false)) {
-        addCheckingSetter(node, field, filler(node.name, field.name, field.desc), "filling");
+      Caching caching = outline.cachingOf(field.name);
+      addCheckingSetter(
+          node,
+          field,
+          setter(node.name, field.name, field.desc),
+          caching == Caching.NONE || caching == Caching.LAZY ? "writing" : "writingDerived");
+      if (caching != Caching.NONE) {
+        addCheckingSetter(
+            node,
+            field,
+            filler(node.name, field.name, field.desc),
+            caching == Caching.MIRRORED ? "fillingMirror" : "filling");
       }
     }
   }

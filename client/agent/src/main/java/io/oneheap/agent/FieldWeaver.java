@@ -8,6 +8,7 @@ import static org.objectweb.asm.Opcodes.H_INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.INVOKESTATIC;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 
+import io.oneheap.agent.classfile.Caching;
 import io.oneheap.agent.classfile.Code;
 import io.oneheap.agent.classfile.Code.Temporary;
 import io.oneheap.agent.classfile.Fills;
@@ -133,7 +134,7 @@ final class FieldWeaver {
         boolean isFinal = (field.access & ACC_FINAL) != 0;
         boolean hasAccessor =
             outline.isShared(field) || (isWrite && outline.hasCheckedWrites(field));
-        Outline lazyIn = outline.watched().getOrDefault(name, false) ? outline : null;
+        Outline lazyIn = outline.cachingOf(name) != Caching.NONE ? outline : null;
         return hasAccessor ? new SharedField(outline.name(), isFinal, lazyIn) : null;
       }
     }

@@ -241,7 +241,7 @@ public final class Hierarchy {
       if (outline.shareable()) {
         shared.putAll(ListedFields.in(outline, loader));
       }
-      Map<String, Boolean> watched = new HashMap<>(transients.watched());
+      Map<String, Caching> watched = new HashMap<>(transients.watched());
       watched.keySet().removeAll(shared.keySet());
       return outline.sharing(Map.copyOf(shared), Map.copyOf(watched));
     } finally {

@@ -20,7 +20,7 @@ import org.objectweb.asm.tree.FieldNode;
  *
  * @param methods access flags, by name and descriptor
  * @param exceptions whether a field is shared, where {@link Transients} or {@link ListedFields} say
- * @param watched the transient fields of which neither says anything, and whether each is lazy
+ * @param watched the transient fields of which neither says anything, and how each is used
  */
 public record Outline(
     String name,
@@ -32,7 +32,7 @@ public record Outline(
     Map<String, Integer> methods,
     long checksum,
     Map<String, Boolean> exceptions,
-    Map<String, Boolean> watched) {
+    Map<String, Caching> watched) {
 
   public static Outline of(byte[] classFile, Reach reach) {
     ClassNode node = new ClassNode();
@@ -51,7 +51,7 @@ public record Outline(
         Map.of());
   }
 
-  Outline sharing(Map<String, Boolean> decided, Map<String, Boolean> undecided) {
+  Outline sharing(Map<String, Boolean> decided, Map<String, Caching> undecided) {
     return new Outline(
         name, superName, interfaces, reach, access, fields, methods, checksum, decided, undecided);
   }
@@ -90,6 +90,10 @@ public record Outline(
     return shareable()
         && (field.access & ACC_STATIC) == 0
         && exceptions.getOrDefault(field.name, (field.access & ACC_TRANSIENT) == 0);
+  }
+
+  public Caching cachingOf(String field) {
+    return watched.getOrDefault(field, Caching.NONE);
   }
 
   /** Tells whether writes to a field that stays on its node go through a setter. */

@@ -4,18 +4,16 @@ import static org.objectweb.asm.Opcodes.ACC_STATIC;
 import static org.objectweb.asm.Opcodes.ACC_SYNTHETIC;
 import static org.objectweb.asm.Opcodes.ACC_TRANSIENT;
 import static org.objectweb.asm.Opcodes.ACONST_NULL;
-import static org.objectweb.asm.Opcodes.ANEWARRAY;
-import static org.objectweb.asm.Opcodes.CHECKCAST;
 import static org.objectweb.asm.Opcodes.GETFIELD;
 import static org.objectweb.asm.Opcodes.IASTORE;
 import static org.objectweb.asm.Opcodes.ICONST_0;
 import static org.objectweb.asm.Opcodes.INVOKESPECIAL;
 import static org.objectweb.asm.Opcodes.LCONST_0;
-import static org.objectweb.asm.Opcodes.NEWARRAY;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.SASTORE;
 
 import io.oneheap.runtime.jvm.OwnCode;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,11 +21,11 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.ClassNode;
-import org.objectweb.asm.tree.FieldInsnNode;
 import org.objectweb.asm.tree.FieldNode;
 import org.objectweb.asm.tree.MethodInsnNode;
 import org.objectweb.asm.tree.MethodNode;
@@ -65,9 +63,9 @@ final class Transients {
   /**
    * A class's transient fields, apart from those that are known to be caches.
    *
-   * @param watched those that may or may not be state, and whether each is lazy
+   * @param watched those that may or may not be state, and how each is used
    */
-  record Verdict(Set<String> shared, Map<String, Boolean> watched) {}
+  record Verdict(Set<String> shared, Map<String, Caching> watched) {}
 
   static Verdict in(Outline outline, byte[] classFile, Hierarchy hierarchy) {
     return outline.shareable() && outline.fields().stream().anyMatch(Transients::isTransient)
@@ -88,7 +86,7 @@ final class Transients {
     Set<String> hashed = code.fieldsIn(code.stepsFrom(OwnCode::isHashCode), GETFIELD);
     Set<String> cached = code.fieldsIn(code.stepsFrom(OwnCode::isHashCode), PUTFIELD);
     Set<String> shared = new HashSet<>();
-    Map<String, Boolean> watched = new HashMap<>();
+    Map<String, Caching> watched = new HashMap<>();
     for (FieldNode field : node.fields) {
       boolean isInt = field.desc.equals("I");
       boolean isState =
@@ -100,7 +98,7 @@ final class Transients {
       if (isTransient(field) && isState && !isCache) {
         shared.add(field.name);
       } else if (isTransient(field) && !isCache && !isGenerated(field)) {
-        watched.put(field.name, isLazy(field));
+        watched.put(field.name, cachingOf(field));
       }
     }
     return new Verdict(shared, watched);
@@ -113,42 +111,56 @@ final class Transients {
         || field.name.startsWith("_persistence_");
   }
 
-  /** A collection or an array that may also change in place is more than a cache. */
-  private boolean isLazy(FieldNode field) {
+  private Caching cachingOf(FieldNode field) {
     List<MethodNode> fillers = code.methods().filter(each -> fillsLazily(each, field)).toList();
+    if (fillers.isEmpty()) {
+      return Caching.NONE;
+    }
+    Set<String> sources = new HashSet<>();
+    fillers.forEach(filler -> sources.addAll(fieldsReadBy(stepsOf(filler, true))));
+    node.fields.stream().filter(Transients::isTransient).forEach(each -> sources.remove(each.name));
+    if (sources.isEmpty() || field.desc.equals("Z")) {
+      return Caching.LAZY; // A flag mostly says what this node has done.
+    }
     boolean isCollection = field.desc.startsWith("[") || isContainer(Type.getType(field.desc));
-    return !fillers.isEmpty() && !(isCollection && mayChangeInPlace(field, fillers));
+    return isCollection && code.methods().anyMatch(each -> changesBoth(each, field, sources))
+        ? Caching.MIRRORED
+        : Caching.DERIVED;
   }
 
-  /** Tells whether some method that can get at a collection changes one, once it is filled. */
-  private boolean mayChangeInPlace(FieldNode field, List<MethodNode> fillers) {
-    return fillers.stream().anyMatch(filler -> leavesEmpty(filler, field))
-        || code.methods()
-            .filter(
-                each -> code.fieldsIn(code.stepsFrom(each::equals), GETFIELD).contains(field.name))
-            .anyMatch(
-                each ->
-                    OwnCode.stepsOf(each)
-                        .anyMatch(
-                            step ->
-                                changes(step) && !Fills.include(each.instructions, step, outline)));
+  /** Tells whether a method seems to change both a collection and what that was filled from. */
+  private boolean changesBoth(MethodNode method, FieldNode field, Set<String> sources) {
+    if (OwnCode.stepsOf(method).noneMatch(Transients::changes)) {
+      return false;
+    }
+    List<AbstractInsnNode> steps = stepsOf(method, false);
+    Set<String> read = fieldsReadBy(steps);
+    return read.contains(field.name)
+        && !Collections.disjoint(read, sources)
+        && steps.stream().filter(Transients::changes).count() > 1;
   }
 
-  /** A collection that is stored new, and gets nothing, is there for callers to change. */
-  private boolean leavesEmpty(MethodNode filler, FieldNode field) {
-    return OwnCode.stepsOf(filler).noneMatch(Transients::changes)
-        && OwnCode.stepsOf(filler)
-            .filter(
+  /** Returns the steps of a method that {@link Fills fill} a cache, or else the others. */
+  private List<AbstractInsnNode> stepsOf(MethodNode method, boolean filling) {
+    return OwnCode.stepsOf(method)
+        .filter(step -> Fills.include(method.instructions, step, outline) == filling)
+        .toList();
+  }
+
+  /** Includes those that the class's own methods read, if the steps call them. */
+  private Set<String> fieldsReadBy(List<AbstractInsnNode> steps) {
+    Set<String> called =
+        steps.stream()
+            .flatMap(
                 step ->
-                    step.getOpcode() == PUTFIELD && ((FieldInsnNode) step).name.equals(field.name))
-            .map(step -> step.getPrevious().getOpcode() == CHECKCAST ? step.getPrevious() : step)
-            .anyMatch(step -> makesEmpty(step.getPrevious()));
-  }
-
-  private static boolean makesEmpty(AbstractInsnNode step) {
-    return step instanceof MethodInsnNode call
-        ? call.name.matches("<init>|new.*") && call.desc.matches("\\(I?\\).*")
-        : step.getOpcode() == NEWARRAY || step.getOpcode() == ANEWARRAY;
+                    step instanceof MethodInsnNode call && code.has(call.owner)
+                        ? Stream.of(call.name + call.desc)
+                        : Stream.empty())
+            .collect(Collectors.toSet());
+    return code.fieldsIn(
+        Stream.concat(
+            steps.stream(), code.stepsFrom(each -> called.contains(each.name + each.desc))),
+        GETFIELD);
   }
 
   private static boolean changes(AbstractInsnNode step) {

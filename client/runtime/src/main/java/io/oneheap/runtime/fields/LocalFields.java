@@ -23,8 +23,10 @@ import org.jspecify.annotations.Nullable;
  * Watches the fields of shared objects that stay on their node. What they hold must outlast an
  * eviction, so it has {@link KeptInstances} keep the instance.
  *
- * <p>It also refuses data in a transient field, which is right only if every node sees it or none
- * needs to. Which is meant cannot be told, so the program has to list the field. Not for programs.
+ * <p>It also refuses the uses of a transient field that are right only if every node sees it:
+ * holding data when its object is shared, changing under a shared lock, and following shared state
+ * that changes. Whether the program means it to be local cannot be told, so the program has to say.
+ * Not for programs.
  */
 public final class LocalFields {
   private static final int ELEMENTS_SAMPLED = 16;
@@ -38,11 +40,19 @@ public final class LocalFields {
       return isLazy && !Shared.isDefault(value);
     }
 
-    /** A flag that is set lazily says that something was done, which must not be done again. */
+    /** A flag says that something was done, and a collection that starts empty gets state later. */
+    private boolean canBeWorkedOutAgain(Object value) {
+      Collection<?> elements = elementsOf(value);
+      return isWorkedOutLazily(value)
+          && !(value instanceof Boolean)
+          && (elements == null || !elements.isEmpty())
+          && isData(value, 0);
+    }
+
     long bytesToKeep(@Nullable Object value) {
       if (value == null
           || (field.getType().isPrimitive() && Shared.isDefault(value))
-          || (isWorkedOutLazily(value) && !(value instanceof Boolean) && isData(value, 0))) {
+          || canBeWorkedOutAgain(value)) {
         return 0;
       } else if (value instanceof String text) {
         return OBJECT_BYTES + (long) text.length();
@@ -122,21 +132,42 @@ public final class LocalFields {
       Object instance, @Nullable Object value, Class<?> declarer, String name) {
     Local local = named(declarer, name);
     boolean isFirst = local.isWorkedOutLazily(value) && Shared.isDefault(local.get(instance));
-    write(instance, value, local, isFirst);
+    write(instance, value, local, isLocked() && (!isFirst || isContainer(local.field.getType())));
+  }
+
+  /** Does {@link #writing} for a value that is worked out lazily from shared fields. */
+  public static void writingDerived(
+      Object instance, @Nullable Object value, Class<?> declarer, String name) {
+    Local local = named(declarer, name);
+    if (value == null || (local.field.getType().isPrimitive() && Shared.isDefault(value))) {
+      write(instance, value, local, true); // Other nodes would keep theirs.
+    } else {
+      writing(instance, value, declarer, name);
+    }
   }
 
   /** Does {@link #writing} for code that has found a lazy field unset, whatever it then stores. */
   public static void filling(
       Object instance, @Nullable Object value, Class<?> declarer, String name) {
+    // A collection that is made under a lock may well be changed under it, by any class.
+    Local local = named(declarer, name);
+    write(instance, value, local, isContainer(local.field.getType()) && isLocked());
+  }
+
+  /** Does {@link #filling} for a collection that its class goes on to keep in step by hand. */
+  public static void fillingMirror(
+      Object instance, @Nullable Object value, Class<?> declarer, String name) {
     write(instance, value, named(declarer, name), true);
   }
 
-  private static void write(Object instance, @Nullable Object value, Local local, boolean isFill) {
-    // A collection that is made under a lock may well be changed under it, by any class.
-    boolean isCache =
-        isFill && !(isContainer(local.field.getType()) && Shared.node().strand().holdsWriteLock());
-    if (!local.isListed
-        && !isCache
+  private static boolean isLocked() {
+    return Shared.node().strand().holdsWriteLock();
+  }
+
+  private static void write(
+      Object instance, @Nullable Object value, Local local, boolean concernsOthers) {
+    if (concernsOthers
+        && !local.isListed
         && (value == null ? holdsData(local.field.getType()) : isData(value, 0))) {
       throw refusal(
           local, "Cannot write to the transient field %s: other nodes would not see the change.");

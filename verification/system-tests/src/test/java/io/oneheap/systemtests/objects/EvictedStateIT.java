@@ -9,6 +9,7 @@ import io.oneheap.systemtests.harness.TestCluster;
 import java.lang.ref.Cleaner;
 import java.lang.ref.WeakReference;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.UUID;
@@ -32,6 +33,14 @@ class EvictedStateIT {
     int failedLogins;
     transient Runnable listener;
     transient boolean isStarted;
+    transient List<String> notes;
+
+    List<String> notes() {
+      if (notes == null) {
+        notes = new ArrayList<>();
+      }
+      return notes;
+    }
 
     boolean start() {
       if (isStarted) {
@@ -93,7 +102,7 @@ class EvictedStateIT {
   }
 
   private static List<User> twoWithState() {
-    List<User> users = users(5);
+    List<User> users = users(6);
     users.get(0).failedLogins = 3;
     users.get(1).listener = () -> {};
     return users;
@@ -108,12 +117,14 @@ class EvictedStateIT {
           EvictedStateIT.<User>stored(root, 2).failedLogins = 4;
           EvictedStateIT.<User>stored(root, 3).listener = () -> {};
           EvictedStateIT.<User>stored(root, 4).start();
+          EvictedStateIT.<User>stored(root, 5).notes().add("late");
           evict(witness);
           assertThat(EvictedStateIT.<User>stored(root, 0).failedLogins).isEqualTo(3);
           assertThat(EvictedStateIT.<User>stored(root, 1).listener).isNotNull();
           assertThat(EvictedStateIT.<User>stored(root, 2).failedLogins).isEqualTo(4);
           assertThat(EvictedStateIT.<User>stored(root, 3).listener).isNotNull();
           assertThat(EvictedStateIT.<User>stored(root, 4).start()).isFalse();
+          assertThat(EvictedStateIT.<User>stored(root, 5).notes()).containsExactly("late");
         });
   }
 

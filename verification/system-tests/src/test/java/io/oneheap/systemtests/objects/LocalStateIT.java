@@ -189,6 +189,7 @@ class LocalStateIT extends TwoNodes {
   }
 
   @Test
+  @ExpectedToFail("A write with no shared lock is taken to be meant for this node alone")
   void anUnlockedWriteToATransientFieldIsSeenOrRefused() {
     Root<Cart> root = share(Cart::new);
     try {
@@ -203,7 +204,6 @@ class LocalStateIT extends TwoNodes {
     final List<String> names = new CopyOnWriteArrayList<>(List.of("a"));
     transient Set<String> fixed;
     transient Set<String> index;
-    transient List<String> log;
 
     boolean hadAtFirst(String name) {
       if (fixed == null) {
@@ -226,11 +226,8 @@ class LocalStateIT extends TwoNodes {
       }
     }
 
-    List<String> log() {
-      if (log == null) {
-        log = new ArrayList<>();
-      }
-      return log;
+    void forget() {
+      fixed = null;
     }
   }
 
@@ -239,7 +236,47 @@ class LocalStateIT extends TwoNodes {
     Root<Catalog> root = share(Catalog::new);
     root.on(bob, catalog -> assertThat(catalog.hadAtFirst("a")).isTrue());
     assertRefused(() -> root.on(bob, catalog -> catalog.has("b")), "Catalog#index = shared");
-    assertRefused(() -> root.on(bob, Catalog::log), "Catalog#log = shared");
+    assertRefused(() -> root.on(bob, Catalog::forget), "Catalog#fixed = shared");
+  }
+
+  static class Worker {
+    final Map<String, Integer> prices = new ConcurrentHashMap<>();
+    transient boolean isStarted;
+    transient long hits;
+    transient Map<String, Integer> memo;
+
+    void start() {
+      if (!isStarted) {
+        isStarted = true;
+        prices.put("start", 1);
+      }
+    }
+
+    void stop() {
+      isStarted = false;
+      memo = null;
+    }
+
+    int price(String name) {
+      hits++;
+      if (memo == null) {
+        memo = new HashMap<>();
+      }
+      prices.putIfAbsent(name, 2);
+      return memo.computeIfAbsent(name, prices::get);
+    }
+  }
+
+  @Test
+  void aFlagACounterAndAMemoNeedNoListingIfWrittenWithNoLock() {
+    share(Worker::new)
+        .on(
+            bob,
+            worker -> {
+              worker.start();
+              assertThat(worker.price("a") + worker.price("a") + worker.hits).isEqualTo(6);
+              worker.stop();
+            });
   }
 
   static class Basket {
