@@ -10,6 +10,8 @@ import static org.objectweb.asm.Opcodes.INVOKEINTERFACE;
 import static org.objectweb.asm.Opcodes.INVOKEVIRTUAL;
 import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.MONITORENTER;
+import static org.objectweb.asm.Opcodes.POP;
+import static org.objectweb.asm.Opcodes.POP2;
 import static org.objectweb.asm.Opcodes.PUTFIELD;
 import static org.objectweb.asm.Opcodes.RETURN;
 import static org.objectweb.asm.Opcodes.V1_5;
@@ -44,8 +46,9 @@ final class SynchronizingWeaver {
 
   private static final Pattern ORDERED = Pattern.compile(".*(Volatile|Release|Acquire|And).*");
   private static final Pattern WRITES =
-      Pattern.compile(".*([sS]et|And|[uU]nlock|Convert).*|add|accumulate|(in|de)crement");
-  private static final Pattern READS = Pattern.compile(".*([gG]et|And|Value|Lock|Read|sum).*");
+      Pattern.compile(".*([sS]et|And|[uU]nlock|Convert|attempt).*|add|accumulate|(in|de)crement");
+  private static final Pattern READS =
+      Pattern.compile(".*([gG]et|And|Value|Lock|Read|sum|isMarked).*");
 
   private SynchronizingWeaver() {}
 
@@ -98,11 +101,12 @@ final class SynchronizingWeaver {
                     Objects.requireNonNull(declarer.field(access.name, access.desc))));
     InsnList code = method.instructions;
     LdcInsnNode name = new LdcInsnNode(declarer.name() + "." + access.name);
+    MethodInsnNode writing = writing(access.desc.equals("Z"));
     boolean reads = opcode == GETFIELD || opcode == GETSTATIC;
     if (isByName && reads) {
       code.insert(access, Code.listOf(name, hook("read")));
     } else if (isByName) {
-      code.insertBefore(access, Code.listOf(name, hook("writing")));
+      code.insertBefore(access, Code.listOf(name, writing));
     } else if (reads) {
       Temporary owner = Temporary.in(method, Code.OBJECT);
       code.insertBefore(access, Code.listOf(new InsnNode(DUP), owner.store()));
@@ -110,27 +114,40 @@ final class SynchronizingWeaver {
     } else {
       Temporary value = Temporary.in(method, Type.getType(access.desc));
       code.insertBefore(
-          access, Code.listOf(value.store(), new InsnNode(DUP), hook("writing"), value.load()));
+          access, Code.listOf(value.store(), new InsnNode(DUP), writing, value.load()));
     }
   }
 
   private static void weaveCall(MethodNode method, MethodInsnNode call, Hierarchy hierarchy) {
+    boolean writes = WRITES.matcher(call.name).matches();
+    boolean reads = READS.matcher(call.name).matches();
+    String owner = writes || reads ? declarerOf(call, hierarchy) : "";
     boolean takesObject =
         (call.desc.startsWith("(L") || call.desc.startsWith("(["))
-            && (call.owner.equals(VAR_HANDLE)
+            && (owner.equals(VAR_HANDLE)
                 ? ORDERED.matcher(call.name).matches()
-                : call.owner.startsWith(ATOMICS) && call.owner.endsWith("FieldUpdater"));
-    boolean isState =
-        takesObject || call.owner.startsWith(ATOMICS) || call.owner.equals(STAMPED_LOCK);
-    boolean writes = isState && WRITES.matcher(call.name).matches();
-    boolean reads =
-        isState ? READS.matcher(call.name).matches() : PauseWeaver.polls(call, hierarchy);
-    SignalWeaver.hookAround(
-        method,
-        call,
-        takesObject ? 1 : 0,
-        writes ? hook("writing") : null,
-        reads ? hook("read") : null);
+                : owner.startsWith(ATOMICS) && owner.endsWith("FieldUpdater"));
+    if (takesObject || owner.startsWith(ATOMICS) || owner.equals(STAMPED_LOCK)) {
+      // A thread that only counts learns nothing.
+      int next = call.getNext().getOpcode();
+      SignalWeaver.hookAround(
+          method,
+          call,
+          takesObject ? 1 : 0,
+          writes ? writing(owner.equals(ATOMICS + "AtomicBoolean")) : null,
+          reads && !(writes && (next == POP || next == POP2)) ? hook("read") : null);
+    } else if (PauseWeaver.polls(call, hierarchy)) {
+      SignalWeaver.hookAround(method, call, 0, null, hook("read"));
+    }
+  }
+
+  /** Only the application's own subclasses are looked into, which spares reading other classes. */
+  private static String declarerOf(MethodInsnNode call, Hierarchy hierarchy) {
+    return hierarchy.isNamed(call.owner) ? hierarchy.unwovenDeclarer(call).orElse("") : call.owner;
+  }
+
+  private static MethodInsnNode writing(boolean isBoolean) {
+    return hook(isBoolean ? "flagging" : "writing");
   }
 
   private static MethodInsnNode hook(String name) {

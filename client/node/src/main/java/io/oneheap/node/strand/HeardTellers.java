@@ -8,8 +8,8 @@ import org.jspecify.annotations.Nullable;
 
 /** The {@link Teller}s whose writes one thread must see. Only that thread uses this. */
 public final class HeardTellers {
-  /** Whether the thread's last read had to wait for one. */
-  public boolean isWaiting;
+  /** The one that the thread's read is waiting for. */
+  public @Nullable Teller awaited;
 
   private final Set<Teller> tellers = new LinkedHashSet<>(0);
   private final Viewpoint view;

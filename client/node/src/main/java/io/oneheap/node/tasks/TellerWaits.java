@@ -17,8 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Has a thread see the writes of the {@link Teller}s that it has heard. A read of one waits until
- * it is saved, and so shows no part of a batch. But the teller may be waiting for the reader, which
- * therefore becomes its task after a while, and reads the draft.
+ * it is saved, and so shows no part of a batch. But the teller may be waiting for the reader, so
+ * the wait has a limit. If the teller has raised a flag, the reader then becomes its task and reads
+ * the draft. Otherwise they have most likely met by chance, and it reads what is saved.
  */
 public final class TellerWaits {
   private static final long PATIENCE_TICKS = 1_000_000_000 / Ticks.NANOS;
@@ -36,7 +37,7 @@ public final class TellerWaits {
 
   /** Returns whether the strand may read this slot now; if not, it is woken to ask again. */
   public boolean mayRead(Strand reader, Handle handle, int slot) {
-    reader.heard.isWaiting = false;
+    reader.heard.awaited = null;
     if (reader.heard.isEmpty() || slot == Parents.NO_SLOT || reader.isInSnapshot()) {
       return true;
     }
@@ -54,14 +55,15 @@ public final class TellerWaits {
     if (writer == null || draft == null || !draft.changes(slot) || isTaskOf(reader, writer)) {
       return true;
     } else if (isAway(writer)
-        || !(teller.ticksAwaited >= PATIENCE_TICKS || blocks(reader, writer))) {
-      reader.heard.isWaiting = true;
+        || (teller.ticksAwaited < PATIENCE_TICKS && !holdsUp(reader, writer))) {
+      reader.heard.awaited = teller;
       awaited.add(teller);
       teller.wakeAtChange(reader);
       return false;
+    } else if (teller.hasRaisedFlag) {
+      reader.parents.links(reader.parents.withItem(List.of(new Parents.Link(teller.asParent()))));
+      taskMoments.begin(reader, null);
     }
-    reader.parents.links(reader.parents.withItem(List.of(new Parents.Link(teller.asParent()))));
-    taskMoments.begin(reader, null);
     return true;
   }
 
@@ -87,15 +89,22 @@ public final class TellerWaits {
     return reader.parents.any(parent -> parent == writer);
   }
 
-  private static boolean blocks(Strand reader, Strand writer) {
+  /** Returns whether the writer is, or may well be, waiting for the reader. */
+  private static boolean holdsUp(Strand reader, Strand writer) {
     Handle lock = writer.waiter.queuedFor == Mode.NONE ? null : writer.waiter.awaited;
-    return lock != null && reader.holds.on(lock) != null;
+    Teller other = writer.heard.awaited;
+    Thread thread = writer.thread;
+    return (lock != null && reader.holds.on(lock) != null)
+        || (other != null && other.strand() == reader)
+        || (reader.reads.early.locks.any()
+            && thread != null
+            && thread.getState() == Thread.State.BLOCKED);
   }
 
   /** Returns whether the writer is waiting for servers. Its drafts may have gone with a call. */
   private boolean isAway(Strand writer) {
     return writer.stall.isWaiting()
-        && ((writer.waiter.queuedFor == Mode.NONE && !writer.heard.isWaiting)
+        && ((writer.waiter.queuedFor == Mode.NONE && writer.heard.awaited == null)
             || !memberships.areServing(writer.holds.stripes()));
   }
 

@@ -90,8 +90,11 @@ public final class Signals {
   }
 
   /** Precedes a write that others synchronize with. */
-  public void tell(int place) {
+  public void tell(int place, boolean isFlag) {
     Strand strand = current.get();
+    if (isFlag && strand.hasDrafts() && !strand.viewpoint().servesCalls()) {
+      tellerOf(strand).hasRaisedFlag = true;
+    }
     tell(strand, place, strand.hasDrafts());
   }
 

@@ -28,9 +28,18 @@ public final class SignalHooks {
 
   /** Precedes a write of a volatile field or an atomic, or leaving an explicit lock. */
   public static void writing(@Nullable Object place) {
+    writing(place, false);
+  }
+
+  /** Does {@link #writing} for a boolean or a future. */
+  public static void flagging(@Nullable Object place) {
+    writing(place, true);
+  }
+
+  private static void writing(@Nullable Object place, boolean isFlag) {
     Signals signals = joined;
     if (signals != null && signals.mayTell() && isUnshared(place)) {
-      signals.tell(System.identityHashCode(place));
+      signals.tell(System.identityHashCode(place), isFlag);
     }
   }
 

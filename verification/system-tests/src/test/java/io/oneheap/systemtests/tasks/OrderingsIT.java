@@ -73,6 +73,7 @@ class OrderingsIT {
     static Object lastUnderLock = "";
 
     volatile int count;
+    volatile boolean isSet;
     boolean isUp;
 
     synchronized void raise() {
@@ -92,10 +93,15 @@ class OrderingsIT {
     }
   }
 
+  @SuppressWarnings("serial")
+  static final class Switch extends AtomicBoolean {}
+
   record Signal(Runnable tell, BooleanSupplier isTold) {}
 
   enum Way {
     VOLATILE_FIELD,
+    VOLATILE_FLAG,
+    INHERITED_ATOMIC,
     STATIC_FIELD,
     FIELD_UPDATER,
     VAR_HANDLE,
@@ -161,12 +167,47 @@ class OrderingsIT {
     node.run(
         heap -> {
           Order order = heap.root("awaited", Order::new);
-          Signal signal = signal(Way.VOLATILE_FIELD);
+          Signal signal = signal(Way.VOLATILE_FLAG);
           Reader reader = new Reader(signal, () -> order.paid);
           synchronized (order) {
             order.paid = 1;
             signal.tell.run();
             assertThat(reader.result.get()).isEqualTo(1);
+          }
+        });
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "handover-inside-lock: only a flag or a future shows a draft",
+      withExceptions = AssertionError.class)
+  void soMayOneThatHasOnlyPassedAMonitor() {
+    assertThat(besideASlowBlock("awaited at a monitor")).isEqualTo(1);
+  }
+
+  @Test
+  void aRequestThatMeetsASlowBlockAtAMonitorSeesNoHalfAndIsSaved() {
+    assertThat(besideASlowBlock("slow")).isEqualTo(0);
+  }
+
+  /** Returns what another request read of an order, and saved, before the order's block ended. */
+  private static Object besideASlowBlock(String name) {
+    return node.call(
+        heap -> {
+          Order order = heap.root(name, Order::new);
+          Signal signal = signal(Way.BLOCK);
+          Callable<Object> request =
+              () -> {
+                synchronized (order.payment) {
+                  order.payment.cents = 10 + order.paid;
+                }
+                return order.payment.cents - 10;
+              };
+          Reader reader = new Reader(signal, request);
+          synchronized (order) {
+            order.paid = 1;
+            signal.tell.run();
+            return reader.result.get();
           }
         });
   }
@@ -204,7 +245,7 @@ class OrderingsIT {
     node.run(
         heap -> {
           Order order = heap.root("relayed", Order::new);
-          Signal first = signal(Way.VOLATILE_FIELD);
+          Signal first = signal(Way.VOLATILE_FLAG);
           Signal second = signal(Way.BLOCK);
           Callable<Object> inTask = () -> CompletableFuture.supplyAsync(() -> order.paid).get();
           Reader last = new Reader(second, inTask);
@@ -409,6 +450,7 @@ class OrderingsIT {
   private static Signal signal(Way way) {
     Flag flag = new Flag();
     int[] array = {0};
+    Switch own = new Switch();
     AtomicBoolean atomic = new AtomicBoolean();
     AtomicInteger counter = new AtomicInteger();
     ReadWriteLock lock = new ReentrantReadWriteLock();
@@ -422,6 +464,8 @@ class OrderingsIT {
     FutureTask<String> task = new FutureTask<>(() -> "");
     return switch (way) {
       case VOLATILE_FIELD -> new Signal(() -> flag.count = 1, () -> flag.count > 0);
+      case VOLATILE_FLAG -> new Signal(() -> flag.isSet = true, () -> flag.isSet);
+      case INHERITED_ATOMIC -> new Signal(() -> own.set(true), () -> own.get());
       case STATIC_FIELD -> new Signal(() -> Flag.last = flag, () -> Flag.last == flag);
       case FIELD_UPDATER -> new Signal(() -> Flag.COUNT.set(flag, 1), () -> flag.count > 0);
       case VAR_HANDLE ->
