@@ -14,4 +14,6 @@ Then, that frames could be counted by their declared lengths: two slow senders s
 
 **Cost.** Nodes on slow links that have filled the budget between them hold up other nodes' longest frames meanwhile.
 
-**Left.** Undecided parts, and batches held back behind them, are not counted: waiting on those could keep out the very part that decides them.
+**Undecided parts** were at first left uncounted, since making frames wait for them could keep out the very message that decides them. So an outage of one stripe could fill another's Java heap.
+They now have a budget of their own, and past it a large part is aborted and sent again. Batches that are held back count as unsaved, which is safe now that none waits over 250 ms. `LargePartsTest` shows both.
+While stuck parts use up the budget, other large batches over several stripes are refused at the time limit.

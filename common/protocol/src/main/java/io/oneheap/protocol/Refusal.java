@@ -12,7 +12,7 @@ public enum Refusal {
   COLLECTED,
   /** The batch would overwrite another node's change, which its writer never saw. */
   CONFLICT,
-  /** A part met another that is undecided, or another stripe gave up on it. Try again. */
+  /** It met a part that is undecided, or another stripe gave up on it. Try again. */
   ABORTED;
 
   private static final Refusal[] ALL = values();

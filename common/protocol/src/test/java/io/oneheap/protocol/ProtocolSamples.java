@@ -153,6 +153,8 @@ final class ProtocolSamples {
     to.closeMoment(17);
     to.done(3, 7);
     to.keepLocks(new long[] {21, 22});
+    to.askOutcome(-64, 65);
+    to.askAnswer(-66, 67);
     to.fetchAt(18, 25, new long[] {19, 20});
     to.requireRecent(18, 25, 4000, new long[] {19, 20});
     to.scanAt(21, 25, 22, ID, Ids.bucket(23), 24);
@@ -203,6 +205,9 @@ final class ProtocolSamples {
     to.serveShipped(ID, -51, 52, shipment(), new Input(encode("input")));
     to.queued(53);
     to.answersForgotten();
+    to.claimed(68);
+    to.answerForgotten(69);
+    to.decidedLate(-70, 71, ToNode.FORGOTTEN);
     to.inspect(50, true);
   }
 

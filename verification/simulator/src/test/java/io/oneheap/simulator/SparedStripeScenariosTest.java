@@ -10,8 +10,8 @@ import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
 import io.oneheap.simulator.model.HeapLayout;
 import io.oneheap.simulator.world.FakeProcess;
+import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The promise {@code spared}, with the default time limit: while stripe 1 is down, a call that
@@ -24,7 +24,6 @@ class SparedStripeScenariosTest extends StripesStory {
   private SimulatedNode c;
 
   @Test
-  @ExpectedToFail("held-back-batch-stalls-node")
   void aHeldBackBatchDoesNotKeepANewActiveFromGrantingLocksToOtherNodes() {
     holdBackABatchOfA();
     failOver(0);
@@ -33,7 +32,6 @@ class SparedStripeScenariosTest extends StripesStory {
   }
 
   @Test
-  @ExpectedToFail("held-back-batch-stalls-node")
   void aHeldBackBatchDoesNotKeepItsNodesIdleGrantsAfterAReconnection() {
     holdBackABatchOfA();
     succeeds(a.thread().lock(one.lock()).unlock(one.lock()));
@@ -44,7 +42,6 @@ class SparedStripeScenariosTest extends StripesStory {
   }
 
   @Test
-  @ExpectedToFail("held-back-batch-stalls-node")
   void aHeldBackBatchDoesNotKeepAnUnrelatedLockFromOtherNodes() {
     holdBackABatchOfA();
     a.thread().increment(one.field());
@@ -54,7 +51,6 @@ class SparedStripeScenariosTest extends StripesStory {
   }
 
   @Test
-  @ExpectedToFail("held-back-batch-stalls-node")
   void aNodeThatWasPausedRejoinsTheHealthyStripeThoughItsPartThereIsUndecided() {
     SimulatedThread stranded = writerOfBoth(a);
     stripeOneLosesPower();
@@ -64,6 +60,41 @@ class SparedStripeScenariosTest extends StripesStory {
     paused.heal();
 
     isServed(a.thread().read(one.detail()));
+  }
+
+  @Test
+  void itLearnsLaterThatThePartWasSaved() {
+    SimulatedThread stranded = ran(writerOfBoth(a).write(one.list()));
+    List<Faults.Fault> faults = List.of(cutStripesApart(), holdMessagesTo(a, 1));
+    waits(stranded.unlock(one.lock()));
+    expireOnStripeZero(a);
+    succeeds(a.thread().read(one.detail()));
+    SimulatedThread reader = waits(a.thread().read(one.list()));
+
+    faults.get(0).heal(); // So stripe 0 decides, and is the first to tell the node.
+
+    succeeds(stranded);
+    sees(reader, one.list(), 1);
+    faults.get(1).heal();
+    bothHave(1);
+  }
+
+  @Test
+  void andLetsNoStripeForgetTheCommitWhileAnotherMayAskForIt() {
+    begin(TWO_STRIPES.withGroups(4));
+    Runnable heal = commitUndecidedOn(0, writerOfBoth(a));
+    Faults.Fault apart = cutStripesApart();
+    Faults.Fault cut = sim.faults.cutOff(a, 0);
+    a.lastWire(0).lose();
+    heal.run();
+    sim.world.runFor(4 * SECOND);
+    cut.heal();
+    until("welcome", a, 0);
+    succeeds(a.thread().increment(two.neighbour())); // Its parts say which ones are done with.
+
+    apart.heal();
+
+    bothHave(1);
   }
 
   @Test
@@ -124,6 +155,14 @@ class SparedStripeScenariosTest extends StripesStory {
 
     assertThat(fails(blocked, BatchRefusedException.class))
         .hasMessageContaining("gave up on each attempt");
+  }
+
+  private void expireOnStripeZero(SimulatedNode node) {
+    Faults.Fault cut = sim.faults.cutOff(node, 0);
+    sim.world.runFor(4 * SECOND);
+    cut.heal();
+    until("expired", node, 0);
+    until("welcome", node, 0);
   }
 
   /** Leaves a part of {@code b} undecided on stripe 0, and a batch of {@code a} behind it. */

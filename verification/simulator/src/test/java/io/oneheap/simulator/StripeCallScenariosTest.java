@@ -12,6 +12,7 @@ import io.oneheap.simulator.workload.Cashier;
 import io.oneheap.simulator.workload.Payer;
 import io.oneheap.simulator.workload.Transfers;
 import io.oneheap.simulator.workload.Transfers.Transfer;
+import io.oneheap.simulator.world.FakeProcess;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -186,6 +187,30 @@ class StripeCallScenariosTest extends StripesStory {
     assertThat(transfer.tookEffect()).isTrue();
     sim.faults.healAll();
     sim.dismiss(a);
+  }
+
+  @Test
+  void aCallerThatExpiresJoinsAgainAndThenHearsOfTheRunThatWasUndecided() {
+    heatTheLock();
+    Faults.Fault apart = cutStripesApart();
+    Faults.Fault deaf = holdMessagesTo(b, 1);
+    payer.make(transfer);
+    until("prepared", b, 0);
+    aWhile();
+    sim.faults.kill(b, FakeProcess.Death.POWER_LOSS);
+    Faults.Fault cut = sim.faults.cutOff(a, 0);
+    sim.world.runFor(4 * SECOND);
+    cut.heal();
+    until("expired", a, 0);
+
+    succeeds(a.thread().increment(one.field()));
+    assertThat(payer.isIdle()).isFalse();
+    deaf.heal();
+    apart.heal();
+
+    sim.await("the caller", payer::isIdle);
+    assertThat(transfer.tookEffect()).isTrue();
+    assertThat(shipped()).isEqualTo(2);
   }
 
   @Test // S-deps, L-calldeps

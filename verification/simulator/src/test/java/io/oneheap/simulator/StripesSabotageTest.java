@@ -39,6 +39,33 @@ class StripesSabotageTest {
   }
 
   @Test
+  void ifAReturnRidesBehindABatchThatIsTurnedAwayTheLockPassesOn() throws Exception {
+    assertBreaks(
+        DID_NOT_WAIT,
+        new Cut("node.locks.Grants", "mayLeave", "count", 1),
+        TurnedAwayScenariosTest.class,
+        "itsLockStaysOnItsNodeThroughAFailover");
+  }
+
+  @Test
+  void byStampsAloneABatchThatIsSentAgainLosesAnUpdate() throws Exception {
+    assertBreaks(
+        "size",
+        new Cut("node.commit.TurnedAwayBatches", "premisesAgain", "replaceAll", Sabotage.NOTHING),
+        TurnedAwayScenariosTest.class,
+        "aBatchThatPassesItHidesNoLostUpdate");
+  }
+
+  @Test
+  void ifItsNodeConfirmsTooSoonABatchThatIsSentAgainIsRefused() throws Exception {
+    assertBreaks(
+        Promise.NO_FAILURE_WITHOUT_CAUSE,
+        new Cut("node.commit.Batches", "send", "holdBackFor", Sabotage.NOTHING),
+        TurnedAwayScenariosTest.class,
+        "theBatchesBehindItFollowItWithoutAConflict");
+  }
+
+  @Test
   void withoutTheWaitForItsVoteANodeReadsPastIt() throws Exception {
     assertBreaks(
         DID_NOT_WAIT,

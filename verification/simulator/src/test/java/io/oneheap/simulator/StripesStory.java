@@ -43,10 +43,14 @@ abstract class StripesStory extends Story {
 
   /** Saves such a writer's batch, and keeps the outcome from one stripe until the result heals. */
   Runnable commitUndecidedOn(int stripe, SimulatedThread writer) {
+    return commitUndecidedOn(stripe, writer, one);
+  }
+
+  Runnable commitUndecidedOn(int stripe, SimulatedThread writer, HeapLayout.Group locked) {
     List<Faults.Fault> faults = new ArrayList<>(List.of(cutStripesApart()));
     SimulatedNode node = writer.node;
     sim.cues.atNext("prepared", node, stripe, () -> faults.add(holdMessagesFrom(node, stripe)));
-    succeeds(writer.unlock(one.lock()));
+    succeeds(writer.unlock(locked.lock()));
     aWhile();
     return () -> faults.forEach(Faults.Fault::heal);
   }

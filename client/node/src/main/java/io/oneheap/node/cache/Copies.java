@@ -135,6 +135,10 @@ public final class Copies {
     fetch(handles, handle -> !handle.hasGoodCopy());
   }
 
+  public boolean isFetching(Handle handle) {
+    return fetches.containsKey(handle);
+  }
+
   /** Also asks for followed copies, which the caller expects to be invalidated. */
   public void recheck(List<Handle> handles) {
     fetch(handles, handle -> handle.creation == Creation.SAVED);

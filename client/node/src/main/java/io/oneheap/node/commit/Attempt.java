@@ -26,7 +26,7 @@ final class Attempt {
   void add(Window window, Share share) {
     SentPart part = new SentPart(window, share, this);
     parts.add(part);
-    participants.add(new Participant(share.stripe, window.membership.id(), part.number));
+    participants.add(new Participant(share.stripe, part.incarnation, part.number));
   }
 
   boolean isDecided() {

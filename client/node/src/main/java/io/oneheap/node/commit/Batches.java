@@ -12,6 +12,7 @@ import io.oneheap.node.state.Dependencies;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.HeldLock;
 import io.oneheap.node.state.Lock;
+import io.oneheap.node.state.Overlays;
 import io.oneheap.node.strand.Failures;
 import io.oneheap.node.strand.Hold;
 import io.oneheap.node.strand.Strand;
@@ -38,6 +39,8 @@ import org.jspecify.annotations.Nullable;
  * since only then can a stripe refuse it along with them. Otherwise its thread waits for them.
  */
 public final class Batches {
+  public final TurnedAwayBatches turnedAway;
+
   private final Memberships memberships;
   private final Cache cache;
   private final Copies copies;
@@ -69,6 +72,7 @@ public final class Batches {
     this.results = results;
     this.spanning = spanning;
     this.windows = spanning.windows;
+    this.turnedAway = new TurnedAwayBatches(copies);
   }
 
   public long published() {
@@ -89,7 +93,7 @@ public final class Batches {
   /**
    * Returns the drafted objects that need a good copy first. Only a stamp can vouch for an object
    * that is resized. And while a stripe is away, any outdated object may be under a part that waits
-   * for it. A batch on that object would be held back, with all of this node's later ones.
+   * for it. A thread that waits here can still be told that nothing was saved.
    */
   private List<Handle> lackingCopies(Strand strand) {
     List<Handle> lacking = new ArrayList<>(0);
@@ -242,9 +246,22 @@ public final class Batches {
     strand.dependencies = strand.dependencies.plus(Dependencies.on(batch));
   }
 
+  /** If such a batch is turned away, only stamps can vouch for the object when it is sent again. */
+  private boolean resizesUnsaved(Batch batch, Handle handle) {
+    Overlays overlays = copies.overlays(handle);
+    return (overlays.size() > 1 || handle.creation != Creation.SAVED)
+        && !Ids.isBucket(handle.id())
+        && overlays.of(batch).isResizing();
+  }
+
   private void send(Batch batch, EncodedBatch encoded) {
     Window window = windows.get(batch.stripe);
-    SentBatch sent = new SentBatch(window, batch, encoded.shares.get(0), results);
+    Share share = encoded.shares.get(0);
+    if (memberships.count() > 1
+        && share.edited.stream().anyMatch(edited -> resizesUnsaved(batch, edited))) {
+      window.holdBackFor(share);
+    }
+    SentBatch sent = new SentBatch(window, batch, share, results, turnedAway);
     window.add(sent);
     if (encoded.callers == null && window.isBusy()) {
       window.membership.link.sendSoon(sent::send);

@@ -8,23 +8,33 @@ import io.oneheap.protocol.message.ToStripe;
 import java.util.List;
 import java.util.function.Supplier;
 
-/** A batch that lies wholly on one stripe. */
+/** One sending of a batch that lies wholly on one stripe. */
 final class SentBatch extends Sent {
   final Batch batch;
+  final Window window;
 
-  private final Window window;
   private final Results results;
+  private final TurnedAwayBatches turnedAway;
 
-  SentBatch(Window window, Batch batch, Share share, Results results) {
+  SentBatch(
+      Window window, Batch batch, Share share, Results results, TurnedAwayBatches turnedAway) {
     super(window, share);
     this.window = window;
     this.batch = batch;
     this.results = results;
+    this.turnedAway = turnedAway;
   }
 
   @Override
   void send(ToStripe stripe) {
     stripe.batch(number, confirmed, share.premises, share.changes.toInput());
+  }
+
+  /** Sends the batch under a new number, since this one was refused. */
+  void sendAgain() {
+    SentBatch next = new SentBatch(window, batch, share, results, turnedAway);
+    window.add(next);
+    window.membership.link.send(next::send);
   }
 
   /** With {@code followed}, the stripe now follows this node's copies of what it created. */
@@ -34,11 +44,18 @@ final class SentBatch extends Sent {
     results.date(batch);
     results.fold(batch, share);
     results.settle(batch, null);
+    onSettled();
   }
 
   @Override
   void onRefused(Refusal reason) {
-    fail(results.explain(batch, share, reason));
+    if (batch.isRun || (reason != Refusal.ABORTED && reason != Refusal.DEPENDS_ON_REFUSED)) {
+      fail(results.explain(batch, share, reason)); // A run's refusal has declined its calls.
+    } else if (batch.dependencies.failure() != null) {
+      fail(Failures.refused(Refusal.DEPENDS_ON_REFUSED));
+    } else {
+      turnedAway.add(this, reason == Refusal.ABORTED);
+    }
   }
 
   @Override
@@ -54,10 +71,18 @@ final class SentBatch extends Sent {
     fail(forgotten ? Failures.FORGOTTEN : Failures.EXPIRED);
   }
 
-  private void fail(Supplier<HeapException> failure) {
+  void fail(Supplier<HeapException> failure) {
     if (batch.failure() == null) { // A doomed batch's dependents were doomed along with it.
       window.doomDependents(batch);
     }
     results.fail(batch, List.of(share), failure);
+    onSettled();
+  }
+
+  private void onSettled() {
+    window.release(share);
+    if (batch.isTurnedAway) {
+      turnedAway.onSettled(batch);
+    }
   }
 }

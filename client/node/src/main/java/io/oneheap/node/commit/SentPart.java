@@ -8,6 +8,7 @@ import io.oneheap.protocol.message.ToStripe;
 final class SentPart extends Sent {
   final Window window;
   final Attempt attempt;
+  final long incarnation;
 
   /** 0 until the part is prepared. */
   long vote;
@@ -15,13 +16,14 @@ final class SentPart extends Sent {
   /** Whether the stripe is through with the part, so that it needs nothing more from anyone. */
   boolean isOver;
 
-  /** Whether the node expired there so long ago that the stripe could not say. */
-  boolean isForgotten;
+  /** Whether the incarnation that sent it has ended. */
+  boolean hasExpired;
 
   SentPart(Window window, Share share, Attempt attempt) {
     super(window, share);
     this.window = window;
     this.attempt = attempt;
+    this.incarnation = window.membership.id();
   }
 
   boolean isAnswered() {
@@ -36,7 +38,7 @@ final class SentPart extends Sent {
 
   /** Tells the stripe the outcome, if that is known and the stripe may lack it. */
   void sendOutcome(ToStripe stripe) {
-    if (!isOver && attempt.isDecided()) {
+    if (!isOver && !hasExpired && attempt.isDecided()) {
       stripe.outcome(number, attempt.stamp());
     }
   }
@@ -76,7 +78,6 @@ final class SentPart extends Sent {
       onDecided(Part.ABORTED, false);
     } else if (!isOver) {
       isOver = true;
-      isForgotten = true;
       attempt.onForgotten(this);
     }
   }

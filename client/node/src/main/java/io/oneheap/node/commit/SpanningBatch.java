@@ -105,7 +105,7 @@ final class SpanningBatch {
   void onCommitted(boolean followed) {
     batch.stamp = attempt.stamp();
     for (SentPart part : attempt.parts) {
-      results.create(batch, part.share, followed && part.isAnswered() && !part.isForgotten);
+      results.create(batch, part.share, followed && part.isAnswered() && !part.hasExpired);
     }
     results.date(batch);
     for (SentPart part : attempt.parts) {
@@ -140,7 +140,7 @@ final class SpanningBatch {
   private static HeapException abortedTooOften() {
     return new BatchRefusedException(
         "None of the batch was saved. The stripes that it spans gave up on each attempt for"
-            + " the whole time limit, because a part came late or met another batch. Check"
+            + " the whole time limit, because a part came late, met another batch or found no memory. Check"
             + " this node's links, or change less under one lock, and repeat the work.");
   }
 

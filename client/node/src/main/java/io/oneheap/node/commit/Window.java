@@ -13,8 +13,8 @@ import io.oneheap.protocol.message.ToStripe;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -43,10 +43,15 @@ public final class Window {
   /** The parts that some stripe may yet be asked about, by number. */
   private final Long2ObjectLinkedOpenHashMap<SentPart> parts = new Long2ObjectLinkedOpenHashMap<>();
 
+  /** The parts that were undecided when an earlier incarnation expired. */
+  private final List<SentPart> formerParts = new ArrayList<>(0);
+
   /** What is retold ahead of a welcome or an expiry. It waits until no copy is followed. */
   private final Map<Long, Consumer<Sent>> retold = new HashMap<>();
 
-  private final Map<Share, Long> heldBack = new HashMap<>();
+  /** What {@link #holdBackFor} lets be confirmed, lowest first. */
+  private final Map<Share, Long> heldBack = new LinkedHashMap<>();
+
   private final Set<Strand> waitingForRoom = new LinkedHashSet<>();
   private long unansweredBytes;
   private long lastNumber;
@@ -61,9 +66,9 @@ public final class Window {
   }
 
   long confirmed() {
-    long confirmed = lastNumber - unanswered.size();
+    long confirmed = lastAnswered();
     if (!heldBack.isEmpty()) {
-      long least = Math.max(confirmed - MAX_HELD_BACK, Collections.min(heldBack.values()));
+      long least = Math.max(confirmed - MAX_HELD_BACK, heldBack.values().iterator().next());
       confirmed = Math.min(confirmed, least);
     }
     return confirmed;
@@ -74,11 +79,17 @@ public final class Window {
    * in a later attempt the stripe must still tell those from another node's.
    */
   void holdBackFor(Share share) {
-    heldBack.put(share, confirmed());
+    heldBack.put(share, lastAnswered());
+  }
+
+  private long lastAnswered() {
+    return lastNumber - unanswered.size();
   }
 
   void release(Share share) {
-    heldBack.remove(share);
+    if (!heldBack.isEmpty()) {
+      heldBack.remove(share);
+    }
   }
 
   /** Returns the number up to which the stripe may forget this node's parts. One must be open. */
@@ -142,6 +153,7 @@ public final class Window {
 
   public void resendAll(ToStripe stripe) {
     retold.clear();
+    formerParts.forEach(part -> stripe.askOutcome(part.incarnation, part.number));
     parts.values().forEach(part -> part.sendOutcome(stripe));
     unanswered.forEach(sent -> sent.send(stripe));
   }
@@ -165,6 +177,19 @@ public final class Window {
   public void onDecided(long number, long stamp) {
     boolean followed = membership.isWelcomed();
     hear(number, sent -> ((SentPart) sent).onDecided(stamp, followed));
+  }
+
+  public void onDecidedLate(long incarnation, long number, long stamp) {
+    for (SentPart part : List.copyOf(formerParts)) {
+      if (part.incarnation == incarnation && part.number == number) {
+        formerParts.remove(part);
+        if (stamp == ToNode.FORGOTTEN) {
+          part.onLost(true);
+        } else {
+          part.onDecided(stamp, false);
+        }
+      }
+    }
   }
 
   private void hear(long number, Consumer<Sent> answer) {
@@ -205,15 +230,23 @@ public final class Window {
     retold.clear();
   }
 
-  /** A stripe decides a node's parts before it tells that node of its expiry. */
+  /**
+   * A part that is undecided outlives the incarnation. Until this stripe has its outcome, the node
+   * lets no other stripe forget that.
+   */
   public void onExpired(long lastBatch, long through) {
+    parts.values().forEach(part -> part.hasExpired = true);
     onWelcome(lastBatch, through);
     for (Sent sent : open()) {
-      check(sent.number > lastBatch, "an expiry follows the outcomes");
-      answered(sent.number);
-      sent.onLost(lastBatch == ToNode.FORGOTTEN);
+      if (sent.number <= lastBatch) {
+        formerParts.add((SentPart) sent);
+      } else {
+        answered(sent.number);
+        sent.onLost(lastBatch == ToNode.FORGOTTEN);
+      }
     }
     parts.clear();
+    heldBack.clear();
     lastNumber = 0;
   }
 

@@ -229,6 +229,7 @@ final class NodeAssembly {
       }
       memberships.tick();
       spanning.tick();
+      batches.turnedAway.tick();
       stalls.tick(locks.probes::lookForHolder);
       locks.probes.tick();
       moments.tick();

@@ -95,12 +95,16 @@ final class StripeReceiver implements ToNode {
   public void expired(long lastBatch, long through) {
     link.expectActive();
     link.hangUp("ended this node's lease");
+    if (membership.isLeaving() && node.calls.forgetClaims(membership)) {
+      return; // It will not join again, so it checks in as it is until those calls have answers.
+    }
     membership.lease.end();
     node.hideCopiesIfLapsed(membership);
     unfollowAll();
     advance(through);
     node.spanning.onExpired(membership);
     window.onExpired(lastBatch, through);
+    node.batches.turnedAway.onExpired(membership);
     node.grants.onExpired(membership);
     node.calls.onExpired(membership, lastBatch == FORGOTTEN);
     node.executors.forgetQueues(membership);
@@ -144,6 +148,12 @@ final class StripeReceiver implements ToNode {
   public void decided(long number, long stamp) {
     shown(stamp);
     window.onDecided(number, stamp);
+  }
+
+  @Override
+  public void decidedLate(long incarnation, long number, long stamp) {
+    shown(stamp);
+    window.onDecidedLate(incarnation, number, stamp);
   }
 
   @Override
@@ -286,6 +296,18 @@ final class StripeReceiver implements ToNode {
   public void answersForgotten() {
     link.expectActive();
     node.calls.onAnswersForgotten(membership);
+  }
+
+  @Override
+  public void claimed(long number) {
+    link.expectActive();
+    node.calls.onClaimed(number);
+  }
+
+  @Override
+  public void answerForgotten(long number) {
+    link.expectActive();
+    node.calls.onAnswerForgotten(number);
   }
 
   @Override

@@ -41,6 +41,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -78,6 +79,9 @@ public final class Calls {
 
     private @Nullable Object[] answer = Parcels.DECLINED;
     boolean outlivedConnection;
+
+    /** The incarnation that made it, if that expired while an undecided run had claimed it. */
+    private @Nullable Long formerCaller;
 
     private Call(Strand caller, Handle lock, Membership owner, @Nullable Object[] arguments) {
       this.owner = owner;
@@ -306,6 +310,7 @@ public final class Calls {
     Call call = open.get(number);
     if (call != null) {
       memberships.stamps.raise(stamp);
+      call.formerCaller = null;
       call.fate.stamp = stamp;
       call.answer = Parcels.read(parcel, cache);
       if (call.answer.length == 0) {
@@ -341,21 +346,62 @@ public final class Calls {
     forgotten |= owner.bit();
   }
 
+  public void onClaimed(long number) {
+    Call call = open.get(number);
+    if (call != null) {
+      call.formerCaller = call.owner.id();
+    }
+  }
+
+  /** Returns whether the stripe has said of any of this incarnation's calls that it is claimed. */
+  public boolean forgetClaims(Membership owner) {
+    boolean any = false;
+    for (Call call : open.values()) {
+      if (call.owner == owner && Objects.equals(call.formerCaller, owner.id())) {
+        call.formerCaller = null;
+        any = true;
+      }
+    }
+    return any;
+  }
+
+  public void onAnswerForgotten(long number) {
+    Call call = open.remove(number);
+    if (call != null) {
+      settleUnknown(call);
+    }
+  }
+
+  private void settleUnknown(Call call) {
+    call.fate.stamp = memberships.stamps.highest();
+    settle(call, Failures.FORGOTTEN);
+  }
+
   public void onCheckIn(Membership owner) {
     unconfirmed |= called & owner.bit();
     for (long number : openOn(owner)) {
-      open.get(number).outlivedConnection = true;
-      owner.link.send(stripe -> stripe.decline(owner.id(), number));
+      Call call = open.get(number);
+      call.outlivedConnection = true;
+      Long former = call.formerCaller;
+      owner.link.send(
+          former == null
+              ? stripe -> stripe.decline(owner.id(), number)
+              : stripe -> stripe.askAnswer(former, number));
     }
   }
 
   public void onExpired(Membership owner, boolean allForgotten) {
     boolean anyForgotten = allForgotten || (forgotten & owner.bit()) != 0;
     for (long number : openOn(owner)) {
+      if (open.get(number).formerCaller != null) {
+        continue; // The next incarnation asks for its answer.
+      }
       Call call = open.remove(number);
-      boolean unknown = anyForgotten && call.answer.length == 0;
-      call.fate.stamp = unknown ? memberships.stamps.highest() : call.fate.stamp;
-      settle(call, unknown ? Failures.FORGOTTEN : null);
+      if (anyForgotten && call.answer.length == 0) {
+        settleUnknown(call);
+      } else {
+        settle(call, null);
+      }
     }
     forgotten &= ~owner.bit();
   }

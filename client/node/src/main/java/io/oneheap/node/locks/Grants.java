@@ -342,15 +342,16 @@ public final class Grants {
   }
 
   /**
-   * Returns whether a return could ride behind all that the lock depends on. If not, the lock is
-   * pinned until the batch in the way is settled.
+   * Returns whether a return could ride behind all that the lock depends on. With several stripes
+   * it cannot, since a batch may be turned away and sent again. The lock is then pinned until the
+   * batch is settled.
    */
-  private static boolean mayLeave(Lock lock) {
-    Batch elsewhere = lock.dependencies().unsettledBeyond(lock.stripe);
-    if (elsewhere != null) {
-      elsewhere.pin(lock);
+  private boolean mayLeave(Lock lock) {
+    Batch awaited = memberships.count() == 1 ? null : lock.dependencies().newestUnsettled();
+    if (awaited != null) {
+      awaited.pin(lock);
     }
-    return elsewhere == null;
+    return awaited == null;
   }
 
   /** The return is sent behind the lock's unacknowledged batches, which saves a round trip. */

@@ -146,6 +146,7 @@ public final class Locks {
       lock.raiseStamp(Mode.WRITE, batch.stamp);
       lock.handedOnAt = changes.now();
       grants.advance(lock);
+      grants.shareNewEntry(lock);
     }
     for (Lock lock : batch.takePinnedByReaders()) {
       lock.readerPins--;

@@ -17,7 +17,7 @@ public final class Batch {
   /** The stripe that the batch lies wholly on, or {@link #SEVERAL}. */
   public final int stripe;
 
-  /** Its number on that stripe. */
+  /** Its number on that stripe, unless it {@link #isTurnedAway}. */
   public final long number;
 
   /** Once it is known to be saved: its stamp, or a later one if that was lost with a connection. */
@@ -40,6 +40,9 @@ public final class Batch {
 
   /** Whether it saves the calls that its node has served. */
   public boolean isRun;
+
+  /** Whether its stripe has refused it as one to send again. */
+  public boolean isTurnedAway;
 
   /** When it was published, by the node's count of changes. */
   public long publishedAt;

@@ -96,13 +96,16 @@ public final class Dependencies {
   }
 
   /**
-   * Returns the newest unsettled batch that does not lie wholly on a stripe. Nothing can be sent
-   * there behind these batches until there is none. For {@link Batch#SEVERAL}, any batch counts.
+   * Returns the newest unsettled batch that does not lie wholly on a stripe, or that it has turned
+   * away. Nothing can be sent there behind these batches until there is none. For {@link
+   * Batch#SEVERAL}, any batch counts.
    */
   public @Nullable Batch unsettledBeyond(int stripe) {
     for (int i = batches.length - 1; i >= 0; i--) {
-      if ((batches[i].stripe != stripe || stripe == Batch.SEVERAL) && !batches[i].isSettled()) {
-        return batches[i];
+      Batch batch = batches[i];
+      if ((batch.stripe != stripe || stripe == Batch.SEVERAL || batch.isTurnedAway)
+          && !batch.isSettled()) {
+        return batch;
       }
     }
     return null;

@@ -1,5 +1,7 @@
 package io.oneheap.protocol.message;
 
+import static io.oneheap.protocol.message.SessionMessages.ToNode.FORGOTTEN;
+
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Part;
@@ -16,6 +18,8 @@ public final class CommitCodec {
   private static final int PREPARED = Tags.COMMIT + 6;
   private static final int DECIDED = Tags.COMMIT + 7;
   private static final int DONE = Tags.COMMIT + 8;
+  private static final int ASK_OUTCOME = Tags.COMMIT + 9;
+  private static final int DECIDED_LATE = Tags.COMMIT + 10;
   private static final int KEEP_LOCKS = Tags.COMMIT + 12;
 
   private CommitCodec() {}
@@ -50,6 +54,11 @@ public final class CommitCodec {
     default void keepLocks(long[] ids) {
       Ids.writeAll(begin(KEEP_LOCKS), ids);
     }
+
+    @Override
+    default void askOutcome(long incarnation, long number) {
+      begin(ASK_OUTCOME).writeFixed(incarnation).writeVar(number);
+    }
   }
 
   static void readToStripe(int tag, Input in, CommitMessages.ToStripe to) {
@@ -64,6 +73,7 @@ public final class CommitCodec {
       }
       case OUTCOME -> to.outcome(in.readVar(), in.readVar());
       case KEEP_LOCKS -> to.keepLocks(Ids.readAll(in));
+      case ASK_OUTCOME -> to.askOutcome(in.readFixed(), in.readVar());
       case DONE -> to.done(in.readVar(), in.readVar());
       default -> throw Tags.unknown(tag);
     }
@@ -90,6 +100,11 @@ public final class CommitCodec {
     default void decided(long number, long stamp) {
       begin(DECIDED).writeVar(number).writeVar(stamp);
     }
+
+    @Override
+    default void decidedLate(long incarnation, long number, long stamp) {
+      begin(DECIDED_LATE).writeFixed(incarnation).writeVar(number).writeVar(stamp - FORGOTTEN);
+    }
   }
 
   static void readToNode(int tag, Input in, CommitMessages.ToNode to) {
@@ -98,6 +113,7 @@ public final class CommitCodec {
       case REFUSED -> to.refused(in.readVar(), Refusal.read(in));
       case PREPARED -> to.prepared(in.readVar(), in.readVar());
       case DECIDED -> to.decided(in.readVar(), in.readVar());
+      case DECIDED_LATE -> to.decidedLate(in.readFixed(), in.readVar(), in.readVar() + FORGOTTEN);
       default -> throw Tags.unknown(tag);
     }
   }

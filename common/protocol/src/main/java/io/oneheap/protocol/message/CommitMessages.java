@@ -46,6 +46,12 @@ public final class CommitMessages {
      * may ask about their locks long after those changes.
      */
     void keepLocks(long[] ids);
+
+    /**
+     * Asks for the outcome of a part that was undecided when an earlier incarnation of this node
+     * expired. It belongs in a check-in, so that the answer comes before any copy that shows it.
+     */
+    void askOutcome(long incarnation, long number);
   }
 
   /** From a server to a node. */
@@ -69,5 +75,13 @@ public final class CommitMessages {
      * @param stamp the batch's, or {@link Part#ABORTED}
      */
     void decided(long number, long stamp);
+
+    /**
+     * Answers {@link ToStripe#askOutcome}, once the outcome is saved. No copy of the part's objects
+     * is followed.
+     *
+     * @param stamp as in {@link #decided}, or {@link SessionMessages.ToNode#FORGOTTEN}
+     */
+    void decidedLate(long incarnation, long number, long stamp);
   }
 }

@@ -20,6 +20,9 @@ public final class DelegationCodec {
   private static final int REPLY = Tags.DELEGATION + 8;
   private static final int SERVE_SHIPPED = Tags.DELEGATION + 9;
   private static final int QUEUED = Tags.DELEGATION + 10;
+  private static final int CLAIMED = Tags.DELEGATION + 11;
+  private static final int ASK_ANSWER = Tags.DELEGATION + 12;
+  private static final int ANSWER_FORGOTTEN = Tags.DELEGATION + 13;
 
   private DelegationCodec() {}
 
@@ -52,6 +55,11 @@ public final class DelegationCodec {
     default void confirmCalls(long through, long[] open) {
       Ids.writeAll(begin(CONFIRM_CALLS).writeVar(through), open);
     }
+
+    @Override
+    default void askAnswer(long incarnation, long number) {
+      begin(ASK_ANSWER).writeFixed(incarnation).writeVar(number);
+    }
   }
 
   static void readToStripe(int tag, Input in, DelegationMessages.ToStripe to) {
@@ -62,6 +70,7 @@ public final class DelegationCodec {
       case REPLY -> to.reply(in.readFixed(), in.readVar(), in.readVar(), in.readSized());
       case DECLINE -> to.decline(in.readFixed(), in.readVar());
       case CONFIRM_CALLS -> to.confirmCalls(in.readVar(), Ids.readAll(in));
+      case ASK_ANSWER -> to.askAnswer(in.readFixed(), in.readVar());
       default -> throw Tags.unknown(tag);
     }
   }
@@ -97,6 +106,16 @@ public final class DelegationCodec {
     default void answersForgotten() {
       begin(ANSWERS_FORGOTTEN);
     }
+
+    @Override
+    default void claimed(long number) {
+      begin(CLAIMED).writeVar(number);
+    }
+
+    @Override
+    default void answerForgotten(long number) {
+      begin(ANSWER_FORGOTTEN).writeVar(number);
+    }
   }
 
   static void readToNode(int tag, Input in, DelegationMessages.ToNode to) {
@@ -109,6 +128,8 @@ public final class DelegationCodec {
       case QUEUED -> to.queued(in.readVar());
       case ANSWERED -> to.answered(in.readVar(), in.readVar(), in.readSized());
       case ANSWERS_FORGOTTEN -> to.answersForgotten();
+      case CLAIMED -> to.claimed(in.readVar());
+      case ANSWER_FORGOTTEN -> to.answerForgotten(in.readVar());
       default -> throw Tags.unknown(tag);
     }
   }

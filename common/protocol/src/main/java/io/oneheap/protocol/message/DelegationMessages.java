@@ -44,6 +44,9 @@ public final class DelegationMessages {
      * Says that the node has the answer to each of its calls up to a number, except {@code open}.
      */
     void confirmCalls(long through, long[] open);
+
+    /** Asks for the answer to a call that was {@linkplain ToNode#claimed claimed} at an expiry. */
+    void askAnswer(long incarnation, long number);
   }
 
   /** From a server to a node. */
@@ -59,7 +62,8 @@ public final class DelegationMessages {
 
     /**
      * Gives a call's only answer, after the invalidations that it caused. It may come more than
-     * once. An expiry follows all the answers, and the calls that are then left never take effect.
+     * once. An expiry follows all the answers, and the calls that are then left never take effect,
+     * unless they are {@link #claimed}.
      *
      * @param stamp at or above all that the body has seen or saved. This stripe may not have saved
      *     it.
@@ -71,5 +75,14 @@ public final class DelegationMessages {
      * were not confirmed.
      */
     void answersForgotten();
+
+    /**
+     * Comes before an expiry, for each call whose run over several stripes is undecided. The node's
+     * next incarnation must {@linkplain ToStripe#askAnswer ask} for the answer.
+     */
+    void claimed(long number);
+
+    /** The stripe has dropped the answer that the node has asked for. */
+    void answerForgotten(long number);
   }
 }

@@ -1,5 +1,6 @@
 package io.oneheap.stripe.commit;
 
+import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.MalformedException;
 import io.oneheap.protocol.Part;
@@ -21,6 +22,8 @@ import java.util.function.Consumer;
  * view.
  */
 public final class BatchLogger {
+  private static final int SMALL_PART_BYTES = 16 << 10;
+
   private final SavedState saved;
   private final Clock clock;
   private final Appender log;
@@ -34,7 +37,11 @@ public final class BatchLogger {
 
   /** A batch, or a part's share of one, as its node has sent it. */
   public record Sent(
-      long incarnation, long number, long confirmed, Premises premises, Input changes) {}
+      long incarnation, long number, long confirmed, Premises premises, Input changes) {
+    Sent emptied() {
+      return new Sent(incarnation, number, confirmed, Premises.NONE, new Input(new byte[0]));
+    }
+  }
 
   /**
    * Starts with the parts that earlier views left undecided.
@@ -67,9 +74,10 @@ public final class BatchLogger {
     }
     LongList ids = accept(sent, window);
     if (openParts.holdsBack(sent.incarnation(), ids)) {
-      openParts.inTurn(sent.incarnation(), ids, () -> logBatch(sent));
+      openParts.inTurn(
+          sent.incarnation(), ids, sent.changes().remaining(), blocked -> logBatch(sent, blocked));
     } else {
-      logBatch(sent);
+      logBatch(sent, false);
     }
   }
 
@@ -78,8 +86,15 @@ public final class BatchLogger {
       return;
     }
     checkPlace(sent, part);
-    LongList ids = accept(sent, window);
-    afterHeldBack(sent.incarnation(), () -> logPart(sent, part, ids));
+    boolean fits = hasMemoryFor(sent);
+    // Only a run's refusal needs what it holds, to decline its calls.
+    Sent kept = fits || Answers.isRun(sent.changes()) ? sent : sent.emptied();
+    LongList ids = accept(kept, window);
+    openParts.inTurn(
+        sent.incarnation(),
+        LongList.of(),
+        kept.changes().remaining(),
+        blocked -> logPart(kept, part, ids, fits));
   }
 
   /** Takes an outcome from a part's writer. An abort may come ahead of the part. */
@@ -128,7 +143,15 @@ public final class BatchLogger {
 
   /** Runs an action once all that a node has sent so far is logged. */
   public void afterHeldBack(long incarnation, Runnable action) {
-    openParts.inTurn(incarnation, LongList.of(), action);
+    openParts.inTurn(incarnation, LongList.of(), 0, blocked -> action.run());
+  }
+
+  public long heldBackBytes() {
+    return openParts.heldBytes();
+  }
+
+  public void tick(long elapsedNanos) {
+    openParts.tick(elapsedNanos);
   }
 
   /** The node's expiry is about to be logged, and nothing of its own may follow that. */
@@ -164,15 +187,30 @@ public final class BatchLogger {
     own.checkAll(part.locks());
   }
 
-  private void logBatch(Sent sent) {
+  private void logBatch(Sent sent, boolean blocked) {
     Records.Batch batch = stamped(sent);
-    log.append(out -> Records.batch(out, batch));
+    log.append(
+        blocked ? out -> Records.blockedBatch(out, batch) : out -> Records.batch(out, batch));
   }
 
-  private void logPart(Sent sent, Part part, LongList ids) {
+  private void logPart(Sent sent, Part part, LongList ids, boolean fits) {
     Records.Batch batch = stamped(sent);
-    boolean blocked = !openParts.tryOpen(PartId.of(batch), batch.stamp(), ids);
+    boolean blocked = !fits || !openParts.tryOpen(batch, ids);
     log.append(out -> Records.part(out, batch, part, blocked));
+  }
+
+  /**
+   * Every server keeps an undecided part on its Java heap, for as long as another stripe is down.
+   */
+  private boolean hasMemoryFor(Sent part) {
+    int bytes = part.changes().remaining();
+    if (bytes < SMALL_PART_BYTES) {
+      return true;
+    }
+    long budget = Capacity.workingBytes(settings) / 4;
+    long used = openParts.openBytes() + openParts.heldBytes();
+    // The largest part is as large as the budget, and small ones must not keep it out.
+    return used < budget / 8 || used + bytes <= budget;
   }
 
   private Records.Batch stamped(Sent sent) {

@@ -1,6 +1,9 @@
 package io.oneheap.stripe.commit;
 
 import io.oneheap.stripe.log.PartId;
+import io.oneheap.stripe.log.Records;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -9,46 +12,69 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.stream.LongStream;
 
 /**
  * The parts that are in the log while their outcomes are not, during one view. Nothing else may
- * change their objects. So a batch that meets one is held back, with all that its node sends after
- * it, and another part that meets one is refused.
+ * change their objects. So another part that meets one is refused, and a batch that meets one is
+ * held back, with all that its node sends after it.
+ *
+ * <p>A part may stay open for as long as another stripe is down. So a batch is held back only
+ * briefly, and then turned away, for its node to send again.
  */
 final class OpenParts {
-  private record Open(long vote, LongList ids) {}
+  /** No batch waits for longer, nor for a part that has been open for longer. */
+  private static final long PATIENCE_NANOS = 250_000_000;
+
+  /** Logs something whose turn has come. */
+  interface Logging {
+    /** It is {@code blocked} if an open part still changes one of its objects. */
+    void log(boolean blocked);
+  }
+
+  private record Open(long vote, LongList ids, int bytes) {}
 
   /** What waits to be logged, until no open part changes any of {@code ids}. */
-  private record Held(LongSet ids, Runnable logging) {}
+  private record Held(LongSet ids, int bytes, long sinceNanos, Logging logging) {}
 
   private final Map<PartId, Open> open = new HashMap<>();
-  private final LongSet objects = new LongOpenHashSet();
+
+  /** The open parts' objects, and since when. */
+  private final Long2LongMap objects = new Long2LongOpenHashMap();
 
   /** By incarnation. The first of each queue meets an open part. */
   private final Long2ObjectMap<ArrayDeque<Held>> held = new Long2ObjectLinkedOpenHashMap<>();
 
+  private long nowNanos;
+  private long openBytes;
+
   OpenParts(SavedParts inherited) {
-    inherited.undecided().forEach(part -> open(part.id, part.vote(), part.ids));
+    for (PreparedPart part : inherited.undecided()) {
+      open(part.batch, part.ids);
+    }
   }
 
-  /** Returns whether a node's next batch, which changes these objects, must be held back. */
+  /** Returns whether a node's next batch, which changes these objects, cannot simply be logged. */
   boolean holdsBack(long incarnation, LongList ids) {
-    return !open.isEmpty() && (held.containsKey(incarnation) || meet(ids, objects));
+    return !open.isEmpty() && (held.containsKey(incarnation) || meet(ids, objects.keySet()));
   }
 
-  /** Runs an action after all that is held back for the node, once these objects are free. */
-  void inTurn(long incarnation, LongList ids, Runnable logging) {
-    if (holdsBack(incarnation, ids)) {
-      held.computeIfAbsent(incarnation, first -> new ArrayDeque<>())
-          .add(new Held(new LongOpenHashSet(ids), logging));
-    } else {
-      logging.run();
+  /** Logs something after all that is held back for the node, once its own wait is over. */
+  void inTurn(long incarnation, LongList ids, int bytes, Logging logging) {
+    if (!holdsBack(incarnation, ids)) {
+      logging.log(false);
+      return;
+    }
+    ArrayDeque<Held> queue = held.computeIfAbsent(incarnation, first -> new ArrayDeque<>());
+    queue.add(new Held(new LongOpenHashSet(ids), bytes, nowNanos, logging));
+    if (queue.size() == 1) {
+      logDue(incarnation);
     }
   }
 
   /** Opens a part, unless it meets another, or a waiting batch that it could keep out for ever. */
-  boolean tryOpen(PartId id, long vote, LongList ids) {
-    if (meet(ids, objects)) {
+  boolean tryOpen(Records.Batch part, LongList ids) {
+    if (meet(ids, objects.keySet())) {
       return false;
     }
     for (ArrayDeque<Held> queue : held.values()) {
@@ -56,13 +82,15 @@ final class OpenParts {
         return false;
       }
     }
-    open(id, vote, ids);
+    open(part, ids);
     return true;
   }
 
-  private void open(PartId id, long vote, LongList ids) {
-    open.put(id, new Open(vote, ids));
-    objects.addAll(ids);
+  private void open(Records.Batch part, LongList ids) {
+    int bytes = part.changes().remaining();
+    open.put(PartId.of(part), new Open(part.stamp(), ids, bytes));
+    openBytes += bytes;
+    ids.forEach((long changed) -> objects.put(changed, nowNanos));
   }
 
   /** Returns the vote of a part that is open, or 0. */
@@ -74,24 +102,50 @@ final class OpenParts {
   /** A part's outcome is logged, or it was refused. This logs all that can now go on. */
   void close(PartId id) {
     Open part = open.remove(id);
-    if (part == null) {
-      return;
+    if (part != null) {
+      openBytes -= part.bytes();
+      part.ids().forEach((long changed) -> objects.remove(changed));
+      logAllDue();
     }
-    part.ids().forEach((long changed) -> objects.remove(changed));
-    for (long incarnation : held.keySet().toLongArray()) {
-      ArrayDeque<Held> queue = held.remove(incarnation);
-      while (!queue.isEmpty() && queue.getFirst().ids().longStream().noneMatch(objects::contains)) {
-        queue.removeFirst().logging().run();
-      }
-      if (!queue.isEmpty()) {
-        held.put(incarnation, queue);
-      }
-    }
+  }
+
+  void tick(long elapsedNanos) {
+    nowNanos += elapsedNanos;
+    logAllDue();
+  }
+
+  long openBytes() {
+    return openBytes;
+  }
+
+  long heldBytes() {
+    return held.values().stream().flatMap(ArrayDeque::stream).mapToLong(Held::bytes).sum();
   }
 
   /** Drops what is held back for a node whose expiry is logged. */
   void drop(long incarnation) {
     held.remove(incarnation);
+  }
+
+  private void logAllDue() {
+    for (long incarnation : held.keySet().toLongArray()) {
+      logDue(incarnation);
+    }
+  }
+
+  private void logDue(long incarnation) {
+    ArrayDeque<Held> queue = held.remove(incarnation);
+    while (!queue.isEmpty()) {
+      Held first = queue.getFirst();
+      long[] openSince =
+          first.ids().longStream().filter(objects::containsKey).map(objects::get).toArray();
+      long sinceNanos = LongStream.of(openSince).reduce(first.sinceNanos(), Math::min);
+      if (openSince.length > 0 && nowNanos - sinceNanos < PATIENCE_NANOS) {
+        held.put(incarnation, queue);
+        return;
+      }
+      queue.removeFirst().logging().log(openSince.length > 0);
+    }
   }
 
   private static boolean meet(LongList ids, LongSet others) {

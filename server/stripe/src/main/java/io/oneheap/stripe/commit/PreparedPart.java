@@ -89,9 +89,11 @@ public final class PreparedPart {
   }
 
   void write(Output out) {
-    Output changes = new Output();
-    batch.write(changes);
-    part.write(out).writeVar(growthBytes).writeSized(changes.toInput());
+    Output head = batch.writeHead(new Output());
+    part.write(out)
+        .writeVar(growthBytes)
+        .writeVar((long) head.size() + batch.changes().remaining());
+    out.writeBytes(head.toInput()).writeBytes(batch.changes());
   }
 
   static PreparedPart read(Input in) {

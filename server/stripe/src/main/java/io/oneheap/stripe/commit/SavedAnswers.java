@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.function.LongConsumer;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What is saved about delegated calls. A call's first answer in the log is its only one, and an
@@ -186,6 +187,25 @@ public final class SavedAnswers {
     if (account != null) {
       account.unconfirmed.forEach((number, parcel) -> to.answer(caller, number, new Input(parcel)));
     }
+  }
+
+  public void forEachClaimed(long caller, LongConsumer to) {
+    Account account = accounts.get(caller);
+    if (account != null) {
+      account.claimed.forEach(to);
+    }
+  }
+
+  public boolean isClaimed(long caller, long number) {
+    Account account = accounts.get(caller);
+    return account != null && account.claimed.contains(number);
+  }
+
+  /** Returns a call's answer, if that is kept. */
+  public @Nullable Input unconfirmed(long caller, long number) {
+    Account account = accounts.get(caller);
+    byte[] parcel = account == null ? null : account.unconfirmed.get(number);
+    return parcel == null ? null : new Input(parcel);
   }
 
   /** Reports each id that an answer refers to. They are roots until their callers have them. */

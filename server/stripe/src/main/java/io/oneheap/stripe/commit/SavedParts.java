@@ -190,9 +190,11 @@ public final class SavedParts {
     }
   }
 
-  /** Writes each entry to whichever chunk {@code chunk} then gives. */
-  void write(Supplier<Output> chunk) {
-    undecided().forEach(part -> part.write(chunk.get().writeByte(UNDECIDED)));
+  void write(SnapshotChunks chunks) {
+    for (PreparedPart part : undecided()) {
+      chunks.later(SnapshotChunks.PARTS, out -> part.write(out.writeByte(UNDECIDED)));
+    }
+    Supplier<Output> chunk = chunks.beginMany(SnapshotChunks.PARTS);
     for (long writer : commits.keySet()) {
       for (Map.Entry<Long, Commit> commit : commits.get(writer).entrySet()) {
         Output out = new PartId(writer, commit.getKey()).write(chunk.get().writeByte(COMMITTED));

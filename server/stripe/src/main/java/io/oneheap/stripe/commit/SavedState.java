@@ -206,13 +206,16 @@ public final class SavedState implements Records.Visitor {
   }
 
   @Override
-  public void batch(Records.Batch batch) {
+  public void batch(Records.Batch batch, boolean blocked) {
     Incarnation sender = advance(batch);
     boolean isRun = Answers.isRun(batch.changes());
-    if (observer != null) {
+    Refusal refusal = checkPremises(batch, sender, isRun);
+    if (blocked) {
+      // Nothing may take this for the objects' next change, since the part's stamp may be lower.
+      refusal = Refusal.ABORTED;
+    } else if (observer != null) {
       observer.beforeChanges(batch.changes(), batch.stamp());
     }
-    Refusal refusal = checkPremises(batch, sender, isRun);
     ObjectStore.Outcome outcome =
         refusal == null
             ? store.apply(batch.changes(), batch.stamp(), batch.storeFull())
@@ -439,7 +442,7 @@ public final class SavedState implements Records.Visitor {
     eras.write(clocks);
     roster.write(chunks.beginMany(SnapshotChunks.ROSTER));
     answers.write(chunks.beginMany(SnapshotChunks.ANSWERS));
-    parts.write(chunks.beginMany(SnapshotChunks.PARTS));
+    parts.write(chunks);
     Supplier<Output> trailsChunk = chunks.beginMany(SnapshotChunks.TRAILS);
     trails.forEach((id, trail) -> trail.write(trailsChunk.get().writeFixed(id)));
     lockHistory.chunks().forEach(chunk -> chunks.later(SnapshotChunks.LOCK_HISTORY, chunk));

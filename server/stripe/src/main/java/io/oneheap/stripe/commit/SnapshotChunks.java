@@ -73,7 +73,8 @@ public final class SnapshotChunks implements StateMachine.Snapshot {
     if (!written.isEmpty()) {
       return written.removeFirst().toArray();
     } else if (!putOff.isEmpty()) {
-      return putOff.removeFirst().get().toArray();
+      Output chunk = putOff.removeFirst().get();
+      return chunk.size() == chunk.array().length ? chunk.array() : chunk.toArray();
     }
     if (!objectsRemain) {
       return null;

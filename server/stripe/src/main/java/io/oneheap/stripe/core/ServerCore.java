@@ -170,7 +170,8 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
     Caller caller = callers.get(connection);
     return caller == null
         || caller.node == null
-        || replica.unsavedBytes() < Capacity.workingBytes(settings) / 8;
+        || replica.unsavedBytes() + (active == null ? 0 : active.heldBackBytes())
+            < Capacity.workingBytes(settings) / 8;
   }
 
   @Override

@@ -309,9 +309,25 @@ public final class CallRouter {
   public void tellAnswers(ToNode node, long caller) {
     answers.forEachOf(
         caller, (same, number, parcel) -> node.answered(number, saved.lastStamp(), parcel));
+    answers.forEachClaimed(caller, node::claimed);
     if (answers.hasForgotten(caller)) {
       node.answersForgotten();
     }
+  }
+
+  /** Answers a call that was claimed when its caller expired. Returns false if it still is. */
+  public boolean tellLateAnswer(NodeStream asker, long caller, long number) {
+    if (answers.isClaimed(caller, number)) {
+      return false;
+    }
+    Input parcel = answers.unconfirmed(caller, number);
+    if (parcel == null) {
+      asker.outbox.now().answerForgotten(number);
+    } else {
+      Answers.checkParcel(parcel, keep);
+      asker.afterThrough().answered(number, saved.lastStamp(), parcel);
+    }
+    return true;
   }
 
   public void tick(long elapsedNanos) {

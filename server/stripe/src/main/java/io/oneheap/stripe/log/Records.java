@@ -17,8 +17,8 @@ public final class Records {
   /**
    * Later formats only added to it. Format 2 added the grace and the answers to delegated calls,
    * and format 3 the lease's length, the clock's ceiling, parts and the premises of batches. Format
-   * 4 added past eras, the history of locks, the stripes in use, standing doubts and the mark of a
-   * recovery.
+   * 4 added past eras, the history of locks, the stripes in use, standing doubts, blocked batches
+   * and the mark of a recovery.
    */
   private static final int OLDEST_VERSION = 1;
 
@@ -42,6 +42,7 @@ public final class Records {
   private static final int OUTCOME = 23;
   private static final int BAR = 24;
   private static final int FORGET_COMMIT = 25;
+  private static final int BLOCKED_BATCH = 26;
   private static final int KEEP_LOCKS = 30;
 
   private Records() {}
@@ -81,8 +82,13 @@ public final class Records {
 
     /** Nothing may follow, since the changes run to the end. */
     public void write(Output out) {
+      writeHead(out).writeBytes(changes);
+    }
+
+    /** Writes all that comes before the changes. */
+    public Output writeHead(Output out) {
       out.writeFixed(incarnation).writeVar(number).writeVar(number - confirmed);
-      premises.write(out).writeVar(stamp).writeBoolean(storeFull).writeBytes(changes);
+      return premises.write(out).writeVar(stamp).writeBoolean(storeFull);
     }
 
     public static Batch read(Input in) {
@@ -94,9 +100,13 @@ public final class Records {
   public interface Visitor {
     void join(long incarnation, String name);
 
-    void batch(Batch batch);
+    /** It is {@code blocked} if an undecided part was to change one of its objects. */
+    void batch(Batch batch, boolean blocked);
 
-    /** The batch's stamp is a vote. It is {@code blocked} if another was to change its objects. */
+    /**
+     * The batch's stamp is a vote. It is {@code blocked} if another was to change its objects, or
+     * it found no memory.
+     */
     void part(Part part, boolean blocked, Batch batch);
 
     void outcome(PartId id, long stamp);
@@ -154,6 +164,11 @@ public final class Records {
 
   public static void batch(Output out, Batch batch) {
     batch.write(begin(out, BATCH));
+  }
+
+  /** Uses up the number of a batch that met an undecided part, and so is refused. */
+  public static void blockedBatch(Output out, Batch batch) {
+    batch.write(begin(out, BLOCKED_BATCH));
   }
 
   public static void part(Output out, Batch batch, Part part, boolean blocked) {
@@ -245,7 +260,8 @@ public final class Records {
     switch (kind) {
       case NO_OP -> {}
       case JOIN -> to.join(in.readFixed(), in.readText());
-      case BATCH, RANGED_BATCH -> to.batch(readBatch(in, kind));
+      case BATCH, RANGED_BATCH, BLOCKED_BATCH ->
+          to.batch(readBatch(in, kind), kind == BLOCKED_BATCH);
       case PART -> to.part(Part.read(in), in.readBoolean(), Batch.read(in));
       case OUTCOME -> to.outcome(PartId.read(in), in.readVar());
       case BAR -> to.bar(PartId.read(in));

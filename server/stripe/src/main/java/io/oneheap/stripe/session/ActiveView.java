@@ -69,6 +69,7 @@ public final class ActiveView implements SavedState.Observer {
   final Cycles cycles;
   final GarbageCollector collector;
   final CallRouter calls;
+  final FormerIncarnations formers;
   final Admissions admissions;
   final NodeSurvey survey;
 
@@ -136,6 +137,7 @@ public final class ActiveView implements SavedState.Observer {
     this.collector = cycles.collector;
     this.calls =
         new CallRouter(saved, log, locks, copies, members, settings.garbage().graceNanos());
+    this.formers = new FormerIncarnations(saved, calls);
     this.admissions = new Admissions(this, saved, lease, members);
     this.survey = new NodeSurvey(view, admissions.all(), locks);
     this.inUse = new StripesInUse(saved, log, others, settings.stripe());
@@ -155,6 +157,11 @@ public final class ActiveView implements SavedState.Observer {
     return others.warnings();
   }
 
+  /** Returns the size of the batches that wait to be logged. */
+  public long heldBackBytes() {
+    return batches.heldBackBytes();
+  }
+
   public long grants() {
     return locks.holders.grants();
   }
@@ -165,6 +172,7 @@ public final class ActiveView implements SavedState.Observer {
     inUse.tick();
     admissions.tick(renewableNanos);
     resolver.tick(elapsedNanos);
+    batches.tick(elapsedNanos);
     locks.tick();
     grantBudget.tick(elapsedNanos);
     copies.tick();
@@ -275,6 +283,7 @@ public final class ActiveView implements SavedState.Observer {
       stream.outbox.now().decided(part.id.number(), stamp);
       stream.tellThrough();
     }
+    formers.decided(part.id);
     copies.decided(part);
     locks.partDecided(part.part.locks(), stamp);
     meters.partsAborted += stamp == Part.ABORTED ? 1 : 0;
@@ -283,7 +292,7 @@ public final class ActiveView implements SavedState.Observer {
 
   @Override
   public void afterOutcome() {
-    admissions.partDecided();
+    formers.answerCalls();
   }
 
   @Override

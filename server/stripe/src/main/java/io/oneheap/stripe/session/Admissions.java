@@ -30,9 +30,6 @@ final class Admissions {
 
   private final Long2ObjectMap<AdmittedNode> nodes = new Long2ObjectLinkedOpenHashMap<>();
 
-  /** The connections of expired incarnations that have undecided parts. */
-  private final Long2ObjectMap<NodeSession> awaitingOutcomes = new Long2ObjectLinkedOpenHashMap<>();
-
   private int lastMemberNumber;
   private int awaited;
 
@@ -92,7 +89,8 @@ final class Admissions {
     }
     if (node == null || !node.member.isLive()) {
       session.ignore();
-      active.log.afterConfirmation(() -> endExpired(session, checkIn.incarnation()));
+      active.log.afterConfirmation(
+          () -> session.endWith(to -> tellExpired(to, checkIn.incarnation())));
       return null;
     }
     if (checkIn.connection() <= node.highestConnection) {
@@ -179,6 +177,8 @@ final class Admissions {
     NodeStream stream = active.streams.open(session.outbox());
     node.member.setStream(stream);
     active.copies.open(stream);
+    session.formerParts.forEach(part -> active.formers.askOutcome(stream, part));
+    session.formerParts.clear();
     active.locks.endCheckIn(node.locks);
     stopAwaiting(node);
     session.welcomed();
@@ -213,6 +213,7 @@ final class Admissions {
       active.streams.close(stream);
       active.copies.close(stream);
       active.snapshots.closeAll(stream);
+      active.formers.forget(stream);
       active.calls.lost(node.member, stream);
     }
     active.locks.forgetRequests(node.locks);
@@ -268,7 +269,7 @@ final class Admissions {
     members.remove(incarnation.id);
     node.member.expirySaved();
     if (node.session != null && saved.parts().involves(incarnation.id)) {
-      node.session.close(); // It is told when it checks in again, and its stream must end now.
+      node.session.close(); // Only a check-in can tell it which parts are undecided.
     } else if (node.session != null && node.member.stream() != null) {
       node.session.endWith(
           to -> {
@@ -285,24 +286,6 @@ final class Admissions {
     active.locks.batchSaved(node.locks, 0);
     active.locks.reclaim(node.locks);
     stopAwaiting(node);
-  }
-
-  /** A node hears nothing after its expiry, so that waits for the outcomes that concern it. */
-  private void endExpired(NodeSession session, long incarnation) {
-    if (saved.parts().involves(incarnation)) {
-      NodeSession earlier = awaitingOutcomes.put(incarnation, session);
-      if (earlier != null) {
-        earlier.close();
-      }
-    } else {
-      session.endWith(to -> tellExpired(to, incarnation));
-    }
-  }
-
-  void partDecided() {
-    for (long incarnation : awaitingOutcomes.keySet().toLongArray()) {
-      endExpired(awaitingOutcomes.remove(incarnation), incarnation);
-    }
   }
 
   /**

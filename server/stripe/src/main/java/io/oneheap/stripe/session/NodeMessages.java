@@ -105,6 +105,13 @@ final class NodeMessages implements ToStripe {
   }
 
   @Override
+  public void askOutcome(long incarnation, long number) {
+    expect(session.isCheckingIn(), "a question about an earlier part");
+    expect(session.formerParts.size() < NodeStream.MAX_BACKLOG, "one more such question");
+    session.formerParts.add(new PartId(incarnation, number));
+  }
+
+  @Override
   public void done(long first, long last) {
     expect(first <= last, "a range of parts");
     long writer = session.checkedInNode().member.incarnation;
@@ -201,6 +208,12 @@ final class NodeMessages implements ToStripe {
   public void confirmCalls(long through, long[] open) {
     MemberNode caller = session.welcomedNode().member;
     active().calls.confirm(caller, through, open);
+  }
+
+  @Override
+  public void askAnswer(long incarnation, long number) {
+    NodeStream stream = session.stream();
+    active().formers.askAnswer(stream, incarnation, number);
   }
 
   @Override

@@ -8,6 +8,7 @@ import io.oneheap.protocol.message.Role;
 import io.oneheap.protocol.message.ToNode;
 import io.oneheap.protocol.message.ToStripeCodec;
 import io.oneheap.protocol.net.Connection;
+import io.oneheap.stripe.log.PartId;
 import io.oneheap.stripe.log.SilenceTimer;
 import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.member.Outboxes;
@@ -16,6 +17,8 @@ import io.oneheap.stripe.metrics.ThrottledLog;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
@@ -49,6 +52,9 @@ public final class NodeSession {
     ENDING,
     CLOSED
   }
+
+  /** The undecided parts of earlier incarnations that its check-in asks about. */
+  final List<PartId> formerParts = new ArrayList<>(0);
 
   private final Connection connection;
   private final Outbox outbox;

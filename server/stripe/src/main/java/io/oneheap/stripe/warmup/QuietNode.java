@@ -30,6 +30,15 @@ abstract class QuietNode implements ToNode {
   public void answersForgotten() {}
 
   @Override
+  public void claimed(long number) {}
+
+  @Override
+  public void answerForgotten(long number) {}
+
+  @Override
+  public void decidedLate(long incarnation, long number, long stamp) {}
+
+  @Override
   public void unreachable(long[] ids) {}
 
   @Override

@@ -163,7 +163,7 @@ class JavaHeapTest {
     assertThat(core.mayReadLargeFrame(greeted(core), 2 << 20, 0)).as("past the reserve").isFalse();
   }
 
-  private static Connection greeted(ServerCore core) {
+  static Connection greeted(ServerCore core) {
     Connection connection = new QuietConnection();
     core.opened(connection);
     core.received(connection, Greeting.NODE.frame());

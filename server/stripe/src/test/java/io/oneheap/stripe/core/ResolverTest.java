@@ -85,7 +85,7 @@ class ResolverTest {
   }
 
   @Test
-  void anExpiryIsToldAndALockPassesOnOnlyOnceThePartIsDecided() {
+  void anExpiryIsToldAtOnceButALockPassesOnOnlyOnceThePartIsDecided() {
     writer[0].take(7, WRITE);
     heap.holdLinks(true);
     TestAttempt attempt = prepareOn(0, 1, 2);
@@ -93,10 +93,18 @@ class ResolverTest {
     writer[0].hears("recall #7 NONE");
     writer[0].say(ToStripe::leave);
     writer[0].checkIn(s -> {});
-    writer[0].hearsNothing();
+    assertThat(writer[0].heard())
+        .satisfiesExactly(
+            part -> assertThat(part).startsWith("prepared 2 "),
+            last -> assertThat(last).isEqualTo("expired 2"));
+    TestNode successor = first.node();
+    successor.checkIn(s -> s.askOutcome(writer[0].incarnation, 2));
+    successor.hears("welcome 0");
     reader.hearsNothing();
 
     heap.holdLinks(false); // No time has passed, so it was the expiry that made the stripe ask.
+    successor.hears("decided late 2 at " + attempt.stamp);
+    writer[0].checkIn(s -> {});
     writer[0].hears("decided 2 at " + attempt.stamp, "expired 2");
     reader.hears("grant #7 WRITE");
   }

@@ -98,13 +98,18 @@ class RunPartsTest {
   }
 
   @Test
-  void aCallerThatExpiresMeanwhileIsToldOnlyAfterItsAnswer() {
+  void aCallerThatExpiresMeanwhileIsToldThatItsAnswerIsYetToCome() {
     prepareRun();
     caller.say(ToStripe::leave);
     caller.checkIn(s -> {});
-    caller.hearsNothing();
+    caller.hears("claimed 1", "expired 0");
+    TestNode successor = stripe.node();
+    successor.say(s -> s.askAnswer(caller.incarnation, CALL));
+    successor.hearsNothing();
 
     holder.say(s -> s.outcome(RUN, STAMP));
+    successor.hears("answered 1 sold");
+    caller.checkIn(s -> {});
     caller.hears("answered 1 sold", "expired 0");
   }
 

@@ -406,6 +406,21 @@ final class TestNode implements Connection.Listener, ToNode {
     heard.add("answers forgotten");
   }
 
+  @Override
+  public void claimed(long number) {
+    heard.add("claimed " + number);
+  }
+
+  @Override
+  public void answerForgotten(long number) {
+    heard.add("answer " + number + " forgotten");
+  }
+
+  @Override
+  public void decidedLate(long incarnation, long number, long stamp) {
+    heard.add("decided late " + number + " at " + stamp);
+  }
+
   /** Returns the premises of a batch that depends on another, or with 0 on none. */
   static Premises after(long batch) {
     return batch == 0 ? Premises.NONE : new Premises(List.of(batch), List.of());

@@ -395,8 +395,10 @@ public final class Caller {
     boolean news = !sectionFailed;
     if (news) {
       cluster.trace.note(name, "thread gets " + failure.getClass().getSimpleName());
-      if (call == null || !call.excuses(failure)) {
+      if (call == null) {
         cluster.excuses.checkFailure(failure, node, incarnation, sinceNanos);
+      } else if (!call.excuses(failure)) {
+        cluster.excuses.checkFailure(failure, node, incarnation, sinceNanos, call.sinceNanos());
       }
       Promise.NO_FAILURE_WITHOUT_CAUSE.check(
           !(failure instanceof HeapUnavailableException && onlyWaitedForAWriter(sinceNanos)),

@@ -130,14 +130,10 @@ public final class Census {
   }
 
   static Object valueOf(String field, Object object) {
-    return Objects.requireNonNull(peek(field, object));
-  }
-
-  static @Nullable Object peek(String field, Object object) {
     try {
       Field found = object.getClass().getDeclaredField(field);
       found.setAccessible(true);
-      return valueOf(found, object);
+      return Objects.requireNonNull(valueOf(found, object));
     } catch (NoSuchFieldException e) {
       throw new LinkageError("The product has changed.", e);
     }

@@ -123,6 +123,16 @@ public final class Excuses {
   /** Checks the first exception of a section, or of a call outside one. */
   public void checkFailure(
       HeapException failure, SimulatedNode node, int incarnation, long sinceNanos) {
+    checkFailure(failure, node, incarnation, sinceNanos, sinceNanos - EXPIRY_NANOS);
+  }
+
+  /** The thread's moment, if it has one, opened no earlier than {@code openedNanos}. */
+  void checkFailure(
+      HeapException failure,
+      SimulatedNode node,
+      int incarnation,
+      long sinceNanos,
+      long openedNanos) {
     boolean justified;
     if (String.valueOf(failure.getMessage()).contains("gave up on each attempt")) {
       justified =
@@ -144,20 +154,19 @@ public final class Excuses {
       justified =
           (failure instanceof HeapUnavailableException
                   || failure instanceof OutcomeUnknownException)
-              && (timedOut || node.isLeaving() || wasKeptFromAStripe(failure, node, sinceNanos));
+              && (timedOut || node.isLeaving() || wasKeptFromAStripe(failure, node, openedNanos));
     }
     Promise.NO_FAILURE_WITHOUT_CAUSE.check(justified, "a thread of %s got %s", node, failure);
   }
 
   /** A moment that opens with no lease on a stripe may turn out to be too old for it. */
-  private boolean wasKeptFromAStripe(HeapException failure, SimulatedNode node, long readNanos) {
-    long sinceNanos = readNanos - EXPIRY_NANOS; // The moment opened before the read that failed.
+  private boolean wasKeptFromAStripe(HeapException failure, SimulatedNode node, long sinceNanos) {
     return String.valueOf(failure.getMessage()).contains("while a stripe was away")
         && cluster.stripes.stream()
             .anyMatch(
                 stripe ->
                     node.hasLackedLease(stripe.index, sinceNanos)
-                        && hasHadTrouble(node, stripe.index, sinceNanos)
+                        && hasHadTrouble(node, stripe.index, sinceNanos - RECOVERY_NANOS)
                         && nanosKeptFrom(node, stripe.index) >= EXPIRY_NANOS);
   }
 
@@ -188,13 +197,7 @@ public final class Excuses {
               || (trouble.faults == 1
                   && stripe.servers.stream().anyMatch(SimulatedServer::isOutOfStep));
       trouble.hasBeenDown |= isDown;
-      // What is held back waits for another stripe, and so does all that its node sends next.
-      if (stripes.size() > 1 && stripe.servers.stream().anyMatch(SimulatedServer::holdsBack)) {
-        trouble.untilNanos = Math.max(trouble.untilNanos, cluster.world.nowNanos());
-        trouble.nanos += SAMPLE_NANOS;
-      } else if (isDown) {
-        trouble.nanos += SAMPLE_NANOS;
-      }
+      trouble.nanos += isDown ? SAMPLE_NANOS : 0;
     }
     cluster.world.after(SAMPLE_NANOS, this::sample);
   }

@@ -16,7 +16,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.time.Instant;
-import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -149,18 +148,6 @@ public final class SimulatedServer {
 
   public boolean isInStep() {
     return isRunning() && status().isInStep();
-  }
-
-  /** Returns whether it is an active that keeps a batch or an expiry for an undecided part. */
-  boolean holdsBack() {
-    Object view = isAlive() ? Census.peek("active", core()) : null;
-    return view != null
-        && (hasAny("held", Census.valueOf("openParts", Census.valueOf("batches", view)))
-            || hasAny("awaitingOutcomes", Census.valueOf("admissions", view)));
-  }
-
-  private static boolean hasAny(String map, Object owner) {
-    return !((Map<?, ?>) Census.valueOf(map, owner)).isEmpty();
   }
 
   /** Returns whether the server runs, and yet does not count as a copy. */
