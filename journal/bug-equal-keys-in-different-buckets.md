@@ -8,4 +8,4 @@
 
 `registerValue` asks that equal values give equal text, and one value cannot show that they do not. Refusing all such keys would stop programs that are right. Trying variants of a text would call the program's parser with invented input, which for an `InetAddress` is a look-up in the DNS.
 
-The list lacks the keys that an earlier release stored, and cannot find those whose `hashCode` differs between JVMs. A removal that meets either gives the list up, since it would otherwise only grow.
+The list lacks the keys that an earlier release stored, and cannot find those whose `hashCode` differs between JVMs. A removal that meets either gives the list up, since it would otherwise only grow. Listing the older keys in the map's first walk is a fix left to try.

@@ -6,9 +6,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.oneheap.UnshareableException;
 import io.oneheap.junit.TestNode;
 import java.math.MathContext;
+import java.util.EventObject;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.IntStream;
@@ -18,6 +21,7 @@ import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A concurrent map finds its keys or throws, whatever a release has done to their class. */
 class EditedKeysIT extends TwoVersions {
@@ -330,6 +334,42 @@ class EditedKeysIT extends TwoVersions {
     root.on(alice, map -> assertThat(map.put(new MathContext(1), 3)).isNull());
     root.on(bob, map -> assertThat(map.get(new MathContext(1))).isEqualTo(3));
     root.on(alice, map -> assertThat(map).hasSize(2));
+  }
+
+  /** Its unwoven superclass keeps it from being shared as an object. */
+  @SuppressWarnings("serial")
+  static final class Station extends EventObject {
+    Station(String name) {
+      super(name);
+    }
+
+    @Override
+    public boolean equals(Object other) {
+      return other instanceof Station that && toString().equalsIgnoreCase(that.toString());
+    }
+
+    @Override
+    public int hashCode() {
+      return Objects.hash(toString().toLowerCase(Locale.ROOT), ProcessHandle.current().pid());
+    }
+
+    @Override
+    public String toString() {
+      return (String) source;
+    }
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "Neither the text nor the hashCode leads to the equal key",
+      withExceptions = AssertionError.class)
+  void aRegisteredValueWithSeveralTextsAndSeveralHashCodesIsRefused() {
+    for (TestNode node : List.of(alice, bob)) {
+      node.run(heap -> heap.registerValue(Station.class, Station::toString, Station::new));
+    }
+    Root<Map<Object, Integer>> root = share(() -> new ConcurrentHashMap<>());
+    root.on(alice, map -> map.put(new Station("York"), 1));
+    root.on(bob, map -> assertRefused(() -> map.get(new Station("YORK")), "another text"));
   }
 
   /** An open-addressed set that leaves the hashing to another class, as some libraries' do. */

@@ -42,6 +42,7 @@ final class StoredKeys {
   private final CheckedWays checked;
 
   private volatile @Nullable Age age;
+  private volatile boolean hasHit;
 
   /** The last key that was found out of place. While it stays, no other check is needed. */
   private volatile @Nullable Stray stray;
@@ -59,10 +60,13 @@ final class StoredKeys {
 
   /** Follows a hit. The first learns what a miss needs, since an outage may have begun by then. */
   void afterHit(Object key) {
-    List<KeyPlacement> ways = age == null ? KeyPlacement.allIn(key) : List.of();
-    if (!ways.isEmpty() && !node.lookUps.isAnyStripeAway()) {
-      age();
-      isAnyDisputed(ways, false);
+    if (!hasHit) {
+      List<KeyPlacement> ways = KeyPlacement.allIn(key);
+      if (!ways.isEmpty() && !node.lookUps.isAnyStripeAway()) {
+        age();
+        isAnyDisputed(ways, false);
+      }
+      hasHit = true;
     }
   }
 
