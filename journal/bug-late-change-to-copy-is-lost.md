@@ -8,8 +8,10 @@
 `LateChanges` looks at the objects that requests have left, and at those that a kept session hands out. It looks before the
 session's lock is recalled, so the next request on another node sees the change, and at growing intervals, for a node that no longer has the lock.
 The thread may be in mid-change, so that save copies new parts and does not share them, or the thread's next write would throw.
+A later request on that node has the same object, and its save could meet the thread in a collection. That failed the request, and dropped the object
+with half of the thread's work saved. Such a save now tries again, for up to 10 s.
 
-**Test.** `CopiesIT.settingAChangedObject…` and `aChangeInPlaceAfterTheResponse…`.
+**Test.** `CopiesIT.settingAChangedObject…`, `aSaveWaitsOut…` and `aChangeInPlaceAfterTheResponse…`.
 
 **Cost.** For sessions with a changeable copy of the program's: a recall waits for one local look, the lock no longer goes back ahead of
 its recall, and there are about 120 looks in half an idle hour.

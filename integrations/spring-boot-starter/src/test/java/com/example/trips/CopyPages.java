@@ -117,6 +117,26 @@ class CopyPages {
         .start();
   }
 
+  /** Its first walks fail, as if another thread were filling it. */
+  static final class Filling extends ArrayList<Object> {
+    private static final AtomicInteger RACES = new AtomicInteger();
+
+    @Override
+    public Object[] toArray() {
+      if (RACES.getAndDecrement() > 0) {
+        throw new ConcurrentModificationException();
+      }
+      return super.toArray();
+    }
+  }
+
+  @GetMapping("/addBesideWriter")
+  void addBesideWriter(HttpSession session) {
+    add(session, "1A");
+    Trip.of(session).extra = new Filling();
+    Filling.RACES.set(5);
+  }
+
   @GetMapping("/keep")
   void keep(HttpSession session) {
     earlier = session;

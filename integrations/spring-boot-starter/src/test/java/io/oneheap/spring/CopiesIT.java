@@ -187,6 +187,12 @@ class CopiesIT extends OnTripSite {
   }
 
   @Test
+  void aSaveWaitsOutAnotherThreadThatIsChangingTheCopy() {
+    user.get(a, "/addBesideWriter");
+    assertEverywhere("10 1A");
+  }
+
+  @Test
   void aJakartaSocketChangesTheCopyThatItGetsFromItsSession() throws Exception {
     EchoSocket socket = new EchoSocket(user, a, "/seats");
     String seats = "";

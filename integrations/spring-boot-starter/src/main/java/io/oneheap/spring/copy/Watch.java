@@ -68,7 +68,7 @@ public final class Watch {
         }
       }
       return false;
-    } catch (ConcurrentModificationException changingNow) {
+    } catch (ConcurrentModificationException | IndexOutOfBoundsException changingNow) {
       return true;
     }
   }
@@ -77,7 +77,7 @@ public final class Watch {
   public Watch anew() {
     try {
       return new Watch(root, objects.stream().map(it -> new Seen(it.object, it.shape)).toList());
-    } catch (ConcurrentModificationException changingNow) {
+    } catch (ConcurrentModificationException | IndexOutOfBoundsException changingNow) {
       return this;
     }
   }

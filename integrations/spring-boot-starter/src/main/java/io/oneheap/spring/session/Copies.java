@@ -10,6 +10,7 @@ import io.oneheap.spring.session.Loan.Graph;
 import io.oneheap.spring.session.Loan.State;
 import io.oneheap.spring.stored.StoredCopy;
 import io.oneheap.spring.stored.StoredSession;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.ConcurrentModificationException;
 import java.util.HashMap;
@@ -20,6 +21,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -36,6 +38,9 @@ import org.jspecify.annotations.Nullable;
 final class Copies {
   /** A stream that reads an attribute again and again keeps its first objects, and its latest. */
   private static final int MOST_OUTDATED = 64;
+
+  private static final Duration GAP_LIMIT = Duration.ofSeconds(10);
+  private static final Duration GAP_POLL = Duration.ofMillis(1);
 
   private final Store store;
   private final StoredSession session;
@@ -343,7 +348,29 @@ final class Copies {
   }
 
   private Packed pack(Object root, boolean early) {
-    return store.copier().pack(root, early ? this::shareIfNeeded : session::share, unknown);
+    try {
+      return store.copier().pack(root, early ? this::shareIfNeeded : session::share, unknown);
+    } catch (ConcurrentModificationException | IndexOutOfBoundsException e) {
+      if (early) {
+        throw e;
+      }
+      return packBesideWriter(root);
+    }
+  }
+
+  /** A thread that has kept the object is changing it. This waits for a gap in its work. */
+  private Packed packBesideWriter(Object root) {
+    long end = System.nanoTime() + GAP_LIMIT.toNanos();
+    while (true) {
+      try {
+        return pack(root, true);
+      } catch (ConcurrentModificationException | IndexOutOfBoundsException e) {
+        if (System.nanoTime() - end > 0) {
+          throw e;
+        }
+        LockSupport.parkNanos(GAP_POLL.toNanos());
+      }
+    }
   }
 
   private boolean shareIfNeeded(Object part) {
