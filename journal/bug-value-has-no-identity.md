@@ -11,12 +11,16 @@ This also tells of `library-sees-two-strings`.
   - `HeapBoxes` treats equal boxes as one for `==` and monitors. JLS 5.1.7 lets boxing cache any number, so that is one JVM's behaviour. A box made with `new` stays distinct.
   - `Sentinels` sends a static final `new String` or box with its field's name.
 - **Test:** `ValueIdentityIT`.
-- **Cost:** an `intern` for each string that is stored, or first read; a weak entry for each other value. What is read survives with its copy, so young collections move more. A copy kept as bytes is weighed as if it were all decoded too, so a cache holds fewer.
+- **Cost:** an `intern` for each string that is stored, or first read; a weak entry for each other value, and for each duplicate string that is stored. What is read survives with its copy, so young collections move more. A copy kept as bytes is weighed as if it were all decoded too, so a cache holds fewer.
+
+- **Wrong guess:** marking the program's own strings in their `hashIsZero` field, to say that they had been stored. A thread that was hashing one at that instant got 0. Now only a string that has just been decoded is marked, and a stored duplicate has a weak entry.
 
 ## What is left
 
 The heap stores a value's content, and not which of two equal instances it was. So if a node stores a second instance, a later fetch gives the first: a library's `==` or a monitor can tell, and for values other than strings and boxes any `==`.
 A library also tells apart the equal boxes of two slots, or of two fetches. `ValueIdentityIT.aSecondEqualInstanceOutlastsAnEviction` shows it.
+
+A static final value of the program's own, other than a sentinel, is `static-constant-loses-identity`. And since equal boxes share a monitor, `notify` or `wait` on one through `Method.invoke` can throw `IllegalMonitorStateException`.
 
 The fix that is left is to store a number with every instance, as lambdas have. It was not built: it adds 12 bytes and two weak entries to each string and box, and cannot help what is already stored.
 

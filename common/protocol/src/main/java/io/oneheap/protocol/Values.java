@@ -86,8 +86,8 @@ public final class Values {
       case FLOAT -> Float.valueOf(Float.intBitsToFloat((int) in.readSigned()));
       case WIDE_LONG -> Long.valueOf(in.readFixed());
       case DOUBLE -> Double.valueOf(Double.longBitsToDouble(in.readFixed()));
-      case LATIN1 -> readLatin1(in);
-      case UTF16 -> readUtf16(in);
+      case LATIN1 -> DecodedStrings.mark(readLatin1(in));
+      case UTF16 -> DecodedStrings.mark(readUtf16(in));
       case REF -> refs.apply(Ids.read(in));
       case COMPOSITE -> readComposite(in, refs, depth);
       default -> throw unknown(tag);
@@ -101,8 +101,9 @@ public final class Values {
 
   /** Reads a value that has been checked. The commonest need no {@link Input}. */
   public static @Nullable Object readAt(byte[] bytes, int at) {
-    if (bytes[at] == LATIN1 && bytes[at + 1] > 0) {
-      return new String(bytes, at + 2, bytes[at + 1], StandardCharsets.ISO_8859_1);
+    if (bytes[at] == LATIN1 && bytes[at + 1] >= 0) {
+      return DecodedStrings.mark(
+          new String(bytes, at + 2, bytes[at + 1], StandardCharsets.ISO_8859_1));
     } else if (bytes[at] == WIDE_LONG) {
       return (long) Output.LONGS.get(bytes, at + 1);
     }
@@ -173,9 +174,7 @@ public final class Values {
 
   private static String readLatin1(Input in) {
     int length = in.readCount(Integer.MAX_VALUE);
-    return length == 0
-        ? ""
-        : new String(in.array(), in.skip(length), length, StandardCharsets.ISO_8859_1);
+    return new String(in.array(), in.skip(length), length, StandardCharsets.ISO_8859_1);
   }
 
   private static String readUtf16(Input in) {

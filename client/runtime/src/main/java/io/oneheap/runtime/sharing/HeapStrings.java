@@ -1,49 +1,70 @@
 package io.oneheap.runtime.sharing;
 
+import io.oneheap.protocol.DecodedStrings;
 import io.oneheap.runtime.jvm.PrivateFields;
+import io.oneheap.runtime.jvm.WeakIdentityMap;
 import java.lang.invoke.VarHandle;
+import java.util.Objects;
 
 /**
  * Gives a node one instance of each text that comes from the heap: the interned one, which is also
  * the literal. A string that this node stored stays itself for as long as its slot is cached. Not
  * for programs.
  *
- * <p>A string that a program has stored or read is marked in its own fields, which keeps nothing
- * alive: it has a hash other than 0, and yet {@code hashIsZero} is set. The JDK never leaves a
- * string so, and reads that flag only while the hash is 0.
+ * <p>A decoded string is interned only once a program reads it. Until then it is marked in its own
+ * fields, which keeps nothing alive: it has a hash other than 0, and yet {@code hashIsZero} is set.
+ * The JDK never leaves a string so. No string that another thread can see may be marked, since a
+ * {@code hashCode} that is under way there would return 0.
  */
 public final class HeapStrings {
   private static final VarHandle HASH_IS_ZERO = PrivateFields.find(String.class, "hashIsZero");
 
+  /** For each stored string that is not the interned one, the one that is. */
+  private static final WeakIdentityMap<String> INTERNED = new WeakIdentityMap<>(gone -> {});
+
   private HeapStrings() {}
 
-  /** Links what a read needs, while there is stack to spare. */
+  /** Precedes the first string that the node decodes. */
   public static void start() {
-    isMarked(mark(new String(new char[] {'a'})));
+    read(mark(new String(new char[] {'a'}))); // Links both, while there is stack to spare.
+    DecodedStrings.markWith(HeapStrings::mark);
   }
 
   /** Returns the instance that a program gets for a slot's string. */
   public static String read(String text) {
-    return text.isEmpty() || isMarked(text) ? text : mark(text.intern());
+    return isMarked(text) ? unmark(text.intern()) : text;
   }
 
   /** Precedes the store of a string. If no equal one is interned, later reads all give this one. */
-  @SuppressWarnings("ReturnValueIgnored")
+  @SuppressWarnings("ReferenceEquality")
   public static void storing(String text) {
-    if (!text.isEmpty() && !isMarked(text)) {
-      text.intern();
-      mark(text);
+    String interned = unmark(text).intern();
+    if (interned != text) {
+      INTERNED.putIfAbsent(text, interned);
     }
   }
 
   /** Tells whether a slot that held one of two strings could now give the other. */
+  @SuppressWarnings("ReferenceEquality")
   public static boolean areInterchangeable(String one, String other) {
-    return isMarked(one) && isMarked(other) && one.equals(other);
+    return one.equals(other) && fetchedAs(one) == fetchedAs(other);
   }
 
-  private static String mark(String text) {
-    if (!isMarked(text) && text.hashCode() != 0) {
-      HASH_IS_ZERO.set(text, true);
+  private static String fetchedAs(String text) {
+    return Objects.requireNonNullElse(INTERNED.get(text), text);
+  }
+
+  private static String mark(String decoded) {
+    if (decoded.hashCode() == 0) {
+      return decoded.isEmpty() ? "" : decoded.intern();
+    }
+    HASH_IS_ZERO.set(decoded, true);
+    return decoded;
+  }
+
+  private static String unmark(String text) {
+    if (isMarked(text)) {
+      HASH_IS_ZERO.set(text, false);
     }
     return text;
   }

@@ -10,6 +10,7 @@ import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -17,6 +18,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.BeforeAll;
@@ -133,6 +135,54 @@ class ValueIdentityIT extends TwoNodes {
                 }
                 assertThat(booking.id).isSameAs(id);
               }
+            });
+  }
+
+  /** The other thread hashes each string just as it is being stored. */
+  @Test
+  void storingAStringDoesNotDisturbItsHash() {
+    share(Box::new)
+        .on(
+            alice,
+            box -> {
+              for (int round = 0; round < 100; round++) {
+                String[] texts = new String[4000];
+                Arrays.setAll(texts, i -> UUID.randomUUID().toString().substring(0, 4) + "k");
+                AtomicInteger next = new AtomicInteger();
+                CompletableFuture<Boolean> right =
+                    CompletableFuture.supplyAsync(() -> hashesRightly(texts, next));
+                synchronized (box) {
+                  for (; next.get() < texts.length; next.incrementAndGet()) {
+                    box.value = texts[next.get()];
+                  }
+                }
+                assertThat(right.join()).isTrue();
+              }
+            });
+  }
+
+  private static boolean hashesRightly(String[] texts, AtomicInteger next) {
+    for (int at = next.get(); at < texts.length; at = next.get()) {
+      if (texts[at].hashCode() == 0) {
+        return false;
+      }
+    }
+    return true;
+  }
+
+  @Test
+  void aStoredStringStaysTheSameHereAfterAnEviction() {
+    share(Box::new)
+        .on(
+            small,
+            box -> {
+              Booking booking = new Booking();
+              String second = new String(booking.state.toCharArray());
+              booking.state = second;
+              box.set(booking);
+              evict(booking, box);
+              assertThat(booking.state == second).isTrue();
+              assertThat(booking.state == new String(second)).isFalse();
             });
   }
 
