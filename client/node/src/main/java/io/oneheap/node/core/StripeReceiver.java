@@ -246,8 +246,8 @@ final class StripeReceiver implements ToNode {
   @Override
   public void momentLost(long moment) {
     link.expectActive();
-    node.moments.onLost(moment);
-    node.scans.onLost(moment);
+    node.moments.onLost(membership, moment);
+    node.scans.onLost(membership, moment);
   }
 
   @Override

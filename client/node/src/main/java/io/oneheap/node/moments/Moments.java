@@ -288,7 +288,7 @@ public final class Moments {
     }
     strand.restartMoment();
     Supplier<HeapException> lost =
-        moment.absent == 0 ? MomentFailures::lost : MomentFailures::openedInOutage;
+        moment.isLostToOutage ? MomentFailures::openedInOutage : MomentFailures::lost;
     return checks.fail(strand, moment.lost ? lost : MomentFailures::youngerObject);
   }
 
@@ -341,10 +341,10 @@ public final class Moments {
     moment.strand.wake();
   }
 
-  public void onLost(long number) {
+  public void onLost(Membership from, long number) {
     Moment moment = asking.remove(number);
     if (moment != null) {
-      moment.lost = true;
+      moment.lose(from.bit());
       moment.strand.wake();
     }
   }

@@ -179,10 +179,10 @@ public final class Scans {
     scan.strand.wake();
   }
 
-  public void onLost(long number) {
+  public void onLost(Membership from, long number) {
     for (Scan scan : unanswered.values()) {
       if (scan.moment != null && scan.moment.number == number) {
-        scan.moment.lost = true;
+        scan.moment.lose(from.bit());
         scan.strand.wake();
       }
     }

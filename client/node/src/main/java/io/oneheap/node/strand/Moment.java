@@ -39,6 +39,9 @@ public final class Moment {
   /** The stripe can no longer answer for it. Copies that are old enough still can. */
   public boolean lost;
 
+  /** Whether a stripe that was {@link #absent} has said so. */
+  public boolean isLostToOutage;
+
   /** Old versions that were fetched for this moment alone. */
   public final Map<Handle, Slots> versions = new HashMap<>();
 
@@ -66,6 +69,12 @@ public final class Moment {
     this.absent = strand.viewpoint().absent;
     this.absentAtNanos = strand.viewpoint().absentAtNanos;
     this.generation = strand.viewpoint().generation;
+  }
+
+  /** Notes that one stripe, given as its bit, cannot answer for the moment. */
+  public void lose(long stripe) {
+    lost = true;
+    isLostToOutage |= (absent & stripe) != 0;
   }
 
   public void keep(Handle handle, Slots version) {
