@@ -11,4 +11,6 @@ A name alone would be a new wrong answer for a constant that holds its node's id
 An empty array goes by name too. One with elements, and a constant with an `equals`, are shared as any other object. A refusal would stop every class that starts from a table of defaults, and a name would take away a lock and writes that are right today.
 So `ConstantTwins` gives each an identity hash made from its field's name, which the heap keeps. The woven `==` and `compareAndSet` take two objects with that hash and equal contents for one. That costs each false `==` a comparison of classes.
 
-Left: a library's `==`, a constant that is one of the JDK's values or collections, and a constant that was hashed before its field got it. Values could travel by name, which has not been tried: a read would then run the initializer of a class that the reader may never use. A copy that an earlier release stored has no trace of its field, and is byte for byte an equal object made with `new`, so no fix can tell them apart.
+A number or a time has no slot for a hash. `ConstantValues` takes one from the heap for any equal constant, so an equal one that was made with `new` and stored is `==` too. Sending it by name would be exact, but a read would then run the initializer of a class that the reader may never use.
+
+Left: a library's `==`, a constant that is one of the JDK's collections or other values, and a constant that was hashed before its field got it. A copy that an earlier release stored has no trace of its field, and is byte for byte an equal object made with `new`, so no fix can tell them apart.

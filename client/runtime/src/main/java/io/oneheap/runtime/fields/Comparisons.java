@@ -1,6 +1,7 @@
 package io.oneheap.runtime.fields;
 
 import io.oneheap.runtime.sharing.ConstantTwins;
+import io.oneheap.runtime.sharing.ConstantValues;
 import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.HeapStrings;
 import io.oneheap.runtime.types.JoinedHeap;
@@ -13,6 +14,7 @@ public final class Comparisons {
   public static boolean isSame(@Nullable Object one, @Nullable Object other) {
     return one == other
         || ConstantTwins.are(one, other)
+        || ConstantValues.areOne(one, other)
         || ((one instanceof String || one instanceof Number || one instanceof Character)
             && areInterchangeable(one, other));
   }

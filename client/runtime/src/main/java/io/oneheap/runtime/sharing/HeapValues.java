@@ -45,7 +45,11 @@ final class HeapValues {
       return made;
     }
     Object constant = JdkConstants.equalTo(made);
-    return constant != null ? constant : INSTANCES.offer(new Encoding(stored), made);
+    if (constant != null) {
+      return constant;
+    }
+    ConstantValues.mark(made);
+    return INSTANCES.offer(new Encoding(stored), made);
   }
 
   /** Precedes the store of a value. If the node has no equal one, later reads all give this one. */

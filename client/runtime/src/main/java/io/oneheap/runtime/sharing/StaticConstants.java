@@ -70,6 +70,10 @@ public final class StaticConstants implements ValueKind, Catalog {
     }
   }
 
+  static boolean isNoted(Object value) {
+    return KNOWN.get(value) != null;
+  }
+
   /** A root's own value is shared as any other object, whatever else holds it. */
   public static void forget(Object root) {
     KNOWN.remove(root);

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.oneheap.HeapException;
 import io.oneheap.UnshareableException;
+import java.math.BigDecimal;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -126,6 +128,24 @@ class LocalStateIT extends TwoNodes {
     Root<AtomicReference<Money>> cell = share(() -> new AtomicReference<>(Money.ZERO));
     cell.on(bob, atomic -> assertThat(atomic.compareAndSet(new Money(0), null)).isFalse());
     cell.on(bob, atomic -> assertThat(atomic.compareAndSet(Money.ZERO, null)).isTrue());
+  }
+
+  static class Limits {
+    static final Instant NEVER = Instant.ofEpochSecond(1L << 40);
+    static final BigDecimal FREE = new BigDecimal("0.000");
+  }
+
+  @Test
+  void aStoredNumberOrTimeIsTheConstantThatItWas() {
+    Root<Box> root = share(() -> new Box(List.of(Limits.NEVER, Limits.FREE)));
+    root.on(
+        bob,
+        box -> {
+          List<Object> stored = box.get();
+          assertThat(stored.get(0) == Limits.NEVER && Limits.FREE == stored.get(1)).isTrue();
+          Object another = new BigDecimal("0.000");
+          assertThat(another == Limits.FREE || another == stored.get(1)).isFalse();
+        });
   }
 
   @Test
