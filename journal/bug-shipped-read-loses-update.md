@@ -19,5 +19,7 @@ A section that has read over 256 objects sends one stamp, as if it had read ever
 - A later call *of the same run* overwrote what a getter had read. The run has one stamp and names every caller's locks, so the caller's own lock excused it. A receipt now tells of the slots that later calls
   have written, so a run's answers are encoded again at its end. And a lock that the caller has had since the read excuses only its own changes.
 - A node knows that its batch over several stripes is saved before they apply the outcome, so their history lacked it. The active now also looks at the commits that it has logged.
+- An answer bore the stripe's latest stamp, so after a reconnection the later runs counted as seen. The stripe now keeps each answer's own stamp.
+- A read was dated by the stream, which may have passed the stamp that a neighbour's unsaved part then gets. The copy's own stamp dates it now.
 
-**Test:** `ShippedReadsIT`, and `NO_LOST_UPDATE` in random runs. **Cost:** about 15 bytes in the answer for each object read, and about 6 in the call for each that its caller has read. A call that reads over 2,000 objects under its caller's write lock runs in place.
+**Test:** `ShippedReadsIT`, `CallRaceScenariosTest`, and `NO_LOST_UPDATE` in random runs. **Cost:** about 15 bytes in the answer for each object read, and about 6 in the call for each that its caller has read. A call that reads over 2,000 objects under its caller's write lock runs in place.

@@ -107,15 +107,22 @@ public final class CallCheck {
   private long stampOf(Strand strand, ReadList.Read read, long id) {
     Handle handle = cache.peek(id);
     ReadList.Older older = read.older();
-    long through = memberships.of(id).timeline.through();
-    long held =
-        handle == null || !handle.hasCopy()
-            ? through
-            : handle.hasGoodCopy() ? Math.max(through, handle.stamp) : handle.goodThrough;
+    long held = older == null ? stampOfCopy(id, handle) : older.stamp();
     long missed =
         recent.stampBefore(
             id, change -> !read.seen().covers(change) && !strand.reads.knows(change.batch()));
-    return Math.min(older == null ? held : older.stamp(), missed);
+    return Math.min(held, missed);
+  }
+
+  /** Returns a stamp before every change to an object that this node has yet to date. */
+  private long stampOfCopy(long id, @Nullable Handle handle) {
+    long through = memberships.of(id).timeline.through();
+    if (handle != null && handle.hasOverlays) {
+      return handle.stamp; // The stream may have passed the stamp that a part of this node's gets.
+    } else if (handle == null || !handle.hasCopy()) {
+      return through;
+    }
+    return handle.hasGoodCopy() ? Math.max(through, handle.stamp) : handle.goodThrough;
   }
 
   /**

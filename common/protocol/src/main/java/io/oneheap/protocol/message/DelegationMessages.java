@@ -66,7 +66,7 @@ public final class DelegationMessages {
      * unless they are {@link #claimed}.
      *
      * @param stamp at or above all that the body has seen or saved. This stripe may not have saved
-     *     it.
+     *     it. If a run has saved the answer, it is exactly that run's.
      */
     void answered(long number, long stamp, Input parcel);
 

@@ -1,5 +1,7 @@
 package io.oneheap.stripe.commit;
 
+import io.oneheap.protocol.Part;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
@@ -32,6 +34,7 @@ public final class SavedAnswers {
   private static final int ACCOUNT = 3;
   private static final int ANSWER = 4;
   private static final int CLAIM = 5;
+  private static final int STAMP = 6;
 
   /** One incarnation's part in calls. */
   private static final class Account {
@@ -40,6 +43,9 @@ public final class SavedAnswers {
 
     LongSet open = LongSet.of();
     final Long2ObjectOpenHashMap<byte[]> unconfirmed = new Long2ObjectOpenHashMap<>();
+
+    /** The stamps of the runs that have saved those answers. */
+    final Long2LongOpenHashMap stamps = new Long2LongOpenHashMap(0);
 
     final LongSet claimed = new LongOpenHashSet(0);
 
@@ -88,6 +94,7 @@ public final class SavedAnswers {
         case FORGET -> forget(id);
         case ACCOUNT -> account(id).lastRefusedRun = in.readVar();
         case ANSWER -> account(id).unconfirmed.put(in.readVar(), copyOf(in.readSized()));
+        case STAMP -> account(id).stamps.put(in.readVar(), in.readVar());
         case CLAIM -> account(id).claimed.add(in.readVar());
         default -> throw new IllegalStateException("A record of calls has the kind " + kind);
       }
@@ -98,6 +105,7 @@ public final class SavedAnswers {
     account.confirmed = in.readVar();
     account.open = new LongOpenHashSet(Ids.readAll(in));
     account.unconfirmed.keySet().removeIf(account::isConfirmed);
+    account.stamps.keySet().removeIf(account::isConfirmed);
   }
 
   /** Returns whether a run may take effect, as far as calls are concerned. */
@@ -116,6 +124,8 @@ public final class SavedAnswers {
   void settle(Records.Batch run, boolean saved, Answers.Visitor told) {
     if (!saved) {
       account(run.incarnation()).lastRefusedRun = run.number();
+    } else {
+      date(run, run.stamp());
     }
     Answers.read(
         run.changes(),
@@ -128,7 +138,11 @@ public final class SavedAnswers {
   }
 
   /** Answers the calls that a run has claimed. An abort declines them. */
-  void decide(Records.Batch run, boolean saved, Answers.Visitor told) {
+  void decide(Records.Batch run, long stamp, Answers.Visitor told) {
+    boolean saved = stamp != Part.ABORTED;
+    if (saved) {
+      date(run, stamp);
+    }
     Answers.read(
         run.changes(),
         (caller, number, parcel) -> {
@@ -142,6 +156,23 @@ public final class SavedAnswers {
             account.unconfirmed.put(number, answer);
           }
         });
+  }
+
+  private void date(Records.Batch run, long stamp) {
+    Answers.read(
+        run.changes(),
+        (caller, number, parcel) -> {
+          Account account = accounts.get(caller);
+          if (account != null && !account.isConfirmed(number)) {
+            account.stamps.put(number, stamp);
+          }
+        });
+  }
+
+  /** Returns the stamp of the run that saved a call's answer, or {@code otherwise}. */
+  long stampOf(long caller, long number, long otherwise) {
+    Account account = accounts.get(caller);
+    return account == null ? otherwise : account.stamps.getOrDefault(number, otherwise);
   }
 
   private void answer(long caller, long number, byte[] parcel, Answers.Visitor told) {
@@ -228,6 +259,9 @@ public final class SavedAnswers {
           for (long number : account.claimed) {
             chunk.get().writeByte(CLAIM).writeFixed(id).writeVar(number);
           }
+          account.stamps.forEach(
+              (number, stamp) ->
+                  chunk.get().writeByte(STAMP).writeFixed(id).writeVar(number).writeVar(stamp));
           forEachOf(
               id,
               (caller, number, parcel) ->

@@ -121,6 +121,11 @@ public final class SavedState implements Records.Visitor {
     return parts;
   }
 
+  /** Returns the stamp for a saved answer. Its caller counts every later change as unseen. */
+  public long stampOfAnswer(long caller, long number) {
+    return answers.stampOf(caller, number, lastStamp);
+  }
+
   LockHistory lockHistory() {
     return lockHistory;
   }
@@ -268,7 +273,7 @@ public final class SavedState implements Records.Visitor {
       observer.decided(part, stamp, outcome);
     }
     if (Answers.isRun(part.batch.changes())) {
-      answers.decide(part.batch, stamp != Part.ABORTED, this::answered);
+      answers.decide(part.batch, stamp, this::answered);
     }
     if (observer != null) {
       observer.afterOutcome();

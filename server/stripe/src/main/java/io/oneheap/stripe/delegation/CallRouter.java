@@ -308,7 +308,7 @@ public final class CallRouter {
   /** Tells an expired caller what became of its calls. */
   public void tellAnswers(ToNode node, long caller) {
     answers.forEachOf(
-        caller, (same, number, parcel) -> node.answered(number, saved.lastStamp(), parcel));
+        caller, (same, number, parcel) -> node.answered(number, saved.stampOfAnswer(caller, number), parcel));
     answers.forEachClaimed(caller, node::claimed);
     if (answers.hasForgotten(caller)) {
       node.answersForgotten();
@@ -325,7 +325,7 @@ public final class CallRouter {
       asker.outbox.now().answerForgotten(number);
     } else {
       Answers.checkParcel(parcel, keep);
-      asker.afterThrough().answered(number, saved.lastStamp(), parcel);
+      asker.afterThrough().answered(number, saved.stampOfAnswer(caller, number), parcel);
     }
     return true;
   }

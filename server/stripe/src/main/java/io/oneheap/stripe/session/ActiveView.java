@@ -303,7 +303,7 @@ public final class ActiveView implements SavedState.Observer {
 
   @Override
   public void answered(long caller, long number, Input parcel) {
-    calls.answered(caller, number, saved.lastStamp(), parcel);
+    calls.answered(caller, number, saved.stampOfAnswer(caller, number), parcel);
   }
 
   @Override
