@@ -1,6 +1,6 @@
 # Updates under a service's own monitor were lost on two nodes
 
-Fixed, together with `early-read-of-old-version`.
+Fixed for locks, together with `early-read-of-old-version`. Where threads are kept apart with no lock, no fix is possible.
 
 **How it showed.** `synchronized void sell() { show.setSold(show.getSold() + 1); }` in a singleton is exact on one JVM. On two nodes, 400 calls returned and the heap had about 300.
 Volatile fields, atomics and concurrent maps did the same.
@@ -23,9 +23,9 @@ An addition is judged against the size that the program last asked for. Only a c
 
 No object holds the size of a concurrent hash map, so a thread that has counted one takes a turn to add, and counts again.
 
-**What no check can see.** Threads may be kept apart with no lock: by one executor thread, a spin on a flag, a coroutine's mutex, or the function of an unshared map's `compute`. And a write may rest on a read of some other place.
+**What no check can see.** Threads may be kept apart with no lock: by one executor thread, or by a protocol of their own, such as a spin on a flag or a coroutine's mutex. And a write may rest on a read of some other place.
 A thread that calls `getSold()` and then `setSold(5)` is right on two nodes, and the heap sees the very same calls from one that has worked out the 5. Under a lock we refuse both, since the lock says that the read matters.
-With no such sign, refusing would fail every request that overwrites what its pool thread once read.
+With no such sign, refusing would fail every request that overwrites what its pool thread once read. `anUpdateOnEachNodesOnlySellingThreadIsRefused` is expected to fail.
 
 **Cost.** Under an unshared lock, each read of a field takes the node's mutex, and nothing ships. A write that ignores what the thread read may now be refused, if another node raced it.
 More library methods are woven, and each call on a JDK lock costs a thread-local look-up.

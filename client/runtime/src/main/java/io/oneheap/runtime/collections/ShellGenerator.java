@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections;
 
+import io.oneheap.runtime.sharing.ThreadLocks;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
@@ -88,6 +89,8 @@ final class ShellGenerator {
 
   /** The methods whose first argument could be taken for a key. */
   private static final Set<String> NOT_BY_KEY = Set.of("equals", "containsValue");
+
+  private static final Set<String> KEY_LOCKING = Set.of("compute", "computeIfPresent");
 
   private final Substitute substitute;
   private final Class<?> plainType;
@@ -294,6 +297,13 @@ final class ShellGenerator {
       String descriptor = Type.getMethodDescriptor(function, Type.getType(Shell.class), function);
       call(code, INVOKESTATIC, Type.getType(Early.class), "untilShared", descriptor);
       code.storeArg(0);
+    }
+    if (plainType == ConcurrentHashMap.class && KEY_LOCKING.contains(method.getName())) {
+      code.loadArg(1);
+      Type function = Type.getType(BiFunction.class);
+      String descriptor = Type.getMethodDescriptor(function, function);
+      call(code, INVOKESTATIC, Type.getType(ThreadLocks.class), "underKeyLock", descriptor);
+      code.storeArg(1);
     }
     // A bridge method of the superclass would call back into this class, so go past it.
     Method narrowest =

@@ -1,5 +1,6 @@
 package io.oneheap.runtime.sharing;
 
+import java.util.function.BiFunction;
 import io.oneheap.node.strand.UnsharedLocks;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,24 @@ public final class ThreadLocks {
     return CURRENT.get();
   }
 
-  /** Begins a static synchronized method. Returns a cell, as the beginning of a call does. */
+  /** Returns the function for an unshared concurrent map's {@code compute}, which locks its key. */
+  public static <K, V> @Nullable BiFunction<K, V, V> underKeyLock(@Nullable BiFunction<K, V, V> function) {
+    if (function == null) {
+      return null;
+    }
+    return (key, value) -> {
+      boolean[] cell = enterClass();
+      try {
+        return function.apply(key, value);
+      } finally {
+        if (cell != null) {
+          cell[0] = false;
+        }
+      }
+    };
+  }
+
+  /** Begins a method that counts as locked, such as a static synchronized one. Returns a cell, as the beginning of a call does. */
   public static boolean @Nullable [] enterClass() {
     return current().enteredClass();
   }

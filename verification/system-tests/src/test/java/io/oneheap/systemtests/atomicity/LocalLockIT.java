@@ -1,5 +1,6 @@
 package io.oneheap.systemtests.atomicity;
 
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -367,6 +368,15 @@ class LocalLockIT {
             monitor.leave();
           }
         }),
+    KEY(
+        work ->
+            new ConcurrentHashMap<String, Integer>()
+                .compute(
+                    "show",
+                    (key, none) -> {
+                      work.run();
+                      return none;
+                    })),
     LIBRARY_METHOD(work -> new Gate().pass(work)),
     LIBRARY_BLOCK(work -> new Gate().passInBlock(work));
 
@@ -410,6 +420,15 @@ class LocalLockIT {
           lock.around.accept(() -> show.setSold(7));
         };
     assertThat(stageUnlocked(other, after, rival)).isEqualTo(SAVED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "singleton-monitor-two-nodes: nothing shows that the write rests on the read",
+      withExceptions = AssertionError.class)
+  void anUpdateOnEachNodesOnlySellingThreadIsRefused() {
+    Rival rival = show -> Counter.GETTER.increment(show, () -> {});
+    assertThat(stageUnlocked(other, Counter.GETTER::increment, rival)).contains(REFUSED);
   }
 
   @Test
