@@ -17,6 +17,7 @@ So collections name the key that they used.
 **Other locks.** At first only monitors and the application's own `ReentrantLock`s counted. Now every woven class, a library's too, reports its calls on the JDK's
 exclusive locks. Hooking those classes themselves would have put a thread-local look-up into every executor and queue. Tomcat is left out: it holds a connection's lock for a whole request,
 so no request could have shipped. A semaphore is a lock until it shows a second permit or is released by a thread that does not hold it. Otherwise a signal would leave its receiver locked for good.
+A run-once gate did just that at first, so a permit that has never come back counts only until the end of a method that also releases it.
 
 **Other writes.** A `getAndSet` is judged as a `set`, unless its result is used and its value is a constant: `if (n.get() > 0) send(n.getAndSet(0))` is right on two nodes.
 An addition is judged against the size that the program last asked for. Only a collection's shell can note that, since `add` itself calls `size`.

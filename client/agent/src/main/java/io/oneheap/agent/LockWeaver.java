@@ -1,6 +1,7 @@
 package io.oneheap.agent;
 
 import static org.objectweb.asm.Opcodes.ACC_SYNCHRONIZED;
+import static org.objectweb.asm.Opcodes.ACONST_NULL;
 import static org.objectweb.asm.Opcodes.DUP;
 import static org.objectweb.asm.Opcodes.DUP2;
 import static org.objectweb.asm.Opcodes.ICONST_1;
@@ -15,6 +16,7 @@ import io.oneheap.runtime.sharing.PlainLocks;
 import io.oneheap.runtime.sharing.ThreadLocks;
 import java.util.List;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.objectweb.asm.Type;
 import org.objectweb.asm.tree.AbstractInsnNode;
 import org.objectweb.asm.tree.InsnList;
@@ -92,10 +94,14 @@ final class LockWeaver {
 
   /** With {@code isLocked}, the whole method counts as being under an unshared lock. */
   static void weave(MethodNode method, boolean isLocked) {
+    Temporary cell =
+        takesAndReleasesAPermit(method)
+            ? Bracket.weave(method, Code.listOf(Code.hook(PlainLocks.class, "enter", Bracket.CELL)))
+            : null;
     boolean converts = false;
     for (AbstractInsnNode instruction : method.instructions.toArray()) {
       if (instruction instanceof MethodInsnNode call && call.getOpcode() != INVOKESTATIC) {
-        weave(method, call);
+        weave(method, call, cell);
         converts |= call.name.equals(CONVERTS); // That vouches for the reads before it too.
       }
     }
@@ -104,7 +110,19 @@ final class LockWeaver {
     }
   }
 
-  private static void weave(MethodNode method, MethodInsnNode call) {
+  private static boolean takesAndReleasesAPermit(MethodNode method) {
+    boolean takes = false;
+    boolean releases = false;
+    for (AbstractInsnNode instruction : method.instructions) {
+      if (instruction instanceof MethodInsnNode call && call.owner.endsWith("Semaphore")) {
+        takes |= TAKING.contains(call.name + call.desc);
+        releases |= LEAVING.contains(call.name + call.desc);
+      }
+    }
+    return takes && releases && !method.name.equals("<init>");
+  }
+
+  private static void weave(MethodNode method, MethodInsnNode call, @Nullable Temporary cell) {
     if (LEAVING.contains(call.name + call.desc)) {
       Code.withReceiver(method, call, Code.listOf(hook("leaves", Code.OBJECT)));
     } else if (call.name.startsWith("await")
@@ -114,7 +132,9 @@ final class LockWeaver {
       Temporary receiver = Temporary.in(method, Code.OBJECT);
       Code.withReceiver(method, call, Code.listOf(receiver.store()));
       InsnList after = successOf(call);
-      after.add(Code.listOf(receiver.load(), hook("tried", Type.INT_TYPE, Code.OBJECT)));
+      after.add(receiver.load());
+      after.add(cell == null ? new InsnNode(ACONST_NULL) : cell.load());
+      after.add(hook("tried", Type.INT_TYPE, Code.OBJECT, Bracket.CELL));
       method.instructions.insert(call, after);
     }
   }

@@ -47,9 +47,9 @@ public final class Bracket {
         .toList();
   }
 
-  /** Takes code that pushes the cell. */
-  public static void weave(MethodNode method, InsnList enter) {
-    weave(
+  /** Takes code that pushes the cell, and returns the variable that has it. */
+  public static Temporary weave(MethodNode method, InsnList enter) {
+    return weave(
         method,
         CELL,
         enter,
@@ -64,7 +64,7 @@ public final class Bracket {
   }
 
   /** Keeps what {@code enter} pushes, for the code that runs on a return or on a throw. */
-  public static void weave(
+  public static Temporary weave(
       MethodNode method,
       Type kept,
       InsnList enter,
@@ -85,6 +85,7 @@ public final class Bracket {
     code.add(unwind.apply(cell));
     code.add(Code.listOf(throwing(cell), new InsnNode(ATHROW)));
     method.tryCatchBlocks.add(new TryCatchBlockNode(start, handler, handler, null));
+    return cell;
   }
 
   private static InsnList clear(Temporary cell) {

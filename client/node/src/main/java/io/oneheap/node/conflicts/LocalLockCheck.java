@@ -49,6 +49,19 @@ public final class LocalLockCheck {
     }
   }
 
+  /**
+   * Returns whether a write is a {@code put} of an unread key, which may be worked out from the
+   * size.
+   */
+  public static boolean putsUnreadKey(Strand strand, Handle handle) {
+    SeenValues values = strand.reads.early.values;
+    Overwrite put = values.overwrite;
+    return handle.scope == Scope.ENTRIES
+        && put != null
+        && put.id() == handle.id()
+        && values.get(put.id(), put.place()) == null;
+  }
+
   /** Returns why the strand must not add to a collection, given its present version, or null. */
   public @Nullable Supplier<HeapException> checkGrowth(
       Strand strand, Handle handle, Slots present) {

@@ -188,9 +188,10 @@ public final class ObjectAccess {
     }
     if (strand.reads.early.isOn()) {
       Slots present = withDraft(strand, handle, base);
-      boolean grows = inserts || slot >= present.length();
+      boolean adds =
+          inserts || slot >= present.length() || LocalLockCheck.putsUnreadKey(strand, handle);
       Supplier<HeapException> refusal =
-          grows ? localLocks.checkGrowth(strand, handle, present) : null;
+          adds ? localLocks.checkGrowth(strand, handle, present) : null;
       refusal = refusal != null ? refusal : localLocks.check(strand, handle, present, slot);
       if (refusal != null) {
         throw checks.fail(strand, refusal);

@@ -1,6 +1,5 @@
 package io.oneheap.runtime.collections;
 
-import io.oneheap.runtime.sharing.ThreadLocks;
 import static org.objectweb.asm.Opcodes.ACC_PRIVATE;
 import static org.objectweb.asm.Opcodes.ACC_PUBLIC;
 import static org.objectweb.asm.Opcodes.ACC_STATIC;
@@ -21,6 +20,7 @@ import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.Shell;
 import io.oneheap.runtime.collections.early.Early;
 import io.oneheap.runtime.sharing.Maker;
+import io.oneheap.runtime.sharing.ThreadLocks;
 import java.lang.invoke.MethodHandles;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Method;

@@ -56,6 +56,11 @@ public final class Places {
     }
   }
 
+  /** Returns whether places are noted, and this key is not. */
+  public static boolean isUnread(long id, @Nullable Object key) {
+    return areNoted() && values().get(id, SeenValues.digest(key)) == null;
+  }
+
   /** Makes the writes of a call, such as {@code put}, that stores a value whatever is there. */
   public static void overwrite(
       long id, @Nullable Object key, Slots version, int slot, Runnable writes) {

@@ -8,6 +8,7 @@ import java.util.concurrent.locks.AbstractQueuedSynchronizer.ConditionObject;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.concurrent.locks.ReentrantReadWriteLock.WriteLock;
 import java.util.concurrent.locks.StampedLock;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Adds the JDK's exclusive locks, and semaphores that serve as such, to a thread's {@link
@@ -16,42 +17,50 @@ import java.util.concurrent.locks.StampedLock;
 public final class PlainLocks {
   private static final Class<?> STAMPED_VIEW = new StampedLock().asWriteLock().getClass();
 
-  /** Those that have had a second permit, or that one thread has left for another. */
-  private static final WeakIdentityMap<Boolean> SIGNALS = new WeakIdentityMap<>(gone -> {});
+  /** The stamped locks that one thread has left for another. */
+  private static final WeakIdentityMap<Boolean> PASSED_ON = new WeakIdentityMap<>(gone -> {});
 
   private record Held(Object lock, boolean hasOwner) implements UnsharedLocks.Held {
     @Override
     public boolean isLeft() {
-      return !hasOwner && SIGNALS.get(lock) != null;
+      return !hasOwner && PASSED_ON.get(lock) != null;
     }
   }
 
   private PlainLocks() {}
 
-  /** Follows a call that may have taken a lock. With a {@code result} of 0, it has not. */
-  public static void tried(int result, Object lock) {
+  /** Begins a method that both acquires and releases a semaphore. Its end clears the cell. */
+  public static boolean[] enter() {
+    return new boolean[] {true};
+  }
+
+  /**
+   * Follows a call that may have taken a lock. With a {@code result} of 0, it has not.
+   *
+   * @param method see {@link PlainSemaphores#acquired}
+   */
+  public static void tried(int result, Object lock, boolean @Nullable [] method) {
     if (result == 0) {
       return;
+    } else if (lock instanceof Semaphore semaphore) {
+      PlainSemaphores.acquired(semaphore, method);
     } else if (holdCount(lock) == 1) {
       ThreadLocks.current().took(new Held(lock, true));
-    } else if (hasNoOwner(lock) && SIGNALS.get(lock) == null) {
-      if (lock instanceof Semaphore semaphore && semaphore.availablePermits() != 0) {
-        SIGNALS.putIfAbsent(lock, true);
-      } else {
-        ThreadLocks.current().took(new Held(lock, false));
-      }
+    } else if (isStamped(lock) && PASSED_ON.get(lock) == null) {
+      ThreadLocks.current().took(new Held(lock, false));
     }
   }
 
   /** Precedes a call that may leave a lock. */
   public static void leaves(Object lock) {
-    if (holdCount(lock) == 1) {
+    if (lock instanceof Semaphore semaphore) {
+      PlainSemaphores.releases(semaphore);
+    } else if (holdCount(lock) == 1) {
       ThreadLocks.current().left(lock);
-    } else if ((hasNoOwner(lock) || lock instanceof Semaphore)
+    } else if (isStamped(lock)
         && !ThreadLocks.current().left(lock)
-        && (!(lock instanceof StampedLock stamped) || stamped.isWriteLocked())
-        && SIGNALS.get(lock) == null) {
-      SIGNALS.putIfAbsent(lock, true);
+        && (!(lock instanceof StampedLock stamped) || stamped.isWriteLocked())) {
+      PASSED_ON.putIfAbsent(lock, true);
     }
   }
 
@@ -72,9 +81,7 @@ public final class PlainLocks {
     return lock instanceof WriteLock write ? write.getHoldCount() : 0;
   }
 
-  private static boolean hasNoOwner(Object lock) {
-    return lock instanceof StampedLock
-        || STAMPED_VIEW.isInstance(lock)
-        || (lock instanceof Semaphore && Shared.handleOf(lock) == null);
+  private static boolean isStamped(Object lock) {
+    return lock instanceof StampedLock || STAMPED_VIEW.isInstance(lock);
   }
 }

@@ -1,7 +1,7 @@
 package io.oneheap.runtime.sharing;
 
-import java.util.function.BiFunction;
 import io.oneheap.node.strand.UnsharedLocks;
+import java.util.function.BiFunction;
 import org.jspecify.annotations.Nullable;
 
 /** Each thread's {@link UnsharedLocks}. Not for programs. */
@@ -16,7 +16,8 @@ public final class ThreadLocks {
   }
 
   /** Returns the function for an unshared concurrent map's {@code compute}, which locks its key. */
-  public static <K, V> @Nullable BiFunction<K, V, V> underKeyLock(@Nullable BiFunction<K, V, V> function) {
+  public static <K, V> @Nullable BiFunction<K, V, V> underKeyLock(
+      @Nullable BiFunction<K, V, V> function) {
     if (function == null) {
       return null;
     }
@@ -32,7 +33,10 @@ public final class ThreadLocks {
     };
   }
 
-  /** Begins a method that counts as locked, such as a static synchronized one. Returns a cell, as the beginning of a call does. */
+  /**
+   * Begins a method that counts as locked, such as a static synchronized one. Returns a cell, as
+   * the beginning of a call does.
+   */
   public static boolean @Nullable [] enterClass() {
     return current().enteredClass();
   }

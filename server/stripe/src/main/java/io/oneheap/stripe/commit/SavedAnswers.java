@@ -1,12 +1,12 @@
 package io.oneheap.stripe.commit;
 
-import io.oneheap.protocol.Part;
-import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import io.oneheap.protocol.Answers;
 import io.oneheap.protocol.Ids;
 import io.oneheap.protocol.Input;
 import io.oneheap.protocol.Output;
+import io.oneheap.protocol.Part;
 import io.oneheap.stripe.log.Records;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;

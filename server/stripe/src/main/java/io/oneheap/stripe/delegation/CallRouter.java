@@ -308,7 +308,9 @@ public final class CallRouter {
   /** Tells an expired caller what became of its calls. */
   public void tellAnswers(ToNode node, long caller) {
     answers.forEachOf(
-        caller, (same, number, parcel) -> node.answered(number, saved.stampOfAnswer(caller, number), parcel));
+        caller,
+        (same, number, parcel) ->
+            node.answered(number, saved.stampOfAnswer(caller, number), parcel));
     answers.forEachClaimed(caller, node::claimed);
     if (answers.hasForgotten(caller)) {
       node.answersForgotten();

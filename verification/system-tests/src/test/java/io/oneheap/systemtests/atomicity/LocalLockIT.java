@@ -1,6 +1,5 @@
 package io.oneheap.systemtests.atomicity;
 
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -42,6 +41,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A service reads thread-safe state under its own monitor, and a rival acts before its write. */
 class LocalLockIT {
@@ -337,6 +337,18 @@ class LocalLockIT {
   @SuppressWarnings("ImmutableEnumChecker")
   enum Exclusion {
     SEMAPHORE(work -> holding(new Semaphore(1), work)),
+    SEMAPHORE_IN_METHODS(
+        work -> {
+          Semaphore semaphore = new Semaphore(1);
+          holding(semaphore, () -> {});
+          Runnable take = semaphore::acquireUninterruptibly;
+          take.run();
+          try {
+            work.run();
+          } finally {
+            semaphore.release();
+          }
+        }),
     STRIPED_SEMAPHORE(work -> holding(Striped.semaphore(4, 1).get("show"), work)),
     STRIPED(work -> holding(Striped.lock(4).get("show"), work)),
     WRAPPED(work -> holding(Striped.lazyWeakReadWriteLock(4).get("show").writeLock(), work)),
@@ -443,9 +455,34 @@ class LocalLockIT {
           Semaphore throttle = new Semaphore(1);
           throttle.acquireUninterruptibly();
           CompletableFuture.runAsync(throttle::release).join();
+          assertThat(isFirst(new Semaphore(1), false)).isTrue();
           Counter.GETTER.increment(show, between);
         };
     assertThat(stageUnlocked(other, sale, show -> show.setSold(5))).isEqualTo(SAVED);
+  }
+
+  /** A gate that opens once. */
+  private static boolean isFirst(Semaphore gate, boolean givesUp) {
+    boolean isFirst = gate.tryAcquire();
+    if (givesUp) {
+      gate.release();
+    }
+    return isFirst;
+  }
+
+  @Test
+  void aKeyThatWasWorkedOutFromTheSizeOverwritesNoOtherNodesEntry() {
+    for (int kind = 0; kind < 3; kind++) {
+      int index = kind;
+      Sale sale =
+          (show, between) -> {
+            Map<String, Integer> map = List.of(show.map, show.sorted, show.concurrent).get(index);
+            int number = map.size();
+            between.run();
+            map.put("ticket " + number, 1);
+          };
+      assertThat(stage(other, sale, show -> sale.accept(show, () -> {}))).contains(REFUSED);
+    }
   }
 
   private static String stage(TestNode rivalNode, Sale sale, Rival rival) {

@@ -306,6 +306,8 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
                   adding.add(strand, () -> texts.adding(strand, key, writes));
                 } else if (entry != ABSENT && after == null) {
                   texts.removing(strand, key, writes);
+                } else if (isBlind && Places.isUnread(bucket.id(), null)) {
+                  adding.afterCheck(strand, writes); // The key may be worked out from the size.
                 } else {
                   writes.run();
                 }

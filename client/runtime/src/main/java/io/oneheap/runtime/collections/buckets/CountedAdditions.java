@@ -56,9 +56,20 @@ final class CountedAdditions {
 
     /** Makes the writes that add a key, under its bucket's lock. */
     void add(Strand strand, Runnable writes) {
+      afterCheck(
+          strand,
+          () -> {
+            begun.incrementAndGet();
+            added++;
+            writes.run();
+          });
+    }
+
+    /** Makes writes that may rest on the count. */
+    void afterCheck(Strand strand, Runnable writes) {
       OptionalLong seen = Places.takeLength(map.id());
       if (seen.isEmpty()) {
-        write(writes);
+        writes.run();
         return;
       }
       Unwinding.locked(
@@ -70,15 +81,9 @@ final class CountedAdditions {
             if (CallMoments.call(() -> table.count(strand)) - begun.get() > seen.getAsLong()) {
               throw node.fail(strand, LocalLockCheck.missed("the size of a concurrent map"));
             }
-            write(writes);
+            writes.run();
             return true;
           });
-    }
-
-    private void write(Runnable writes) {
-      begun.incrementAndGet();
-      added++;
-      writes.run();
     }
 
     boolean hasAdded() {
