@@ -46,7 +46,8 @@ public final class HashHeaders {
   }
 
   private static int findShift() {
-    if (System.getProperty("java.vm.name", "").contains("64-Bit Server VM")) {
+    if (Installation.exists()
+        && System.getProperty("java.vm.name", "").contains("64-Bit Server VM")) {
       for (int shift = 0; shift <= Integer.SIZE; shift++) {
         if (isAt(shift)) {
           Object trial = new Object();

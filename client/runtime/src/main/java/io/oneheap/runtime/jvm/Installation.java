@@ -52,6 +52,10 @@ public final class Installation {
     return installation;
   }
 
+  static boolean exists() {
+    return installed != null;
+  }
+
   public static Installation get() {
     Installation installation = installed;
     if (installation == null) {
