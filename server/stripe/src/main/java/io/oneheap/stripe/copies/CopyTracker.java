@@ -8,6 +8,7 @@ import io.oneheap.store.ObjectStore;
 import io.oneheap.store.memory.StoredVersion;
 import io.oneheap.stripe.commit.PreparedPart;
 import io.oneheap.stripe.member.NodeStream;
+import io.oneheap.stripe.member.Outboxes;
 import it.unimi.dsi.fastutil.ints.Int2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -45,6 +46,7 @@ public final class CopyTracker {
   private final ObjectStore store;
   private final PartWaits waits;
   private final Absences absences;
+  private final Outboxes outboxes;
   private final LongSupplier budgetBytes;
   private final Neighbours neighbours;
   private final PatchHistories histories;
@@ -60,7 +62,12 @@ public final class CopyTracker {
   private long followed;
 
   public CopyTracker(
-      ObjectStore store, PartWaits waits, Absences absences, LongSupplier budgetBytes) {
+      ObjectStore store,
+      PartWaits waits,
+      Absences absences,
+      Outboxes outboxes,
+      LongSupplier budgetBytes) {
+    this.outboxes = outboxes;
     this.budgetBytes = budgetBytes;
     this.waits = waits;
     this.absences = absences;
@@ -119,17 +126,24 @@ public final class CopyTracker {
     }
   }
 
-  /** Returns whether an object, or its absence, may be shown now. Every answer must ask. */
+  /**
+   * Returns whether an object, or its absence, may be shown now, and there is room to. Every answer
+   * must ask.
+   */
   public boolean isSettled(long id) {
-    return !waits.isChanging(id) && !absences.isUncertain(id);
+    return !waits.isChanging(id)
+        && !absences.isUncertain(id)
+        && (!outboxes.isOverBudget() || outboxes.hasRoomFor(store.bodyBytes(id)));
   }
 
   /** Submits an answer about an object that is not {@link #isSettled}, once it may be. */
   public void whenSettled(long id, NodeStream stream, Runnable answer) {
     if (waits.isChanging(id)) {
       waits.afterChange(id, stream, answer);
-    } else {
+    } else if (absences.isUncertain(id)) {
       absences.whenCertain(id, stream, answer);
+    } else {
+      outboxes.awaitRoom(stream.setAside(answer));
     }
   }
 

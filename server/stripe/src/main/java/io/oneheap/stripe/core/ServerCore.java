@@ -82,7 +82,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   private final Supplier<ActiveClock> time;
   private final Counters counters = new Counters();
   private final ThrottledLog notices = new ThrottledLog();
-  private final Outboxes outboxes = new Outboxes(counters);
+  private final Outboxes outboxes;
   private final Meters meters;
   private final SavedState saved;
   private final Map<Connection, Caller> callers = new LinkedHashMap<>();
@@ -104,6 +104,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
   public ServerCore(ServerSettings settings, Host host) throws IOException {
     this.settings = settings;
     this.host = host;
+    this.outboxes = new Outboxes(counters, Capacity.workingBytes(settings) / 8);
     this.time = host.clocksFromNow();
     this.saved =
         new SavedState(
@@ -459,6 +460,7 @@ public final class ServerCore implements Connection.Listener, AutoCloseable {
               saved,
               new Appender(replica),
               others,
+              outboxes,
               settings,
               counters,
               meters,

@@ -7,6 +7,9 @@ import io.oneheap.protocol.message.ToNodeCodec;
 import io.oneheap.protocol.net.Connection;
 import io.oneheap.stripe.metrics.Counters;
 import java.util.ArrayDeque;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /** Gathers what each node is told during a pass, so that it leaves as one frame. */
 public final class Outboxes {
@@ -16,11 +19,27 @@ public final class Outboxes {
   /** A node with more than this waiting for it is disconnected. */
   public static final long MAX_QUEUED_BYTES = 64 << 20;
 
+  /** So much may always wait for a node, whatever waits for the others. */
+  private static final long LEAST_ROOM_BYTES = 64 << 10;
+
+  /** A body of this size is not copied while too much waits for all nodes together. */
+  private static final long LARGE_BODY_BYTES = 1 << 20;
+
+  /** Those that had more than the least room queued, when last seen. */
+  private final Set<Outbox> loaded = new LinkedHashSet<>();
+
+  private final ArrayDeque<Runnable> awaitingRoom = new ArrayDeque<>();
+  private final long budgetBytes;
+
+  /** What {@link #loaded} have queued. It rises at once, and falls at the next tick. */
+  private long loadedBytes;
+
   private final ArrayDeque<Outbox> dueNow = new ArrayDeque<>();
   private final ArrayDeque<Outbox> dueAtTick = new ArrayDeque<>();
   private final Counters counters;
 
-  public Outboxes(Counters counters) {
+  public Outboxes(Counters counters, long budgetBytes) {
+    this.budgetBytes = budgetBytes;
     this.counters = counters;
   }
 
@@ -28,7 +47,27 @@ public final class Outboxes {
     return new Outbox(connection, onOverflow);
   }
 
+  /** Returns whether so much is queued that {@link #hasRoomFor} may be false. */
+  public boolean isOverBudget() {
+    return loadedBytes >= budgetBytes;
+  }
+
+  /** The largest bodies must not keep the others out, so those have a reserve. */
+  public boolean hasRoomFor(long bodyBytes) {
+    long reserveBytes = bodyBytes <= budgetBytes / 8 ? budgetBytes / 2 : 0;
+    return bodyBytes < LARGE_BODY_BYTES || loadedBytes < budgetBytes + reserveBytes;
+  }
+
+  /** Runs this at the next tick, to look for room again. */
+  public void awaitRoom(Runnable retry) {
+    awaitingRoom.add(retry);
+  }
+
   public void tick() {
+    List.copyOf(loaded).forEach(Outbox::countQueued);
+    for (int left = awaitingRoom.size(); left > 0; left--) {
+      awaitingRoom.remove().run();
+    }
     for (Outbox outbox = dueAtTick.poll(); outbox != null; outbox = dueAtTick.poll()) {
       outbox.isDueAtTick = false;
       outbox.makeDueNow();
@@ -51,6 +90,8 @@ public final class Outboxes {
     private final ToNodeCodec codec;
     private final Runnable onOverflow;
     private long bytesSent;
+    private long countedBytes;
+    private boolean isClosed;
     private boolean isDueNow;
     private boolean isDueAtTick;
 
@@ -79,6 +120,25 @@ public final class Outboxes {
       codec.flush();
       counters.nodeBytesSent += codec.bytesSent() - bytesSent;
       bytesSent = codec.bytesSent();
+      countQueued();
+    }
+
+    /** What is still queued is dropped with the connection. */
+    public void close() {
+      isClosed = true;
+      countQueued();
+    }
+
+    private void countQueued() {
+      long queued = isClosed ? 0 : connection.queuedBytes();
+      long counted = queued < LEAST_ROOM_BYTES ? 0 : queued;
+      if (counted > 0) {
+        loaded.add(this);
+      } else if (countedBytes > 0) {
+        loaded.remove(this);
+      }
+      loadedBytes += counted - countedBytes;
+      countedBytes = counted;
     }
 
     /** Follows a message with a body. Only what is sent counts against the connection's room. */
@@ -93,7 +153,7 @@ public final class Outboxes {
     }
 
     public boolean hasRoom() {
-      return connection.queuedBytes() < ROOM_BYTES;
+      return connection.queuedBytes() < (isOverBudget() ? LEAST_ROOM_BYTES : ROOM_BYTES);
     }
 
     public void makeDueNow() {

@@ -27,6 +27,7 @@ import io.oneheap.stripe.log.Records;
 import io.oneheap.stripe.member.MemberNode;
 import io.oneheap.stripe.member.NodeStream;
 import io.oneheap.stripe.member.NodeStreams;
+import io.oneheap.stripe.member.Outboxes;
 import io.oneheap.stripe.metrics.Counters;
 import io.oneheap.stripe.metrics.Meters;
 import io.oneheap.stripe.metrics.ThrottledLog;
@@ -86,6 +87,7 @@ public final class ActiveView implements SavedState.Observer {
       SavedState saved,
       Appender log,
       OtherStripes others,
+      Outboxes outboxes,
       ServerSettings settings,
       Counters counters,
       Meters meters,
@@ -112,7 +114,7 @@ public final class ActiveView implements SavedState.Observer {
     PartWaits waits = new PartWaits(saved);
     this.absences = new Absences(saved.store(), clock);
     LongSupplier trackingBytes = () -> Capacity.trackingBytes(settings, saved.store());
-    this.copies = new CopyTracker(saved.store(), waits, absences, trackingBytes);
+    this.copies = new CopyTracker(saved.store(), waits, absences, outboxes, trackingBytes);
     this.locks = new LockTable(tokens::next, clock, saved.parts(), copies, counters, meters);
     this.grantBudget = new GrantBudget(locks.holders, trackingBytes);
     this.snapshots = new OpenSnapshots(saved.store(), settings);

@@ -208,6 +208,7 @@ public final class NodeSession {
     phase = Phase.CLOSED;
     unread.clear();
     outbox.send();
+    outbox.close();
     connection.close();
     if (admitted != null && active == currentActive.get()) {
       active().admissions.disconnected(admitted);

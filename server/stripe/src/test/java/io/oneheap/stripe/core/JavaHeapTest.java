@@ -112,6 +112,26 @@ class JavaHeapTest {
   }
 
   @Test
+  void manyReadersOfALargeObjectGetItInTurnAndSmallCopiesPass() {
+    node.save(edits().create(1, "x".repeat(3 << 19)).create(2, "small"));
+    List<TestNode> readers = Stream.generate(stripe::node).limit(8).toList();
+    readers.forEach(reader -> reader.pipe.farEnd.hold(true));
+    readers.forEach(reader -> reader.fetch(id(1), 0));
+    stripe.pass(20);
+    assertThat(readers.stream().mapToLong(reader -> reader.pipe.farEnd.queuedBytes()).sum())
+        .isLessThan(3 << 20);
+
+    other.fetch(id(1), 0);
+    other.fetch(id(2), 0);
+    other.hears("copy #2 [small]");
+
+    readers.forEach(reader -> reader.pipe.farEnd.hold(false));
+    stripe.pass(100);
+    assertThat(other.heard()).hasSize(1);
+    assertThat(readers).allSatisfy(reader -> assertThat(reader.heard()).hasSize(1));
+  }
+
+  @Test
   void aNodesLargeFrameWaitsWhileMuchIsUnsaved() {
     ServerCore core = stripe.active().core;
     Connection newcomer = greeted(core);
