@@ -66,6 +66,7 @@ enum Bridge {
   TASK_THREW(BiConsumer.class),
   SWALLOWED(Consumer.class),
   HANDLED(Consumer.class),
+  HANDLED_FOR_FORKS(Consumer.class),
   REFLECTING(Consumer.class),
   HOOKS(Function.class);
 

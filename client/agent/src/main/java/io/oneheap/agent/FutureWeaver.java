@@ -50,6 +50,7 @@ final class FutureWeaver {
     Bridge.TASK_THREW.set((BiConsumer<Throwable, @Nullable Object>) Unwinding::left);
     Bridge.SWALLOWED.set((Consumer<Throwable>) Unwinding::swallowed);
     Bridge.HANDLED.set((Consumer<@Nullable Object>) Unwinding::handled);
+    Bridge.HANDLED_FOR_FORKS.set((Consumer<Throwable>) Unwinding::handledForForks);
   }
 
   static void weave(String owner, MethodNode method) {
@@ -67,7 +68,8 @@ final class FutureWeaver {
             owner.substring(CONCURRENT.length(), inner < 0 ? owner.length() : inner))) {
       return;
     } else if (method.name.startsWith("report") || method.name.equals("rethrow")) {
-      weaveReport(method);
+      weaveReport(
+          method, owner.endsWith("ForkJoinTask") ? Bridge.HANDLED_FOR_FORKS : Bridge.HANDLED);
       return;
     }
     weaveHandlers(method);
@@ -77,28 +79,33 @@ final class FutureWeaver {
     }
   }
 
-  /** Returns the classes for {@link #weaveFlatMap}. They are anonymous, and vary with the JDK. */
-  static List<Class<?>> flatMappers() throws ClassNotFoundException {
-    List<Class<?>> sinks = new ArrayList<>();
+  /** Returns the classes for {@link #weaveCloser}. They are anonymous, and vary with the JDK. */
+  static List<Class<?>> streamClosers() throws ClassNotFoundException {
+    List<Class<?>> closers = new ArrayList<>();
     for (String kind : List.of("Reference", "Int", "Long", "Double")) {
       for (Class<?> member :
           Class.forName("java.util.stream." + kind + "Pipeline").getNestMembers()) {
         Class<?> stage = member.getEnclosingClass();
         Method operation = stage == null ? null : stage.getEnclosingMethod();
         if (operation != null && operation.getName().startsWith("flatMap")) {
-          sinks.add(member);
+          closers.add(member);
         }
       }
     }
-    return sinks;
+    for (Class<?> member : Class.forName("java.util.stream.Streams").getNestMembers()) {
+      if (Runnable.class.isAssignableFrom(member)) {
+        closers.add(member); // It runs one close handler after another.
+      }
+    }
+    return closers;
   }
 
-  /** A {@code flatMap} closes each stream before it throws again, and that may unlock. */
-  static void weaveFlatMap(ClassNode sink) {
-    for (MethodNode method : sink.methods) {
+  /** These close a stream before they throw again, and that may unlock. */
+  static void weaveCloser(ClassNode closer) {
+    for (MethodNode method : closer.methods) {
       if (!method.tryCatchBlocks.isEmpty()) {
         weaveHandlers(method);
-        weaveReport(method);
+        weaveReport(method, Bridge.HANDLED);
       }
     }
   }
@@ -122,13 +129,13 @@ final class FutureWeaver {
   }
 
   /** Such a method throws a task's exception at the thread that has waited for it. */
-  private static void weaveReport(MethodNode method) {
+  private static void weaveReport(MethodNode method, Bridge hook) {
     Bracket.weave(
         method,
         Code.OBJECT,
         Code.listOf(new InsnNode(ACONST_NULL)),
         unused -> new InsnList(),
-        unused -> tell(Bridge.HANDLED, new InsnNode(DUP)));
+        unused -> tell(hook, new InsnNode(DUP)));
   }
 
   /** The function of {@code handle} or {@code exceptionally} takes the exception last. */

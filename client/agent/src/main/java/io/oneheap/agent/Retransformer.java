@@ -135,7 +135,7 @@ final class Retransformer implements Rewriter, ClassFileTransformer {
           List.of(Class.forName(JdkCallWeaver.PIPELINE)),
           classFile -> rewrite(classFile, JdkCallWeaver::weaveStreams));
       change(
-          FutureWeaver.flatMappers(), classFile -> rewrite(classFile, FutureWeaver::weaveFlatMap));
+          FutureWeaver.streamClosers(), classFile -> rewrite(classFile, FutureWeaver::weaveCloser));
       change(JdkCallWeaver.PRINTERS, classFile -> rewrite(classFile, JdkCallWeaver::weavePrinter));
       change(
           JdkCallWeaver.connectWalks(), classFile -> rewrite(classFile, JdkCallWeaver::weaveWalks));

@@ -2,6 +2,8 @@ package io.oneheap.node.strand;
 
 import io.oneheap.HeapException;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -16,7 +18,9 @@ public final class Writes {
   private final LongArrayList marks = new LongArrayList();
 
   private @Nullable HeapException refusal;
-  private @Nullable HeapException swallowed;
+
+  /** The refusals that futures keep from the program. */
+  private final List<HeapException> swallowed = new ArrayList<>(0);
 
   /** Counts a write, or something that orders other threads as one does, such as a signal. */
   public void add() {
@@ -39,7 +43,7 @@ public final class Writes {
 
   /** Returns the refusal that has cut the drafts short, unless the program has dealt with it. */
   public @Nullable HeapException refusal() {
-    return refusal != null ? refusal : swallowed;
+    return refusal != null || swallowed.isEmpty() ? refusal : swallowed.get(0);
   }
 
   /** Notes the refusal for which cleanup code is about to run. */
@@ -47,15 +51,21 @@ public final class Writes {
     refusal = unwinding;
   }
 
-  /** Notes the refusal that a future keeps from the program, or that there is none any more. */
-  public void swallowed(@Nullable HeapException kept) {
-    swallowed = kept;
+  public void addSwallowed(HeapException kept) {
+    if (!swallowed.contains(kept)) {
+      swallowed.add(kept);
+    }
+  }
+
+  /** The program has seen this one or, with null, as much of them all as it ever can. */
+  public void removeSwallowed(@Nullable HeapException seen) {
+    swallowed.removeIf(kept -> seen == null || kept.equals(seen));
   }
 
   /** The drafts that any refusal has cut short are gone. */
   public void forgetRefusals() {
     refusal = null;
-    swallowed = null;
+    swallowed.clear();
   }
 
   /** Ends the cleanup for one refusal, unless another has taken its place. */

@@ -158,7 +158,15 @@ public final class ArrayCalls {
       written(target);
     } else {
       Object checked = Elements.newLike(target, count);
-      System.arraycopy(values, start, checked, 0, count);
+      try {
+        System.arraycopy(values, start, checked, 0, count);
+      } catch (ArrayStoreException e) { // The elements before the misfit have been copied.
+        @Nullable Object[] given = (Object[]) values;
+        @Nullable Object[] copied = (Object[]) checked;
+        IntStream fitting = IntStream.range(0, count).takeWhile(i -> copied[i] == given[start + i]);
+        write(checked, fitting.toArray(), targetHandle, to);
+        throw e;
+      }
       write(checked, IntStream.range(0, count).toArray(), targetHandle, to);
     }
   }

@@ -50,14 +50,22 @@ public final class Unwinding {
   public static void swallowed(Throwable thrown) {
     HeapException refusal = refusalIn(thrown);
     if (refusal != null && Shared.node().strand().hasDrafts()) {
-      Shared.node().strand().writes().swallowed(refusal);
+      Shared.node().strand().writes().addSwallowed(refusal);
     }
   }
 
   /** The future has thrown it at the program, or the program's function has recovered from it. */
   public static void handled(@Nullable Object outcome) {
-    if (outcome instanceof Throwable thrown && refusalIn(thrown) != null) {
-      Shared.node().strand().writes().swallowed(null);
+    HeapException refusal = outcome instanceof Throwable thrown ? refusalIn(thrown) : null;
+    if (refusal != null) {
+      Shared.node().strand().writes().removeSwallowed(refusal);
+    }
+  }
+
+  /** Does {@link #handled} for a fork-join task, which throws one exception for all its forks. */
+  public static void handledForForks(Throwable thrown) {
+    if (refusalIn(thrown) != null) {
+      Shared.node().strand().writes().removeSwallowed(null);
     }
   }
 
@@ -143,12 +151,19 @@ public final class Unwinding {
     }
   }
 
-  /** Returns OneHeap's exception, if that is what was thrown or what it wraps. */
+  /**
+   * Returns OneHeap's exception, if that is what was thrown, or what it wraps or has suppressed.
+   */
   private static @Nullable HeapException refusalIn(Throwable thrown) {
     Throwable cause = thrown;
     for (int depth = 0; cause instanceof Exception && depth < MAX_CAUSES; depth++) {
       if (cause instanceof HeapException refusal) {
         return JoinedHeap.exists() ? refusal : null;
+      }
+      for (Throwable suppressed : cause.getSuppressed()) {
+        if (suppressed instanceof HeapException refusal) {
+          return JoinedHeap.exists() ? refusal : null;
+        }
       }
       cause = cause.getCause();
     }

@@ -7,6 +7,7 @@ import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.spi.ExecutorThread;
 import io.oneheap.runtime.types.WovenFields;
 import java.lang.reflect.Modifier;
+import java.lang.reflect.Proxy;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 
@@ -51,12 +52,15 @@ public final class Traps {
    */
   public static void reflecting(@Nullable Class<?> type) {
     ServedBody body = ServedBody.ofAnyCall();
-    if (body != null
-        && type != null
-        && !type.isHidden() // The next tests make lambdas, which come here.
-        && !Initialisers.isReady(type)
-        && CodeDigest.lists(type)) {
+    // The test for readiness makes lambdas, whose hidden classes come here.
+    if (body == null || type == null || type.isHidden() || Initialisers.isReady(type)) {
+      return;
+    } else if (CodeDigest.lists(type)) {
       body.using(type);
+    } else if (Proxy.isProxyClass(type)) {
+      for (Class<?> face : type.getInterfaces()) {
+        reflecting(face);
+      }
     }
   }
 

@@ -41,7 +41,8 @@ class FutureLocksIT {
   }
 
   @ParameterizedTest
-  @ValueSource(strings = {"stage", "pending", "task", "fork", "direct", "rethrown", "unrelated"})
+  @ValueSource(
+      strings = {"stage", "pending", "task", "fork", "direct", "rethrown", "second", "unrelated"})
   void aRefusalThatTheProgramHasNotSeenFailsTheRelease(String way) {
     node.run(
         heap -> {
@@ -72,6 +73,10 @@ class FutureLocksIT {
       case "task" -> new FutureTask<>(ledger::refusedTransfer, true).run();
       case "fork" -> ForkJoinTask.adapt(ledger::refusedTransfer).quietlyInvoke();
       case "direct" -> CompletableFuture.runAsync(ledger::refusedTransfer, Runnable::run);
+      case "second" -> {
+        refusedStage(ledger);
+        refusedStage(ledger).exceptionally(thrown -> null);
+      }
       case "rethrown" ->
           refusedStage(ledger)
               .exceptionally(
@@ -135,6 +140,31 @@ class FutureLocksIT {
             ledger.to += 10;
           }
           assertThat(ledger.balances()).isEqualTo("90+10");
+        });
+  }
+
+  @Test
+  @SuppressWarnings("try")
+  void aRefusalWhileSomethingClosesSavesNoHalf() {
+    node.run(
+        heap -> {
+          Ledger ledger = heap.root("closing", Ledger::new);
+          Throwable thrown =
+              catchThrowable(
+                  () -> {
+                    synchronized (ledger) {
+                      try (AutoCloseable transfer = ledger::refusedTransfer) {
+                        throw new IllegalStateException("This suppresses the refusal");
+                      }
+                    }
+                  });
+          assertThat(thrown).isNotNull();
+          assertThat(ledger.balances()).isEqualTo("100+0");
+
+          Stream<Object> stream =
+              Stream.empty().onClose(ledger::refusedTransfer).onClose(ledger.keeper.open()::close);
+          assertThatThrownBy(stream::close).isInstanceOf(UnshareableException.class);
+          assertThat(ledger.balances()).isEqualTo("100+0");
         });
   }
 

@@ -65,4 +65,15 @@ class ArrayHooksIT extends TwoNodes {
                 .isInstanceOf(ArrayStoreException.class));
     root.locked(alice, names -> assertThat(names[0]).isEqualTo("Ann"));
   }
+
+  @Test
+  void andThoseThatWereCopiedBeforeOne() {
+    Root<String[]> root = share(() -> new String[] {"a", "b", "c"});
+    root.locked(
+        bob,
+        names ->
+            assertThatThrownBy(() -> System.arraycopy(new Object[] {null, 7, "z"}, 0, names, 0, 3))
+                .isInstanceOf(ArrayStoreException.class));
+    root.locked(alice, names -> assertThat(names.clone()).containsExactly(null, "b", "c"));
+  }
 }

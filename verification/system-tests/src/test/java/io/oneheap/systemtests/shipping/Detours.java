@@ -8,6 +8,7 @@ import java.io.ObjectStreamClass;
 import java.io.Serializable;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.MethodType;
+import java.lang.reflect.Proxy;
 
 /** The ways to initialise a class without an instruction of the program's that names it. */
 public final class Detours {
@@ -22,6 +23,11 @@ public final class Detours {
       case "handle" -> call(ByHandle.class);
       case "allocation" -> new Gson().fromJson("{}", ByAllocation.class);
       case "serialization" -> ObjectStreamClass.lookup(BySerialization.class).getSerialVersionUID();
+      case "proxy" ->
+          Proxy.newProxyInstance(
+              ByProxy.class.getClassLoader(),
+              new Class<?>[] {ByProxy.class},
+              (self, method, given) -> null);
       case "library" -> Plugins.make();
       default -> Plugins.configure(Nested.class.getName());
     }
@@ -33,6 +39,12 @@ public final class Detours {
     } catch (Throwable e) {
       throw new AssertionError(e);
     }
+  }
+
+  interface ByProxy {
+    boolean NOTED = InitialisersIT.note("proxy");
+
+    default void run() {}
   }
 
   static final class ByName {

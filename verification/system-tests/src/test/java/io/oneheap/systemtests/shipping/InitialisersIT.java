@@ -346,6 +346,7 @@ public class InitialisersIT {
         "handle",
         "allocation",
         "serialization",
+        "proxy",
         "library"
       })
   void aDelegatedCallInitialisesNoClassOnTheHolderByADetour(String way) {
