@@ -3,6 +3,7 @@ package io.oneheap.node.garbage;
 import io.oneheap.node.cache.LocalCollector;
 import io.oneheap.node.cache.WeakHandle;
 import io.oneheap.node.state.Handle;
+import io.oneheap.node.state.RememberedVersion;
 import java.lang.management.ManagementFactory;
 import java.lang.management.MemoryPoolMXBean;
 import java.lang.management.MemoryType;
@@ -108,6 +109,7 @@ public final class JvmCollector implements LocalCollector {
 
   private void run() {
     boolean concurrent = HAS_MANAGEMENT && cycles.areNeeded();
+    RememberedVersion.letAllGo();
     long startNanos = System.nanoTime();
     if (concurrent) {
       cycles.run();

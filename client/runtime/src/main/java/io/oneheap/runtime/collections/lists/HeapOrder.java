@@ -1,8 +1,8 @@
 package io.oneheap.runtime.collections.lists;
 
+import io.oneheap.node.state.RememberedVersion;
 import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.collections.contents.ReadAhead;
-import java.lang.ref.SoftReference;
 import java.util.BitSet;
 import java.util.function.BiPredicate;
 
@@ -14,8 +14,7 @@ import java.util.function.BiPredicate;
 final class HeapOrder<E> {
   private final BiPredicate<E, E> isBefore;
 
-  /** Soft, so that it cannot keep an evicted version alive when memory is short. */
-  private volatile SoftReference<Slots> inOrder = new SoftReference<>(null);
+  private final RememberedVersion inOrder = new RememberedVersion();
 
   HeapOrder(BiPredicate<E, E> isBefore) {
     this.isBefore = isBefore;
@@ -23,12 +22,12 @@ final class HeapOrder<E> {
 
   /** Tells whether {@link #holds} would look only at what has changed. */
   boolean isKnown() {
-    return !inOrder.refersTo(null);
+    return inOrder.get() != null;
   }
 
   /** Follows this node's own change to a heap that was in order. */
   void assume(SlotList<?> list) {
-    inOrder = new SoftReference<>(list.contents().read());
+    inOrder.set(list.contents().read());
   }
 
   boolean holds(SlotList<?> list) {
@@ -54,7 +53,7 @@ final class HeapOrder<E> {
         return false;
       }
     }
-    inOrder = new SoftReference<>(version);
+    inOrder.set(version);
     return true;
   }
 

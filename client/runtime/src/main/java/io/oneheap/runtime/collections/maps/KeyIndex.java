@@ -1,7 +1,7 @@
 package io.oneheap.runtime.collections.maps;
 
+import io.oneheap.node.state.RememberedVersion;
 import io.oneheap.node.state.Slots;
-import java.lang.ref.SoftReference;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
@@ -30,8 +30,7 @@ final class KeyIndex {
 
   private volatile boolean built;
 
-  /** Soft, so that an idle index cannot keep an evicted version alive when memory is short. */
-  private volatile SoftReference<Slots> latest = new SoftReference<>(null);
+  private final RememberedVersion latest = new RememberedVersion();
 
   KeyIndex(int entries) {
     cells = new AtomicLongArray(Integer.highestOneBit(3 * entries) << 1);
@@ -44,7 +43,7 @@ final class KeyIndex {
   }
 
   void covers(Slots version) {
-    latest = new SoftReference<>(version);
+    latest.set(version);
     if (!built) {
       built = true;
       patience.set(4L * cells.length() - patience.get());

@@ -4,11 +4,11 @@ import static io.oneheap.runtime.collections.maps.SortedSlotMap.ENTRY_SLOTS;
 import static io.oneheap.runtime.collections.maps.SortedSlotMap.HEADER_SLOTS;
 
 import io.oneheap.UnshareableException;
+import io.oneheap.node.state.RememberedVersion;
 import io.oneheap.node.state.Slots;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.ReadAhead;
 import io.oneheap.runtime.sharing.Shared;
-import java.lang.ref.SoftReference;
 import java.util.Comparator;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
@@ -26,8 +26,7 @@ final class KeyOrder {
 
   private final Contents contents;
 
-  /** Soft, so that it cannot keep an evicted version alive when memory is short. */
-  private volatile SoftReference<Slots> inOrder = new SoftReference<>(null);
+  private final RememberedVersion inOrder = new RememberedVersion();
 
   KeyOrder(Contents contents) {
     this.contents = contents;
@@ -58,7 +57,7 @@ final class KeyOrder {
         from = was + (skipped + 1) * ENTRY_SLOTS;
       }
     }
-    inOrder = new SoftReference<>(version);
+    inOrder.set(version);
   }
 
   /** Looks for a key in another version: just after {@code from}, or as far from the end. */
