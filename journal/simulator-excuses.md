@@ -21,12 +21,13 @@ Each of these was taken out or tightened for 250 to 12,000 seeds, of which none 
 | A deposed active may refer to what is condemned | It renews no lease, so no node can use that copy |
 | An object may refer to what an undecided part creates | The part may be committed elsewhere already |
 | A node that comes late to a view troubles its stripe | It allows a stall of one lease, and no exception |
-| A moment may be lost once a snapshot was loaded or a verdict passed | Both drop old versions, and the exception says to repeat the call |
+| A moment may be lost once a snapshot was loaded or a cycle has ended old moments | Both drop old versions, and the exception says to repeat the call. Since [doubts outlast a failover](bug-failovers-starve-garbage.md), one stripe ends them before any verdict too, so the excuse is that much wider |
 
 ## One that was measured wrongly
 
 "Opened while a stripe was away" was excused only if the node had lacked a lease within 1.5 s of the read that failed. An earlier read of the same call can wait for seconds, so about one seed in 20,000
 failed though its node had been kept from the stripe when the moment opened. The check now counts from the call's present moment. That is stricter for a short call.
+In most of those seeds the message was wrong too, since a healthy stripe had lost the moment. It now names an outage only if the absent stripe did.
 
 ## Old seeds
 
@@ -36,3 +37,10 @@ Replayed on 61f5d626.
 |---|---|
 | 9029025, 9055098 | `trylock-fails-on-free-lock`. A reader had left the lock, its node waited for a save, and answered the probe with `busy`. `FreeLockScenariosTest` has the story |
 | 9051087, on two stripes | The checker's. A node restarted, and the active's disk stuck twice in a row, which kept it out for its whole limit of 1.5 s. `FalseAlarmScenariosTest` has the story |
+
+## Suspicions
+
+| Suspicion | Finding |
+|---|---|
+| A moment with over 64 MiB of old versions drops the one that its thread awaits, for ever | True, and fixed: `MomentTest` |
+| A nap for the node's mutex leaves its thread a permit to park | True, and no fault. `park` may return for no reason, and a contended `ReentrantLock` did the same to 3 of 2,400 parks on a plain JDK 17. A nap cannot tell whether it has used up a real permit, and a lost one is a hang |

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.oneheap.HeapException;
 import io.oneheap.HeapUnavailableException;
 import io.oneheap.OutcomeUnknownException;
+import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedNode;
 import io.oneheap.simulator.cluster.SimulatedThread;
 import io.oneheap.simulator.faults.Faults;
@@ -295,6 +296,28 @@ class StripeMomentScenariosTest extends StripesStory {
     sim.faults.stop(stripe(1).active(), FakeProcess.Death.POWER_LOSS);
 
     succeeds(sim.node("joining").thread().increment(one.detail()));
+  }
+
+  @Test
+  void aMomentThatAHealthyStripeLosesDoesNotBlameTheAbsentOne() {
+    sim.faults.killStripe(1);
+    sim.world.runFor(4 * SECOND);
+    SimulatedThread reader = a.thread();
+    waits(reader.call(() -> reader.read(one.detail()).sleep(8 * SECOND).read(one.field())));
+    for (int i = 0; i < 20; i++) {
+      succeeds(
+          b.thread()
+              .lock(one.lock())
+              .write(one.field())
+              .write(one.detail())
+              .pad(one.detail(), 100_000)
+              .unlock(one.lock()));
+    }
+    sim.world.runFor(2 * SECOND);
+
+    stripe(0).restartWithRoom(Setup.ROOMY);
+
+    assertThat(fails(reader, HeapUnavailableException.class)).hasMessageContaining("is lost");
   }
 
   @Test

@@ -28,11 +28,15 @@ final class MomentReads {
     this.openedNanos = cluster.world.nowNanos();
   }
 
-  /** A server has no past from before a snapshot that it loaded, or beyond collected garbage. */
+  /**
+   * A server has no past from before a snapshot that it loaded, or beyond garbage that is collected
+   * or about to be.
+   */
   boolean mayBeLost() {
     return cluster.trace.count("snapshots loaded") > 0
         || cluster.trace.count("server condemns") > 0
-        || cluster.trace.count("verdicts prepared") > 0;
+        || cluster.trace.count("verdicts prepared") > 0
+        || cluster.servers.stream().anyMatch(SimulatedServer::hasEndedMoments);
   }
 
   boolean isLost() {

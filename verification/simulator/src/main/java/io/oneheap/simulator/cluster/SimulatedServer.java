@@ -142,6 +142,14 @@ public final class SimulatedServer {
     return ((SavedState) Census.valueOf("saved", core())).parts().commitsKept();
   }
 
+  /**
+   * Returns whether a cycle has ended old moments here, as it does while it waits for expired
+   * nodes.
+   */
+  boolean hasEndedMoments() {
+    return core != null && ((SavedState) Census.valueOf("saved", core)).firstMoment() > 0;
+  }
+
   public ServerStatus status() {
     return core().status();
   }
