@@ -8,7 +8,8 @@ This also tells of `library-sees-two-strings`.
   - `WireLeaf` keeps what it has decoded, and a copy with a boxed field no longer changes in place.
   - `HeapStrings` interns a string when a program first reads or stores it.
   - `HeapValues` keeps one weak instance for each other value, and prefers the JDK's constants.
-  - `HeapBoxes` treats equal boxes as one for `==` and monitors. JLS 5.1.7 lets boxing cache any number, so that is one JVM's behaviour. A box made with `new` stays distinct.
+  - `HeapBoxes` treats equal boxes as one for `==` and monitors. JLS 5.1.7 lets boxing cache any number, so that is one JVM's behaviour. A box made with `new` stays distinct. `wait` or `notify` on such a box through `Method.invoke` may be refused.
+  - A static final string that was worked out is interned as its class initializes, or else is `==` to the one that the node has already read.
   - `Sentinels` sends a static final `new String` or box with its field's name.
 - **Test:** `ValueIdentityIT`.
 - **Cost:** an `intern` for each string that is stored, or first read; a weak entry for each other value, and for each duplicate string that is stored. What is read survives with its copy, so young collections move more. A copy kept as bytes is weighed as if it were all decoded too, so a cache holds fewer.
@@ -20,7 +21,7 @@ This also tells of `library-sees-two-strings`.
 The heap stores a value's content, and not which of two equal instances it was. So if a node stores a second instance, a later fetch gives the first: a library's `==` or a monitor can tell, and for values other than strings and boxes any `==`.
 A library also tells apart the equal boxes of two slots, or of two fetches. `ValueIdentityIT.aSecondEqualInstanceOutlastsAnEviction` shows it.
 
-A static final value of the program's own, other than a sentinel, is `static-constant-loses-identity`. And since equal boxes share a monitor, `notify` or `wait` on one through `Method.invoke` can throw `IllegalMonitorStateException`.
+The program's own static final values are in [another entry](bug-static-constant-loses-identity.md).
 
 The fix that is left is to store a number with every instance, as lambdas have. It was not built: it adds 12 bytes and two weak entries to each string and box, and cannot help what is already stored.
 

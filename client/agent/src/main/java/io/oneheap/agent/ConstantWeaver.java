@@ -33,8 +33,7 @@ final class ConstantWeaver {
     for (AbstractInsnNode step : initializer.instructions.toArray()) {
       if (step instanceof FieldInsnNode put
           && put.getOpcode() == PUTSTATIC
-          && isConstant(put, outline)
-          && (isSentinel(put) || !put.desc.equals(STRING.getDescriptor()))) {
+          && isConstant(put, outline)) {
         initializer.instructions.insertBefore(
             put,
             Code.listOf(

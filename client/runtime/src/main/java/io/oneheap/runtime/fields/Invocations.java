@@ -1,6 +1,8 @@
 package io.oneheap.runtime.fields;
 
+import io.oneheap.UnshareableException;
 import io.oneheap.runtime.arrays.ArrayCalls;
+import io.oneheap.runtime.sharing.HeapBoxes;
 import io.oneheap.runtime.sharing.Identities;
 import io.oneheap.runtime.sharing.Unwoven;
 import java.lang.invoke.MethodHandle;
@@ -85,9 +87,13 @@ public final class Invocations {
   private static void checkMonitor(
       Executable callee, @Nullable Object receiver, @Nullable Object[] arguments) {
     if (monitorHookFor(callee) != null) {
-      Unwoven.refuse(
-          Modifier.isStatic(callee.getModifiers()) ? arguments[0] : receiver,
-          nameOf(callee) + " by reflection. Call it directly, or by a method handle");
+      Object monitor = Modifier.isStatic(callee.getModifiers()) ? arguments[0] : receiver;
+      String call = nameOf(callee) + " by reflection. Call it directly, or by a method handle";
+      Unwoven.refuse(monitor, call);
+      if (monitor != null && HeapBoxes.monitorOf(monitor) != monitor) {
+        throw new UnshareableException(
+            "Equal boxed numbers share one monitor, which is out of reach of " + call + ".");
+      }
     }
   }
 

@@ -64,7 +64,11 @@ public final class StaticConstants implements ValueKind, Catalog {
 
   /** Precedes a static initializer's store of a final field. */
   public static void note(@Nullable Object value, Class<?> declarer, String field) {
-    if (value != null && !(value instanceof Enum || value instanceof String)) {
+    if (value instanceof String text) {
+      if (!Sentinels.contain(text)) {
+        HeapStrings.noteConstant(text);
+      }
+    } else if (value != null && !(value instanceof Enum)) {
       ConstantTwins.note(value, declarer, field);
       KNOWN.putIfAbsent(value, new Constant(declarer, field));
     }

@@ -1,6 +1,7 @@
 package io.oneheap.systemtests.objects;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.oneheap.cluster.Await;
@@ -102,6 +103,40 @@ class ValueIdentityIT extends TwoNodes {
                   booking.constants,
                   List.of(BigDecimal.ZERO, Instant.MAX, Locale.UK, Duration.ZERO));
             });
+  }
+
+  static final class Early {
+    static final String STATE = "EARLY-" + Integer.toString(1);
+    static final String COPY = new StringBuilder("copy").toString();
+  }
+
+  static final class Late {
+    static final String STATE = "LATE-" + Integer.toString(1);
+  }
+
+  @Test
+  void aConstantThatWasWorkedOutStaysItself() {
+    share(() -> new ArrayList<>(List.of(Early.STATE, Late.STATE, "copy")))
+        .on(
+            bob,
+            stored -> {
+              assertThat(Early.STATE).isSameAs(stored.get(0));
+              assertThat(stored.get(1) == Late.STATE).isTrue();
+              assertThat(stored.get(2) == Early.COPY).isFalse();
+            });
+  }
+
+  @Test
+  void reflectionIsToldThatEqualBoxesShareAMonitor() {
+    alice.run(
+        heap -> {
+          Long first = 90_000L;
+          Long second = 90_000L;
+          synchronized (first) {
+            assertThatThrownBy(() -> Object.class.getMethod("notify").invoke(second))
+                .hasMessageContaining("Call it directly");
+          }
+        });
   }
 
   private static List<List<Integer>> equalLists() {
