@@ -260,12 +260,12 @@ class OrderingsIT {
   }
 
   @Test
-  void aThreadThatPassedTheMonitorBeforeTheWriteOrAnotherOneSeesNoDraft() {
+  void aMonitorThatWasLeftBeforeTheWriteTellsOfNothing() {
     node.run(
         heap -> {
           Order order = heap.root("unordered", Order::new);
           Signal early = signal(Way.BLOCK);
-          Signal unrelated = signal(Way.BLOCK);
+          Signal unrelated = signal(Way.VOLATILE_FLAG); // A reader that waited would see the draft.
           List<Boolean> go = new Vector<>();
           Signal told = new Signal(() -> {}, () -> !go.isEmpty() && early.isTold.getAsBoolean());
           Reader reader = new Reader(told, () -> order.paid);
