@@ -18,7 +18,10 @@ import java.util.Objects;
  * {@code hashCode} that is under way there would return 0.
  */
 public final class HeapStrings {
-  private static final VarHandle HASH_IS_ZERO = PrivateFields.find(String.class, "hashIsZero");
+  /** Apart, since a static initializer may note its strings long before any is decoded. */
+  private static final class Mark {
+    static final VarHandle HASH_IS_ZERO = PrivateFields.find(String.class, "hashIsZero");
+  }
 
   /** For each stored string that is not the interned one, the one that is. */
   private static final WeakIdentityMap<String> INTERNED = new WeakIdentityMap<>(gone -> {});
@@ -80,18 +83,18 @@ public final class HeapStrings {
     if (decoded.hashCode() == 0) {
       return decoded.isEmpty() ? "" : decoded.intern();
     }
-    HASH_IS_ZERO.set(decoded, true);
+    Mark.HASH_IS_ZERO.set(decoded, true);
     return decoded;
   }
 
   private static String unmark(String text) {
     if (isMarked(text)) {
-      HASH_IS_ZERO.set(text, false);
+      Mark.HASH_IS_ZERO.set(text, false);
     }
     return text;
   }
 
   private static boolean isMarked(String text) {
-    return (boolean) HASH_IS_ZERO.get(text) && text.hashCode() != 0;
+    return (boolean) Mark.HASH_IS_ZERO.get(text) && text.hashCode() != 0;
   }
 }
