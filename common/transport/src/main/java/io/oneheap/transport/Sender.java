@@ -3,6 +3,7 @@ package io.oneheap.transport;
 import static io.oneheap.protocol.net.Connection.FRAME_HEADER_BYTES;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.oneheap.protocol.Limits;
 import java.io.IOException;
@@ -20,6 +21,8 @@ import java.util.function.UnaryOperator;
  * nothing else is written.
  */
 final class Sender {
+  private static final int PIECE_BYTES = 2 * Limits.FRAME_TARGET_BYTES;
+
   private final NioSocketChannel channel;
   private final UnaryOperator<ByteBuf> seal;
   private final Executor writer;
@@ -36,8 +39,8 @@ final class Sender {
   private boolean finished;
   private boolean prodded;
 
-  /** How much of the first frame has been gathered. */
-  private int takenBytes;
+  /** What is gathered and not yet sealed. A long frame waits here, off the Java heap. */
+  private ByteBuf gathered = Unpooled.EMPTY_BUFFER;
 
   /** {@code seal} turns frames into the bytes for the socket. */
   Sender(
@@ -71,6 +74,7 @@ final class Sender {
     drain();
     finished = true;
     frames.clear();
+    takeGathered().release();
   }
 
   private void write() {
@@ -85,9 +89,9 @@ final class Sender {
   /** Returns whether the socket took all that was queued. */
   private synchronized boolean drain() {
     try {
-      while (!full && !finished && (prodded || !frames.isEmpty())) {
+      while (!full && !finished && (prodded || gathered.isReadable() || !frames.isEmpty())) {
         prodded = false;
-        offer(gather());
+        offer(sealPiece());
       }
     } catch (IOException e) {
       fail();
@@ -99,38 +103,39 @@ final class Sender {
   }
 
   /** A long frame leaves in pieces, or the peer would hear nothing while all of it is encrypted. */
+  private ByteBuf sealPiece() {
+    if (!gathered.isReadable()) {
+      gathered = gather();
+    }
+    int bytes = Math.min(gathered.readableBytes(), PIECE_BYTES);
+    boolean isLast = bytes == gathered.readableBytes();
+    ByteBuf sealed = seal.apply(isLast ? takeGathered() : gathered.readRetainedSlice(bytes));
+    queuedBytes.addAndGet(sealed.readableBytes() - bytes);
+    return sealed;
+  }
+
+  private ByteBuf takeGathered() {
+    ByteBuf taken = gathered;
+    gathered = Unpooled.EMPTY_BUFFER;
+    return taken;
+  }
+
   private ByteBuf gather() {
+    int count = 0;
     int bytes = 0;
-    int from = takenBytes;
     for (byte[] frame : frames) {
-      bytes += (from == 0 ? FRAME_HEADER_BYTES : 0) + pieceOf(frame, from);
-      from = 0;
+      count++;
+      bytes += FRAME_HEADER_BYTES + frame.length;
       if (bytes >= Limits.FRAME_TARGET_BYTES) {
         break;
       }
     }
     ByteBuf buffer = channel.alloc().ioBuffer(bytes);
-    while (buffer.readableBytes() < bytes) {
-      byte[] frame = frames.element();
-      if (takenBytes == 0) {
-        buffer.writeInt(frame.length);
-      }
-      int piece = pieceOf(frame, takenBytes);
-      buffer.writeBytes(frame, takenBytes, piece);
-      takenBytes += piece;
-      if (takenBytes == frame.length) {
-        frames.remove();
-        takenBytes = 0;
-      }
+    for (; count > 0; count--) {
+      byte[] frame = frames.remove();
+      buffer.writeInt(frame.length).writeBytes(frame);
     }
-    ByteBuf sealed = seal.apply(buffer);
-    queuedBytes.addAndGet(sealed.readableBytes() - bytes);
-    return sealed;
-  }
-
-  /** A piece that does not end its frame fills the buffer, so no other frame cuts in. */
-  private static int pieceOf(byte[] frame, int from) {
-    return Math.min(frame.length - from, Limits.FRAME_TARGET_BYTES);
+    return buffer;
   }
 
   private void offer(ByteBuf buffer) throws IOException {

@@ -11,6 +11,7 @@ import io.netty.channel.nio.NioIoHandler;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.oneheap.protocol.Limits;
 import java.io.DataInputStream;
+import java.lang.ref.WeakReference;
 import java.net.InetAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
@@ -19,11 +20,20 @@ import java.util.Random;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.UnaryOperator;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
 @Timeout(60)
 class SenderTest {
+  private final EventLoopGroup loops =
+      new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
+
+  @AfterEach
+  void stop() throws InterruptedException {
+    loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
+  }
+
   /** A peer that hears nothing while a whole long frame is encrypted would end the lease. */
   @Test
   void aLongFrameIsSealedAndWrittenPieceByPiece() throws Exception {
@@ -34,12 +44,8 @@ class SenderTest {
           sealedBytes.add(plain.readableBytes());
           return plain;
         };
-    EventLoopGroup loops = new MultiThreadIoEventLoopGroup(1, NioIoHandler.newFactory());
     try (ServerSocket server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-      Bootstrap dialler = new Bootstrap().group(loops).channel(NioSocketChannel.class);
-      dialler.handler(new ChannelInboundHandlerAdapter());
-      var channel =
-          (NioSocketChannel) dialler.connect(server.getLocalSocketAddress()).sync().channel();
+      NioSocketChannel channel = dial(server);
       Sender sender = new Sender(channel, seal, channel.eventLoop(), () -> {});
 
       frames.forEach(sender::send);
@@ -52,9 +58,33 @@ class SenderTest {
       }
       assertThat(sealedBytes).allMatch(bytes -> bytes < 3 * Limits.FRAME_TARGET_BYTES);
       assertThat(channel.eventLoop().submit(sender::queuedBytes).get()).isZero();
-    } finally {
-      loops.shutdownGracefully(0, 0, TimeUnit.SECONDS).sync();
     }
+  }
+
+  /** Many readers of a large object would otherwise fill a server's Java heap. */
+  @Test
+  void aLongFrameWaitsOffTheJavaHeap() throws Exception {
+    try (ServerSocket neverReads = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+      Sender sender = new Sender(dial(neverReads), plain -> plain, Runnable::run, () -> {});
+      WeakReference<byte[]> frame = new WeakReference<>(send(sender, new byte[32 << 20]));
+
+      System.gc();
+
+      assertThat(sender.queuedBytes()).isPositive();
+      assertThat(frame.refersTo(null)).isTrue();
+      sender.finish();
+    }
+  }
+
+  private static byte[] send(Sender sender, byte[] frame) {
+    sender.send(frame);
+    return frame;
+  }
+
+  private NioSocketChannel dial(ServerSocket server) throws InterruptedException {
+    Bootstrap dialler = new Bootstrap().group(loops).channel(NioSocketChannel.class);
+    dialler.handler(new ChannelInboundHandlerAdapter());
+    return (NioSocketChannel) dialler.connect(server.getLocalSocketAddress()).sync().channel();
   }
 
   private static byte[] frame(int length) {
