@@ -24,6 +24,9 @@ public final class ServerJvm {
   /** For batches on their way, the log's cache and grants. */
   private static final long RESERVED_JAVA_BYTES = 512 * MIB;
 
+  /** What a busy server needs beside one batch, however small its heap is. */
+  private static final long FIXED_JAVA_BYTES = 48 * MIB;
+
   /** As a frame, as a record, as the log's blocks, and as it is applied. */
   private static final int COPIES_OF_A_BATCH = 4;
 
@@ -122,7 +125,13 @@ public final class ServerJvm {
 
   /** Returns the size of the largest batch that this JVM's heap has room to take in. */
   public static long largestBatchBytes() {
-    return Math.max(reservedBytes(), oldBytes() / 4) / COPIES_OF_A_BATCH;
+    long freeBytes = Math.max(oldBytes() - FIXED_JAVA_BYTES, oldBytes() / 8);
+    return Math.min(Math.max(reservedBytes(), oldBytes() / 4), freeBytes) / COPIES_OF_A_BATCH;
+  }
+
+  /** Returns how much of the log this JVM's heap can keep for mirrors that lag. */
+  public static long logCacheBytes() {
+    return reservedBytes() / 8;
   }
 
   private static long reservedBytes() {

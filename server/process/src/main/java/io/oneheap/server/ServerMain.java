@@ -242,7 +242,7 @@ public final class ServerMain implements Callable<Integer> {
             .find(Setting.LEASE)
             .map(TimeUnit.NANOSECONDS::convert)
             .orElse(ServerSettings.LEASE_NANOS),
-        ReplicaSettings.DEFAULTS,
+        ReplicaSettings.DEFAULTS.withCacheOfAtMost(ServerJvm.logCacheBytes()),
         GarbageSettings.DEFAULTS);
   }
 

@@ -48,6 +48,19 @@ public record ReplicaSettings(
     }
   }
 
+  public ReplicaSettings withCacheOfAtMost(long bytes) {
+    return new ReplicaSettings(
+        silenceNanos,
+        blockBytes,
+        segmentBytes,
+        Math.min(cacheBytes, bytes),
+        windowBytes,
+        lagBytes,
+        snapshotAfterBytes,
+        snapshotBytesPerSecond,
+        lowDiskBytes);
+  }
+
   public ReplicaSettings withSnapshotAfterBytes(long bytes) {
     return new ReplicaSettings(
         silenceNanos,

@@ -17,7 +17,7 @@ public final class RecordReader {
   private static final int FORESEEN_RECORDS = 64;
 
   private final List<Input> next = new ArrayList<>(FORESEEN_RECORDS);
-  private final Output parts = new Output();
+  private final List<Input> parts = new ArrayList<>();
   private final Consumer<List<Input>> foresee;
   private final Sink sink;
 
@@ -30,12 +30,12 @@ public final class RecordReader {
   public void read(Block block) {
     Input payload = block.payload();
     if (block.kind() == Block.PART) {
-      parts.writeBytes(payload);
+      parts.add(payload);
       return;
     }
-    if (block.kind() == Block.RECORDS && parts.size() > 0) {
-      Input record = parts.writeBytes(payload.readSized()).toInput();
-      sink.accept(block.position() + payload.position(), record);
+    if (block.kind() == Block.RECORDS && !parts.isEmpty()) {
+      parts.add(payload.readSized());
+      sink.accept(block.position() + payload.position(), joinParts());
     }
     parts.clear();
     while (block.kind() == Block.RECORDS && payload.hasRemaining()) {
@@ -48,5 +48,13 @@ public final class RecordReader {
       }
       next.clear();
     }
+  }
+
+  /** A buffer that grew by doubling would need three times the record's size at once. */
+  private Input joinParts() {
+    Output record = new Output(parts.stream().mapToInt(Input::remaining).sum());
+    parts.forEach(record::writeBytes);
+    parts.clear();
+    return record.toInput();
   }
 }
