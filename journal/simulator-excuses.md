@@ -21,7 +21,7 @@ Each of these was taken out or tightened for 250 to 12,000 seeds, of which none 
 | A deposed active may refer to what is condemned | It renews no lease, so no node can use that copy |
 | An object may refer to what an undecided part creates | The part may be committed elsewhere already |
 | A node that comes late to a view troubles its stripe | It allows a stall of one lease, and no exception |
-| A moment may be lost once a snapshot was loaded or a cycle has ended old moments | Both drop old versions, and the exception says to repeat the call. Since [doubts outlast a failover](bug-failovers-starve-garbage.md), one stripe ends them before any verdict too, so the excuse is that much wider |
+| A moment may be lost once a snapshot was loaded or garbage is condemned or about to be | Both drop old versions, and the exception says to repeat the call. Since [doubts outlast a failover](bug-failovers-starve-garbage.md), a moment that reaches a standing one is lost before any verdict, so the excuse is that much wider |
 
 ## One that was measured wrongly
 

@@ -46,6 +46,11 @@ public final class Verdict {
         });
   }
 
+  public boolean isDoubted(long id) {
+    Cell cell = cells.find(id);
+    return cell != null && cell.isDoubted();
+  }
+
   public boolean hasDoubts() {
     return doubted > 0;
   }

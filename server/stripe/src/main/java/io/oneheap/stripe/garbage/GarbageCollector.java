@@ -140,7 +140,13 @@ public final class GarbageCollector {
     slicesLeft = pace.slices(store.usedBytes(), counters.batches);
     return cycle == 0
         && isIdle()
-        && pace.isDueAfter(elapsedNanos, store.usedBytes(), marking.isOutdated());
+        && (pace.isDueAfter(elapsedNanos, store.usedBytes(), marking.isOutdated())
+            || (grace.doubtsStand() && verdict.hasDoubts()));
+  }
+
+  /** Returns whether an object is doubted, and no member may come to hold it. */
+  public boolean isStandingDoubt(long id) {
+    return grace.doubtsStand() && verdict.isDoubted(id);
   }
 
   /** Does one of this tick's slices, between requests. Returns whether there was one to do. */
@@ -333,9 +339,8 @@ public final class GarbageCollector {
     if (step == null || !reported || (step == Step.WAIT && pace.awaitsMoments(store.usedBytes()))) {
       marks.restartPass();
       return false;
-    } else if ((step == Step.GRACE || (step == Step.WAIT && !isAlone()))
-        && saved.firstMoment() < pace.stampAtStart()) {
-      // Older moments may reach garbage, so they end before a stripe hides it or its doubts stand.
+    } else if (step == Step.WAIT && !isAlone() && saved.firstMoment() < pace.stampAtStart()) {
+      // Older moments may reach another stripe's garbage, so they end before any stripe hides it.
       log.append(out -> Records.promise(out, 0, pace.stampAtStart()));
       afterLog(marks::restartPass);
       return true;

@@ -16,6 +16,7 @@ import it.unimi.dsi.fastutil.longs.LongList;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
+import java.util.function.LongPredicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -30,6 +31,7 @@ public final class PastReader {
   private final PartWaits waits;
   private final OpenSnapshots snapshots;
   private final StampDates dates;
+  private final LongPredicate isAboutToGo;
 
   public PastReader(
       SavedState saved,
@@ -37,7 +39,9 @@ public final class PastReader {
       CopyTracker copies,
       PartWaits waits,
       OpenSnapshots snapshots,
-      StampDates dates) {
+      StampDates dates,
+      LongPredicate isAboutToGo) {
+    this.isAboutToGo = isAboutToGo;
     this.dates = dates;
     this.waits = waits;
     this.snapshots = snapshots;
@@ -142,7 +146,7 @@ public final class PastReader {
     copies.page(node, request, entries, buckets, limit);
   }
 
-  /** Returns null if the version is forgotten, or refers to what has been collected since. */
+  /** Returns null if the version is forgotten, or refers to garbage that is gone or about to go. */
   private @Nullable StoredVersion at(long id, long stamp) {
     long current = store.stamp(id);
     if (stamp >= saved.lastStamp() || (current == 0 ? !Ids.isBucket(id) : current <= stamp)) {
@@ -155,6 +159,9 @@ public final class PastReader {
     StoredVersion version = isOpen ? snapshots.read(id, stamp) : store.past().read(id, stamp);
     LongList references = new LongArrayList();
     Body.skip(version.body().duplicate(), references::add);
+    if (references.longStream().anyMatch(isAboutToGo)) {
+      return null;
+    }
     for (long reference : references.toLongArray()) {
       store.marking().keep(reference); // The node may have made its report already.
       if (store.isGone(reference)) {

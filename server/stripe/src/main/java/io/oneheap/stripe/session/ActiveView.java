@@ -125,7 +125,8 @@ public final class ActiveView implements SavedState.Observer {
             copies,
             waits,
             snapshots,
-            new StampDates(saved, calendar, settings.leaseNanos()));
+            new StampDates(saved, calendar, settings.leaseNanos()),
+            this::isStandingDoubt);
     this.cycles =
         new Cycles(
             view,
@@ -317,5 +318,9 @@ public final class ActiveView implements SavedState.Observer {
   @Override
   public void freed(LongList ids) {
     copies.freed(ids);
+  }
+
+  private boolean isStandingDoubt(long id) {
+    return collector.isStandingDoubt(id);
   }
 }

@@ -14,6 +14,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The root refers to a parent, which refers to a map, whose one bucket refers to a value. */
 class GarbageTest {
@@ -187,6 +188,39 @@ class GarbageTest {
       failOverAsANodeDies();
     }
     assertThat(stripe.status().contents().objects()).isEqualTo(ONLY_THE_ROOT);
+  }
+
+  @Test
+  @ExpectedToFail(withExceptions = AssertionError.class)
+  void norDoTheyIfANodeRejoinsAtEachFailover() {
+    expireAHolder(3);
+    for (int i = 0; i < 8; i++) {
+      stripe.node().frozen = true;
+      stripe.failOver();
+      TestNode rejoined = stripe.stranger();
+      rejoined.highestStamp = 1;
+      rejoined.checkIn(s -> {});
+      node.checkIn(s -> {});
+      stripe.pass(TestStripe.LEASE_MILLIS + GRACE_MILLIS / 10);
+    }
+    assertThat(stripe.status().contents().objects()).isEqualTo(ONLY_THE_ROOT);
+  }
+
+  @Test
+  void whileDoubtsStandAMomentIsLostOnlyIfItReachesOne() {
+    startWithGrace(1);
+    node.save(edits().create(2, "before"));
+    long moment = node.through;
+    node.save(edits().set(id(2), "after"));
+    stripe.node().frozen = true;
+    unlink();
+    stripe.pass(TestStripe.LEASE_MILLIS + GRACE_MILLIS / 2);
+    node.heard();
+
+    node.say(s -> s.fetchAt(1, moment, new long[] {id(2)}));
+    assertThat(node.heard()).anyMatch(line -> line.contains("before"));
+    node.say(s -> s.fetchAt(1, moment, new long[] {id(ROOT)}));
+    node.hears("lost 1");
   }
 
   @Test

@@ -36,7 +36,7 @@ final class MomentReads {
     return cluster.trace.count("snapshots loaded") > 0
         || cluster.trace.count("server condemns") > 0
         || cluster.trace.count("verdicts prepared") > 0
-        || cluster.servers.stream().anyMatch(SimulatedServer::hasEndedMoments);
+        || cluster.trace.count("steps with standing doubts") > 0;
   }
 
   boolean isLost() {

@@ -142,12 +142,13 @@ public final class SimulatedServer {
     return ((SavedState) Census.valueOf("saved", core())).parts().commitsKept();
   }
 
-  /**
-   * Returns whether a cycle has ended old moments here, as it does while it waits for expired
-   * nodes.
-   */
-  boolean hasEndedMoments() {
-    return core != null && ((SavedState) Census.valueOf("saved", core)).firstMoment() > 0;
+  /** Returns whether it is active, and waits only for expired nodes to condemn its garbage. */
+  public boolean hasStandingDoubts() {
+    if (!store().verdict().hasDoubts() || !status().isActive()) {
+      return false;
+    }
+    Object collector = Census.valueOf("collector", Census.valueOf("active", core()));
+    return (boolean) Census.valueOf("doubtsStand", Census.valueOf("grace", collector));
   }
 
   public ServerStatus status() {

@@ -152,6 +152,9 @@ public final class Garden {
   }
 
   private void checkNewVerdict(SimulatedServer server) {
+    if (server.isAlive() && server.hasStandingDoubts()) {
+      cluster.trace.add("steps with standing doubts", 1);
+    }
     if (!server.isAlive() || !server.store().verdict().isPassed()) {
       freeing.remove(server);
     } else if (freeing.add(server) && server.isInStep()) { // Else it may have half a snapshot.
