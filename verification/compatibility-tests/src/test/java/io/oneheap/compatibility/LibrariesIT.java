@@ -192,6 +192,8 @@ class LibrariesIT {
                   .scheduleJob(newJob(Alone.class).build(), everySecond("alone"));
             });
     await(() -> firingsIn(first).size() == 1);
+    // A scheduler that has a trigger mostly gets it again, so this one must leave the clock alone.
+    nodes.get(0).run(heap -> DirectSchedulerFactory.getInstance().getScheduler("jobs").standby());
     nodes
         .get(1)
         .run(
