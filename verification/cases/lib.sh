@@ -65,8 +65,6 @@ up() {
     { cat "$tmp/up.log"; broken "up failed"; }
 }
 heap() { ./oneheap "$@" --servers "$servers"; }
-status() { heap status --json 2>/dev/null | jq -r ".stripes[0].servers | $1"; }
-in_step() { [[ $(status 'map(.role) | sort | join(" ")') == "active mirror mirror" ]]; }
 # server INDEX JVM_OPTIONS [OPTION...]: one server of $servers, by hand. Sets $pid.
 server() {
   JDK_JAVA_OPTIONS="-Xmx512m $2" ./oneheap server --servers "$servers" --index "$1" --dir "$tmp/server-$1" "${@:3}" >>"$tmp/server-$1.log" 2>&1 &
@@ -111,22 +109,11 @@ trial() {
 }
 # signal NAME [TEXT]: releases Kit.await(NAME).
 signal() { echo "${2:-}" >"$tmp/signal"; mv "$tmp/signal" "$tmp/$1.signal"; }
-# Whether the check.Traffic node of this name is being served now.
-served() { local before; before=$(grep -c '^saved' "$tmp/$1.log"); sleep 1.5; (($(grep -c '^saved' "$tmp/$1.log") > before)); }
-stalls() { grep -E '^(stall|threw)' "$tmp/$1.log" | cut -c1-260 | head -"${2:-8}"; }
 # Nodes and javac come from JDK 25 from here on.
 jdk25() {
   local home=${JAVA_25_HOME:-$(grep -ls '^JAVA_VERSION="25' "$(dirname "$(readlink -f "$(command -v "${bin}java")")")"/../../*/release | head -1)}
   bin=${home%/release}/bin/; [[ $home && -x ${bin}java ]] || broken "set JAVA_25_HOME"
 }
-# faked CLOCK COMMAND...: runs it on a wall clock that `step CLOCK +1h` moves. Monotonic clocks are left alone.
-faked() {
-  local library; library=$(dpkg -L libfaketime | grep libfaketimeMT) || broken "install libfaketime"
-  step "$1" +0
-  LD_PRELOAD=$library FAKETIME_TIMESTAMP_FILE=$tmp/clock-$1 FAKETIME_CACHE_DURATION=1 \
-    FAKETIME_DONT_FAKE_MONOTONIC=1 FAKETIME_FORCE_MONOTONIC_FIX=0 "${@:2}"
-}
-step() { echo "$2" >"$tmp/step"; mv "$tmp/step" "$tmp/clock-$1"; }
 
 ## Libraries
 
@@ -156,15 +143,3 @@ depend() {
   exec {turn}>&-
   cp+=":$jars/*"
 }
-# spring [GROUP:ARTIFACT...]: Spring Boot, the starter and check.Site.
-spring() {
-  depend io.oneheap:oneheap-spring-boot-starter org.springframework.boot:spring-boot-starter-web "$@"
-  compile "$fixtures/check/Site.java"
-}
-# site NAME PORT_OFFSET [OPTION...]: starts check.Site. `started NAME...` waits for it.
-site() { node "$1" -XX:TieredStopAtLevel=1 "-Djava.io.tmpdir=$tmp" check.Site --server.address=127.0.0.1 --server.port=$((port + $2)) --spring.application.name=site "${@:3}"; }
-started() { local name; for name; do await "$name" 'Started Site' 90; done; }
-# get USER PORT_OFFSET PATH: prints the body and the status, with that user's cookies.
-get() { curl -s --noproxy '*' -m 40 -b "$tmp/$1.jar" -c "$tmp/$1.jar" -w ' [%{http_code}]\n' "http://127.0.0.1:$((port + $2))$3"; }
-# answers PATTERN USER PORT_OFFSET PATH: shows the answer, and matches it.
-answers() { local got; got=$(get "${@:2}" | tr -d '\n'); echo "  $4: ${got:0:200}"; [[ $got =~ $1 ]]; }

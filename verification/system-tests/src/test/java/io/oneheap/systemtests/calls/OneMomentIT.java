@@ -50,6 +50,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.extension.RegisterExtension;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import tools.jackson.databind.json.JsonMapper;
 
 /** A seat is sold while a reader is between its read of the free seats and its read of the sold. */
@@ -303,6 +304,13 @@ class OneMomentIT {
     assertThat(whileSelling(other, read)).isEqualTo(SOLD_IS_NEW);
     assertThat(whileSelling(reader, read)).isEqualTo(SOLD_IS_NEW);
     assertThat(whileSelling(other, shop -> shop.label.toString())).isEqualTo(SOLD_IS_NEW);
+  }
+
+  @Test
+  @ExpectedToFail("rendering-shows-two-moments: the lock must show the change")
+  void suchARenderingShowsOneMoment() {
+    Read read = rendered(shop -> shop.stock.free.value + Gap.cross() + " " + shop.stock.soldNow());
+    assertThat(whileSelling(other, read)).isNotEqualTo(SOLD_IS_NEW);
   }
 
   @Test
