@@ -13,6 +13,8 @@ A loop that only asks a collection is a spin.
 A write to a concurrent collection that the application made notes the stamp that its thread has seen, by collection and key, in a table of 65,536 places. A read starts a new moment only if that stamp is past its own.
 So a cache's hits, its other keys and the call's own misses tear nothing, unless two keys share a place.
 
+**Wrong guess.** At first all keys but strings, numbers and UUIDs had one place, so as not to run the program's `hashCode` again. A write to any other key then tore a getter that used a cache keyed by a record.
+
 **Not chosen.** Renewing in the JDK's `park` tears a getter whenever a logger's lock is contended. Renewing at every read of a concurrent map tears each getter that uses a cache.
 
 **Cost.** 512 KB on each node, and a few look-ups in that table for each write to such a collection, or read inside a call.

@@ -4,7 +4,6 @@ import io.oneheap.node.strand.NotedReads;
 import io.oneheap.node.threads.Signals;
 import io.oneheap.runtime.sharing.Shared;
 import io.oneheap.runtime.sharing.ThreadReads;
-import java.util.UUID;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -15,7 +14,6 @@ public final class SignalHooks {
   // The places of a concurrent collection, apart from those of its keys.
   private static final int ANY_WRITE = 0x5BD1E995;
   private static final int WRITE_OF_ALL = 0x2C1B3C6D;
-  private static final int OTHER_KEY = 0x297A2D39;
 
   /** Null until the JVM joins a heap. */
   private static volatile @Nullable Signals joined;
@@ -78,7 +76,7 @@ public final class SignalHooks {
   public static void writingEntry(Object collection, @Nullable Object key) {
     Signals signals = joined;
     if (signals != null) {
-      signals.tellEntry(placeOf(collection, key == null ? WRITE_OF_ALL : hashOf(key)));
+      signals.tellEntry(placeOf(collection, key == null ? WRITE_OF_ALL : key.hashCode()));
       signals.tellEntry(placeOf(collection, ANY_WRITE));
     }
   }
@@ -92,7 +90,7 @@ public final class SignalHooks {
     NotedReads noted = ThreadReads.current();
     boolean mayBeInMoment = noted == null || noted.isInCall() || noted.isInRendering();
     if (mayBeInMoment || !signals.isQuiet()) {
-      readEntry(signals, placeOf(collection, key == null ? ANY_WRITE : hashOf(key)));
+      readEntry(signals, placeOf(collection, key == null ? ANY_WRITE : key.hashCode()));
       readEntry(signals, placeOf(collection, WRITE_OF_ALL));
     }
   }
@@ -114,15 +112,5 @@ public final class SignalHooks {
 
   private static int placeOf(Object collection, int key) {
     return System.identityHashCode(collection) + key;
-  }
-
-  /** Any other key's {@code hashCode} is the program's own code, which must not run twice. */
-  private static int hashOf(Object key) {
-    boolean isPlain =
-        key instanceof String
-            || key instanceof Integer
-            || key instanceof Long
-            || key instanceof UUID;
-    return isPlain ? key.hashCode() : OTHER_KEY;
   }
 }

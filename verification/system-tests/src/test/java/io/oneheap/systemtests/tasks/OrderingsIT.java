@@ -340,6 +340,24 @@ class OrderingsIT {
         });
   }
 
+  record Route(String name) {}
+
+  @Test
+  void norDoesOneWithKeysOfTheProgramsOwn() {
+    node.run(
+        heap -> {
+          Order order = heap.root("cached by route", Order::new);
+          Map<Route, Integer> cache = new ConcurrentHashMap<>(Map.of(new Route("hit"), 1));
+          Callable<Object> call =
+              () -> {
+                int paid = order.paid;
+                behindItsBack(order::pay, () -> cache.put(new Route("other"), 1));
+                return List.of(paid, cache.get(new Route("hit")), order.payment.cents);
+              };
+          assertThat(order.during(call)).isEqualTo(List.of(0, 1, 0));
+        });
+  }
+
   @ParameterizedTest
   @EnumSource(
       names = {"DERIVED_FUTURE", "FAILED_FUTURE"},
