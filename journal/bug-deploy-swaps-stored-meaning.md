@@ -7,4 +7,4 @@
 
 An older heap has no origins, so the first node that uses a class records its own.
 
-Two classes of one method and supertype are told apart by a digest of their code. A node throws if both have new code, and one has what the other had. If a release swaps two and edits both, its class files can be the very ones of a release that edits both in place, whose objects must be read as they are. So no check can find that and pass the other.
+Two classes of one method and supertype are told apart by a digest of their code. A node throws if both have new code, and one has what the other had. If a release swaps two and edits both, its class files can be the very ones of a release that edits both in place, whose objects must be read as they are. So no check can find that and pass the other. `twoAnonymousClassesThatSwapPlacesAndAreBothEdited` is expected to fail.

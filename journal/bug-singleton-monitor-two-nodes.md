@@ -28,6 +28,10 @@ No object holds the size of a concurrent hash map, so a thread that has counted 
 A thread that calls `getSold()` and then `setSold(5)` is right on two nodes, and the heap sees the very same calls from one that has worked out the 5. Under a lock we refuse both, since the lock says that the read matters.
 With no such sign, refusing would fail every request that overwrites what its pool thread once read. `anUpdateOnEachNodesOnlySellingThreadIsRefused` is expected to fail.
 
+**Still open: a function that rests on an earlier read.** Under an unshared lock, `n = count.get(); count.updateAndGet(x -> n + 1)` loses updates, and so does such a `compute`.
+The heap sees the same calls from a right program that logs `n` and then passes `x -> x + 1`, so judging them as a `set` would refuse that one. No fix was built.
+One is left to try: the agent could mark a lambda that never loads its argument. It would miss `x -> Math.max(x, n + 1)`. The two tests `…FunctionThatRestsOnAnEarlierReadIsRefused` are expected to fail.
+
 **Cost.** Under an unshared lock, each read of a field takes the node's mutex, and nothing ships. A write that ignores what the thread read may now be refused, if another node raced it.
 More library methods are woven, and each call on a JDK lock costs a thread-local look-up.
 

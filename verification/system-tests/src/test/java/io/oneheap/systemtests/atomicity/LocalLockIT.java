@@ -444,6 +444,34 @@ class LocalLockIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "singleton-monitor-two-nodes: an atomic call is trusted to use its argument",
+      withExceptions = AssertionError.class)
+  void anAtomicsFunctionThatRestsOnAnEarlierReadIsRefused() {
+    Sale sale =
+        (show, between) -> {
+          int seen = show.atomic.get();
+          between.run();
+          show.atomic.updateAndGet(ignored -> seen + 1);
+        };
+    assertThat(stage(other, sale, show -> sale.accept(show, () -> {}))).contains(REFUSED);
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "singleton-monitor-two-nodes: an atomic call is trusted to use its argument",
+      withExceptions = AssertionError.class)
+  void aMapsFunctionThatRestsOnAnEarlierReadIsRefused() {
+    Sale sale =
+        (show, between) -> {
+          int seen = show.concurrent.getOrDefault("a", 0);
+          between.run();
+          show.concurrent.compute("a", (key, ignored) -> seen + 1);
+        };
+    assertThat(stage(other, sale, show -> sale.accept(show, () -> {}))).contains(REFUSED);
+  }
+
+  @Test
   void aSemaphoreThatSignalsOrCountsIsNoLock() {
     Sale sale =
         (show, between) -> {

@@ -8,6 +8,7 @@ import io.oneheap.HeapException;
 import io.oneheap.junit.TestNode;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** An edit that moves a name throws, and the line that the error asks for settles it. */
 class EditedNamesIT extends TwoVersions {
@@ -137,6 +138,19 @@ class EditedNamesIT extends TwoVersions {
     Root<Box> inPlace = store("InPlace", body.formatted(student, staff));
     deploy(bob, "InPlace", body.formatted(student.replace("20", "25"), staff.replace("0", "5")));
     assertReads(bob, inPlace, "25");
+  }
+
+  @Test
+  @ExpectedToFail(
+      value = "deploy-swaps-stored-meaning: the class files are those of two edits in place",
+      withExceptions = AssertionError.class)
+  void twoAnonymousClassesThatSwapPlacesAndAreBothEdited() throws Exception {
+    String body = supplying("public Object get() { Object %s, %s; return student; }");
+    String student = "student = new Object() { " + showing("20") + " }";
+    String staff = "staff = new Object() { " + showing("0") + " }";
+    Root<Box> root = store("BothEdited", body.formatted(student, staff));
+    deploy(bob, "BothEdited", body.formatted(staff.replace("0", "5"), student.replace("20", "25")));
+    assertRefused(root, "BothEdited$1");
   }
 
   @Test
