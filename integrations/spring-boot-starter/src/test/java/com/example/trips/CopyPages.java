@@ -381,6 +381,29 @@ class CopyPages {
     return history.view.size() + " " + history.recent.keySet() + " " + history.notes.lines;
   }
 
+  @GetMapping("/addAndChain")
+  String addAndChain(HttpSession session) {
+    Trip.of(session).seats.append("1A");
+    session.setAttribute("chain", "short");
+    Trip first = new Trip();
+    for (int i = 0; i < 30_000; i++) {
+      Trip next = first;
+      first = new Trip();
+      first.extra = next;
+    }
+    try {
+      session.setAttribute("chain", first);
+      return "stored";
+    } catch (UnshareableException e) {
+      return e.getMessage();
+    }
+  }
+
+  @GetMapping("/chain")
+  String chain(HttpSession session) {
+    return String.valueOf(session.getAttribute("chain"));
+  }
+
   @GetMapping("/stream")
   SseEmitter stream(HttpSession session) throws IOException {
     stream = new SseEmitter(0L);

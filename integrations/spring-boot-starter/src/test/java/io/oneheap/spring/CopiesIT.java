@@ -76,6 +76,13 @@ class CopiesIT extends OnTripSite {
   }
 
   @Test
+  void anAttributeTooDeepToCopyIsRefused_andTheRestIsSaved() {
+    assertThat(user.get(a, "/addAndChain")).contains("\"chain\"", "too deep");
+    assertThat(user.get(b, "/chain")).isEqualTo("short");
+    assertEverywhere("10 1A");
+  }
+
+  @Test
   void withLockInARequestHasThatRequestsObject() {
     assertThat(user.get(a, "/addNested")).isEqualTo("10 1A2B");
     assertEverywhere("10 1A2B");

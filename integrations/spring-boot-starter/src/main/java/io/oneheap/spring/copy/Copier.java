@@ -44,21 +44,37 @@ public final class Copier {
    * Takes {@code root} apart.
    *
    * @param share shares an object, or returns false
-   * @throws UnshareableException if some object can be neither shared nor copied
+   * @throws UnshareableException if some object can be neither shared nor copied, or the graph is
+   *     too deep
    */
   public Packed pack(Object root, Predicate<Object> share, UnknownFields unknown) {
-    Packing packing = new Packing(share, unknown);
-    packing.addObject(root, root.getClass().getTypeName(), false);
-    packing.requireNoArrayBehindList();
-    @Nullable Object[] tokens = packing.tokens.toArray();
-    // What another node could not read, or would misread, fails in the request that stores it.
-    new Trial(shapes, new Unpacking(shapes, tokens, new UnknownFields())).requireFaithful();
-    return new Packed(tokens, new Watch(root, packing.objects));
+    try {
+      Packing packing = new Packing(share, unknown);
+      packing.addObject(root, root.getClass().getTypeName(), false);
+      packing.requireNoArrayBehindList();
+      @Nullable Object[] tokens = packing.tokens.toArray();
+      // What another node could not read, or would misread, fails in the request that stores it.
+      new Trial(shapes, new Unpacking(shapes, tokens, new UnknownFields())).requireFaithful();
+      return new Packed(tokens, new Watch(root, packing.objects));
+    } catch (StackOverflowError e) {
+      throw tooDeep("copy the " + root.getClass().getTypeName());
+    }
   }
 
   /** Builds the graph that {@link #pack} was given. */
   public Watch unpack(@Nullable Object[] tokens, UnknownFields unknown) {
-    return new Unpacking(shapes, tokens, unknown).watch();
+    try {
+      return new Unpacking(shapes, tokens, unknown).watch();
+    } catch (StackOverflowError e) {
+      throw tooDeep("rebuild a copied attribute");
+    }
+  }
+
+  private static UnshareableException tooDeep(String action) {
+    return new UnshareableException(
+        ("Cannot %s: its objects are nested too deep for this thread's stack. Keep a long chain's"
+                + " objects in a list, or raise -Xss on every node.")
+            .formatted(action));
   }
 
   /** Returns whether this object, apart from its parts, can be copied and can change. */

@@ -51,7 +51,9 @@ final class FieldShapes {
           .with(fields);
     }
     Shape inherited = JdkShapes.of(base);
-    if (!Containers.isJdkContainer(base) || inherited == null || inherited.blank().get() == null) {
+    if (!Containers.isJdkContainer(base)
+        || inherited == null
+        || inherited.blank().apply(0) == null) {
       throw new IllegalArgumentException("It extends " + base.getName() + ".");
     }
     Constructor<?> empty = baseConstructor();

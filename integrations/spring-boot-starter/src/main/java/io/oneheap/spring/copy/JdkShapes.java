@@ -7,6 +7,7 @@ import java.net.URL;
 import java.nio.charset.Charset;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -98,7 +99,8 @@ final class JdkShapes {
     } else if (type.getName().equals("sun.util.calendar.ZoneInfo")) {
       return EXACT.get(TimeZone.class);
     } else if (isListOfArray(type)) {
-      return EXACT.get(ArrayList.class);
+      return Shape.<List<@Nullable Object>>sized(
+          type, List::toArray, size -> Arrays.asList(new Object[size]), Collections::copy);
     }
     return READ_ONLY.matcher(type.getName()).matches() ? readOnly(type) : EXACT.get(type);
   }

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -14,7 +15,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param type the class that a copy names
  * @param variant what follows that name, if the class does not tell all
- * @param blank makes the object before its parts, so that they may refer to it; or gives null
+ * @param blank makes the object from the number of its parts, so that they may refer to it; or
+ *     gives null
  * @param builder returns the whole object, given the blank and the parts
  * @param refill gives an existing object these parts. Null if such objects never change
  * @param fields set if the parts begin with named fields
@@ -23,7 +25,7 @@ record Shape(
     Class<?> type,
     String variant,
     Function<Object, @Nullable Object[]> parts,
-    Supplier<@Nullable Object> blank,
+    IntFunction<@Nullable Object> blank,
     BiFunction<@Nullable Object, List<@Nullable Object>, Object> builder,
     @Nullable BiConsumer<Object, List<@Nullable Object>> refill,
     @Nullable Fields fields) {
@@ -34,11 +36,20 @@ record Shape(
       Function<T, @Nullable Object[]> parts,
       Supplier<T> blank,
       BiConsumer<T, List<@Nullable Object>> fill) {
+    return sized(type, parts, count -> blank.get(), fill);
+  }
+
+  /** The same, for objects that must be made with room for their parts. */
+  static <T> Shape sized(
+      Class<?> type,
+      Function<T, @Nullable Object[]> parts,
+      IntFunction<T> blank,
+      BiConsumer<T, List<@Nullable Object>> fill) {
     return new Shape(
             type,
             "",
             object -> parts.apply(cast(object)),
-            blank::get,
+            blank::apply,
             (object, all) -> {
               fill.accept(cast(object), all);
               return requireNonNull(object);
@@ -57,7 +68,7 @@ record Shape(
         type,
         "",
         object -> parts.apply(cast(object)),
-        () -> null,
+        count -> null,
         (none, all) -> make.apply(all),
         null,
         null);

@@ -119,7 +119,7 @@ final class Unpacking {
     try {
       Shape shape = shapes.named(name);
       int number = objects.size();
-      Object blank = shape.blank().get();
+      Object blank = shape.blank().apply(count);
       objects.add(blank);
       List<@Nullable Object> parts = new ArrayList<>();
       while (parts.size() < count) {

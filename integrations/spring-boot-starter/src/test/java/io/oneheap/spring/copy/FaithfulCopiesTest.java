@@ -151,6 +151,60 @@ class FaithfulCopiesTest {
     assertRefused(List.of(Arrays.asList(seats), seats), "Arrays.asList");
   }
 
+  @Test
+  void aListOfAnArrayKeepsItsSize_andItsChangesAreNoticedAndUndone() {
+    assertThatThrownBy(() -> copy(Arrays.asList("1A")).add("2B"))
+        .isInstanceOf(UnsupportedOperationException.class);
+
+    List<String> seats = copy(Arrays.asList("1A", null));
+    Watch watch = copier.pack(seats, part -> false, unknown).watch();
+    seats.set(1, "2B");
+    assertThat(watch.hasChanged()).isTrue();
+    assertThat(watch.restore()).isTrue();
+    assertThat(seats).containsExactly("1A", null);
+  }
+
+  static class Link implements Serializable {
+    Object next;
+  }
+
+  @Test
+  void aListOfAnArrayMayBeInACycle() {
+    Link link = new Link();
+    List<Link> original = Arrays.asList(link);
+    link.next = original;
+    List<Link> links = copy(original);
+    assertThat(links.get(0).next).isSameAs(links);
+  }
+
+  @Test
+  void aChainTooDeepForTheStackIsRefused() {
+    assertRefused(chain(100_000), "too deep");
+    assertThat(pack(copy(chain(300)))).isEqualTo(pack(chain(300)));
+  }
+
+  @Test
+  void aStoredChainTooDeepForThisThreadsStackIsRefused() {
+    List<Object> stored = new ArrayList<>();
+    for (int i = 0; i < 100_000; i++) {
+      Collections.addAll(stored, 'o', Link.class.getName(), 3, 1, "next");
+    }
+    stored.add("end");
+    assertThatThrownBy(() -> copier.unpack(stored.toArray(), unknown))
+        .isInstanceOf(UnshareableException.class)
+        .hasMessageContaining("too deep");
+  }
+
+  private static Object chain(int length) {
+    Object first = "end";
+    for (int i = 0; i < length; i++) {
+      Link link = new Link();
+      link.next = first;
+      first = link;
+    }
+    return first;
+  }
+
   static class Stop implements Serializable, Comparable<Stop> {
     final Set<Stop> route = new TreeSet<>();
     String name = "York";
