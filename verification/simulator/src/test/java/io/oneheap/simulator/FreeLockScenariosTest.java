@@ -1,11 +1,14 @@
 package io.oneheap.simulator;
 
+import static io.oneheap.simulator.world.World.SECOND;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.oneheap.protocol.Mode;
 import io.oneheap.simulator.cluster.Caller;
 import io.oneheap.simulator.cluster.Setup;
 import io.oneheap.simulator.cluster.SimulatedThread;
+import io.oneheap.simulator.faults.Faults;
+import io.oneheap.simulator.world.FakeProcess;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -34,6 +37,25 @@ class FreeLockScenariosTest extends StripesStory {
     succeeds(outer.failToChange(one.field()));
 
     isTakenByATry(outer);
+  }
+
+  @Test
+  void aTryOutwaitsFailoversThatEachAwaitADeadNode() {
+    sim.faults.kill(b, FakeProcess.Death.KILL);
+    SimulatedThread trier = a.thread();
+    for (int i = 0; i < 8; i++) {
+      Faults.Fault death = sim.faults.kill(sim.active());
+      sim.world.runFor(SECOND);
+      death.heal();
+      if (i == 0) {
+        trier.tryLock(
+            one.lock(), Mode.WRITE, Caller.Patience.FOR_MESSAGES, () -> trier.write(one.field()));
+      }
+      sim.world.runFor(SECOND);
+    }
+
+    succeeds(trier);
+    heapHas(one.field(), 1);
   }
 
   @Test

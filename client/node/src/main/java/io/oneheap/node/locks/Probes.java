@@ -24,6 +24,7 @@ public final class Probes {
   /** Asks for a thread that only tries the lock. */
   void ask(Lock lock, Waiter waiter) {
     waiter.probeNumber = send(lock);
+    waiter.probeTicks = 0; // Each new active may wait a lease before it grants anything.
     trying.add(waiter);
   }
 
