@@ -1,6 +1,6 @@
 # A rendering's locks showed values from before a saved change
 
-Fixed.
+Fixed, unless only a library's lock, a `Vector`, a clock or native code tells the rendering of the change.
 
 **How it showed.** One node's change returned, and another then ran `toString` or Jackson. In 62% to 94% of the renderings, a synchronized getter, an atomic or a concurrent map gave the old value.
 After the first fix, a getter could still learn of a change from a socket or a volatile field, take the lock, and not see it.
@@ -11,7 +11,7 @@ After the first fix, a getter could still learn of a change from a socket or a v
 Otherwise it asks at its first lock. A moment that cannot then move that far gives way where a locked object differs, to exactly that stamp, so all locked reads are one state.
 
 It asks again at the first lock after anything that could tell it of a change: a wait, input, or the application's unshared monitors, locks, volatile fields, atomics and concurrent collections.
-Between two such points it takes effect in one instant, with all its locks. A change that is saved meanwhile comes after those locks, and nothing in the program can place it before them, short of reading a clock or calling native code.
+Between two such points it takes effect in one instant, with all its locks. A change that is saved meanwhile comes after those locks, and nothing in the program can place it before them, short of a library's lock, a clock or native code.
 
 **Why not at every lock.** A rendering reads `free`, one batch changes `free` and `sold`, and the rendering then locks and reads `sold`. The new value shows part of a batch, against `moment`, and the old one is right only if the lock counts as taken earlier.
 No third value exists, a rendering cannot be run twice, and an exception would fail most renderings beside a busy writer.
@@ -26,4 +26,4 @@ No third value exists, a rendering cannot be run twice, and an exception would f
 
 **Cost.** One round trip to all leased stripes, for a rendering that may take a lock or read volatile state, and one more for each lock that follows such a point. A stripe that is away holds it up for a lease at most.
 
-**Tests.** `OneMomentIT.aRenderingsLockShowsAChangeThatWasSavedWhileItRan`, `OrderingsIT`, `RenderingScenariosTest`.
+**Tests.** `OneMomentIT.aRenderingsLockShowsAChangeThatWasSavedWhileItRan`, `OrderingsIT`, `RenderingScenariosTest`. `OrderingsIT.soDoesARenderingThatIsToldThroughALibrarysMonitor` is expected to fail.

@@ -378,6 +378,25 @@ class OrderingsIT {
   }
 
   @Test
+  @ExpectedToFail(
+      value = "rendering-misses-saved-change: a library's monitor does not count as telling",
+      withExceptions = AssertionError.class)
+  void soDoesARenderingThatIsToldThroughALibrarysMonitor() {
+    node.run(
+        heap -> {
+          Order order = heap.root("rendered library", Order::new);
+          List<Boolean> told = new Vector<>();
+          Supplier<Object> text =
+              () -> {
+                int paid = order.paid;
+                behindItsBack(order::pay, () -> told.add(true));
+                return paid + " " + !told.isEmpty() + " " + order.centsNow();
+              };
+          assertThat(render(text)).isEqualTo("[0 true 1]");
+        });
+  }
+
+  @Test
   void aRenderingThatNothingTellsKeepsItsMomentUnderTheLock() {
     node.run(
         heap -> {
