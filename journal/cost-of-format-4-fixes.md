@@ -1,7 +1,7 @@
 # What the fixes after 61f5d626 cost
 
-Two comparisons, each of three alternating runs on an idle 32-core machine, with `./oneheap bench WORKLOAD --seconds 10 --warm-up 15`.
-The figures are thousands of requests a second in a closed loop. The second comparison is in [benchmarks.md](../docs/benchmarks.md#this-release).
+Comparisons, each of three alternating runs on an idle 32-core machine, with `./oneheap bench WORKLOAD --seconds 10 --warm-up 15`.
+The figures are thousands of requests a second in a closed loop. The last is in [benchmarks.md](../docs/benchmarks.md#this-release).
 
 The first was at 69025515, with about three quarters of the fixes in. Its purpose was to find a collapse of the hot lock early. There was none.
 
@@ -13,7 +13,27 @@ The first was at 69025515, with about three quarters of the fixes in. Its purpos
 
 The host was busy during the first run of 61f5d626, and somewhat during the last of 69025515.
 
+The second, in which every audit passed and `hot` had no hand-offs:
+
+| Workload | aa6e5239 | 61f5d626 | p99 in ms, aa6e5239 | p99, 61f5d626 |
+|---|---|---|---|---|
+| `booking` | 54.9 / 65.2 / 68.2 | 73.9 / 62.2 / 75.2 | 16.8 / 14.5 / 12.5 | 11.1 / 13.1 / 10.7 |
+| `booking --stripes 3` | 30.5 / 34.4 / 30.7 | 38.8 / 41.3 / 47.6 | 38.4 / 37.6 / 37.4 | 35.3 / 36.1 / 32.4 |
+| `hot` | 53.8 / 56.1 / 59.4 | 55.6 / 64.8 / 63.4 | 7.8 / 8.5 / 6.8 | 8.6 / 6.9 / 7.1 |
+
 By the medians of the second comparison, `booking` lost 12%, `hot` 12%, and `booking` on three stripes 26%. Only the last is outside the
 older commit's range. It goes with the one floor for each node (`bug-unshared-signal-misses-change.md`): catch-ups rose from 0.03 to 1.15 a request.
+
+The third ran for 8 s after 10 s of warm-up, with the fixes for values, signals and dated stamps in. Every audit passed, `hot` had no hand-offs, and the runs took 12% more processor time.
+
+| Workload | 26b8146b | d425915b |
+|---|---|---|
+| `booking` | 52.5 / 50.7 / 54.8 | 46.2 / 53.4 / 65.9 |
+| `booking --stripes 3` | 23.5 / 30.9 / 30.4 | 27.8 / 24.9 / 33.1 |
+| `hot` | 56.1 / 56.1 / 56.0 | 55.6 / 54.2 / 60.7 |
+
+The host was busy during the first two runs of d425915b.
+
+By the medians of the last, at 83f23860, `booking` has lost 29%, 31% on three stripes, and `hot` 8%. Only the first five seconds of each of its runs were kept, so its audits were not seen. Shorter runs of all three at that commit passed theirs, with no hand-offs in `hot`.
 
 No fix was timed alone. Not timed at all: a node's start, renderings, a concurrent map's `size`, queues, web sessions, and the stall of a failover.
