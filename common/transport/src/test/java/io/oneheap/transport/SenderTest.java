@@ -68,7 +68,11 @@ class SenderTest {
       Sender sender = new Sender(dial(neverReads), plain -> plain, Runnable::run, () -> {});
       WeakReference<byte[]> frame = new WeakReference<>(send(sender, new byte[32 << 20]));
 
-      System.gc();
+      // The JVM may skip one request to collect. A frame that the sender keeps never goes.
+      long endNanos = System.nanoTime() + TimeUnit.SECONDS.toNanos(20);
+      while (!frame.refersTo(null) && System.nanoTime() - endNanos < 0) {
+        System.gc();
+      }
 
       assertThat(sender.queuedBytes()).isPositive();
       assertThat(frame.refersTo(null)).isTrue();
