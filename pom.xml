@@ -229,14 +229,17 @@
 
   <profiles>
     <profile>
-      <!-- Other products for `oneheap bench` to compare with. Their libraries are large. -->
+      <!-- Other products for `oneheap bench` to compare with. Off, since their libraries are large;
+           the time to fetch them was not measured. Turn it on to build or test the peers.
+           See journal/benchmark-method.md. -->
       <id>peers</id>
       <modules>
         <module>benchmarks/peers</module>
       </modules>
     </profile>
     <profile>
-      <!-- What tools/release/build adds: the server archive, sources and Javadoc. -->
+      <!-- The server archive, sources and Javadoc. Off, since only a release needs them, and
+           tools/release/build turns it on. Its time was not measured, and it has no journal entry. -->
       <id>release</id>
       <modules>
         <module>tools/release</module>
@@ -273,7 +276,9 @@
       </build>
     </profile>
     <profile>
-      <!-- On unless -Dquick is given. -->
+      <!-- On unless -Dquick is given. That switch shortens a build, by a time that was not measured.
+           It is off so that no mistake goes unchecked: give it only to run or test a change
+           before the full build. It has no journal entry. -->
       <id>lint</id>
       <activation>
         <property>

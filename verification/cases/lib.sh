@@ -22,6 +22,7 @@ finish() {
   local running dir; running=$(jobs -pr; jobs -ps)
   { [[ -z $running ]] || kill -9 $running; wait; } 2>/dev/null
   for dir in "$tmp"/heap*/; do [[ -d $dir ]] && ./oneheap down --dir "$dir" >/dev/null 2>&1; done
+  # KEEP=1 leaves the logs and data, to study a case. Off, since they fill the disk. No figure or journal entry.
   if [[ ${KEEP:-} ]]; then echo "Kept $tmp"; else rm -rf -- "$tmp"; fi
   echo "${verdict:-BROKEN: the case ended early}"
   exit $code

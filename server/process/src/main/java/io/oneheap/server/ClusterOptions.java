@@ -31,6 +31,8 @@ public final class ClusterOptions {
       description = "Uses TLS, with the credentials in this directory.")
   @Nullable String credentials;
 
+  // Saves making credentials. Off, since anyone on the network could then use the heap: turn it on
+  // only where all are trusted. Setting.ALLOW_PLAINTEXT has the figures. See journal/security.md.
   @Option(
       names = "--allow-plaintext",
       description = "Allows links off loopback with no credentials, which anyone may then use.")

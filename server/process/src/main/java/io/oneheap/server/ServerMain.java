@@ -91,7 +91,9 @@ public final class ServerMain implements Callable<Integer> {
       description = "Where to serve metrics, probes and the console. By default, nowhere.")
   @Nullable String http;
 
-  /** The {@code oneheap} script asks this first, and starts the server with the answer. */
+  // Lets the JVM be sized for the capacity; the gain was not measured. Off, since it starts no
+  // server. Only the oneheap script turns it on, before the real start. See
+  // journal/server-memory.md.
   @Option(names = "--print-jvm-options", hidden = true)
   boolean printJvmOptions;
 

@@ -29,6 +29,8 @@ final class BackupCommand extends Subcommand {
 
   @Mixin final ClusterOptions cluster = new ClusterOptions();
 
+  // Turn it on for scripts, which can parse it. Off, since people read the text. It has no measured
+  // gain; journal/operations.md covers the command.
   @Option(names = "--json", description = "Prints one line of JSON.")
   boolean json;
 

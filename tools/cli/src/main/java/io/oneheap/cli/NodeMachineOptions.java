@@ -36,11 +36,17 @@ final class NodeMachineOptions {
       description = "The home of the JDK that runs the nodes. Default: this command's.")
   Path jdk = Jvm.current().javaHome();
 
+  // Avoids the 1.3 parks of a thread that a request costs; the gain in speed was not measured. Off,
+  // since JDK 17 has no virtual threads. Turn it on to model an application that uses them. See
+  // journal/node-speed.md.
   @Option(
       names = "--virtual-threads",
       description = "Makes requests on virtual threads, which need JDK 21 or later.")
   boolean virtualThreads;
 
+  // Names the classes that lengthen a node's young pauses. Off, since counting lengthens them
+  // further, by an amount that was not measured. Turn it on to explain long pauses, and take no
+  // latencies from that run. See journal/node-pauses.md.
   @Option(
       names = "--survivors",
       description = "Counts the objects that survive a young collection. It lengthens the pauses.")
@@ -59,6 +65,8 @@ final class NodeMachineOptions {
           "Where to make the run's directory; choose a real disk. Default: ${DEFAULT-VALUE}.")
   Path parent = Path.of(System.getProperty("java.io.tmpdir"));
 
+  // Leaves the logs and data to look at. Off, since each run would leave its heap on the disk. Turn
+  // it on to study a run. It has no measured gain and no journal entry.
   @Option(names = "--keep", description = "Keeps the run's directory, with its logs.")
   boolean keep;
 

@@ -42,6 +42,9 @@ final class RecoverCommand extends Subcommand {
       description = "Which server of a local cluster survives: 0, 1 or 2.")
   @Nullable Integer survivor;
 
+  // Brings a stripe back from one disk. Off, since acknowledged changes may be lost, and how many
+  // cannot be measured. Turn it on only when neither other disk can come back. See
+  // journal/bug-recover-reuses-numbers.md.
   @Option(names = "--accept-data-loss", description = "Goes ahead.")
   boolean accepted;
 

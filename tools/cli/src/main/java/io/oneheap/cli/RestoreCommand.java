@@ -34,6 +34,9 @@ final class RestoreCommand extends Subcommand {
       description = "How many stripes the new heap has. Default: as many as the backup.")
   @Nullable Integer stripes;
 
+  // Saves restoring each server's directory in turn. Off, since a real cluster has them on several
+  // machines. Turn it on to try a backup on one machine. It has no measured gain;
+  // journal/operations.md covers backups.
   @Option(names = "--local", description = "Makes DIR a whole cluster for `oneheap up` instead.")
   boolean local;
 

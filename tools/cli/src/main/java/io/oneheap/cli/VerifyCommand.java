@@ -20,6 +20,8 @@ final class VerifyCommand extends Subcommand {
   @Parameters(paramLabel = "FILE", description = "What `oneheap backup` wrote.")
   Path file;
 
+  // Turn it on for scripts, which can parse it. Off, since people read the text. It has no measured
+  // gain; journal/operations.md covers the command.
   @Option(names = "--json", description = "Prints one line of JSON.")
   boolean json;
 

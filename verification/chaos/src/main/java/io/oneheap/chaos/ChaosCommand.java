@@ -54,6 +54,9 @@ public final class ChaosCommand implements Callable<Integer> {
       description = "Play only these: ${COMPLETION-CANDIDATES}.")
   List<Scenario> scenarios = List.of();
 
+  // Puts handshakes and encrypted links under the faults too; what more that finds was not
+  // measured. Off, as for any cluster on loopback. Turn it on after a change to the transport or to
+  // credentials. See journal/security.md.
   @Option(names = "--tls", description = "Puts mutual TLS on every link.")
   boolean tls;
 
