@@ -75,6 +75,7 @@ final class ClassWeaver {
       shipping = new ShippingWeaver(node, hierarchy, tooLargeToShip);
     }
     MethodReferences.expose(node, hierarchy, shipping == null ? any -> false : shipping::guards);
+    BlindFunctionWeaver.weave(node);
     if (shipping != null) {
       shipping.outlineBlocks();
     }
@@ -102,6 +103,7 @@ final class ClassWeaver {
       int access = method.access;
       boolean delegated = !hierarchy.keepsMembers() && DelegatedMarks.check(method);
       boolean readsOneMoment = CallWeaver.isNeeded(outline, method);
+      NumberWeaver.weave(method);
       SwapWeaver.weave(method);
       PauseWeaver.weaveApplication(method, hierarchy);
       SignalWeaver.weave(method, hierarchy);

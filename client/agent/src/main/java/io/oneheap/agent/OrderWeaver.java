@@ -83,7 +83,7 @@ final class OrderWeaver {
     return method.name.startsWith(MAKER);
   }
 
-  private static boolean isLambda(InvokeDynamicInsnNode site) {
+  static boolean isLambda(InvokeDynamicInsnNode site) {
     return site.bsm.getOwner().equals("java/lang/invoke/LambdaMetafactory");
   }
 
@@ -121,7 +121,7 @@ final class OrderWeaver {
   }
 
   /** Returns the method that the compiler wrote for a lambda, or null for a method reference. */
-  private static @Nullable MethodNode bodyOf(ClassNode node, Handle target) {
+  static @Nullable MethodNode bodyOf(ClassNode node, Handle target) {
     for (MethodNode method : node.methods) {
       if (target.getOwner().equals(node.name)
           && method.name.equals(target.getName())

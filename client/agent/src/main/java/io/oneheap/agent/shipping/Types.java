@@ -7,6 +7,7 @@ import static org.objectweb.asm.Opcodes.INTEGER;
 import static org.objectweb.asm.Opcodes.LONG;
 import static org.objectweb.asm.Opcodes.UNINITIALIZED_THIS;
 
+import io.oneheap.agent.classfile.Flow;
 import io.oneheap.agent.classfile.Code;
 import java.util.ArrayList;
 import java.util.List;

@@ -88,13 +88,16 @@ public final class LocalLockCheck {
   private @Nullable Supplier<HeapException> check(
       Strand strand, Handle handle, int slot, long place, long present) {
     EarlyReads early = strand.reads.early;
+    if (early.values.isPinned(handle.id(), place)) {
+      early.values.pin = null;
+    }
     Seen seen = early.values.get(handle.id(), place);
     boolean isMissed =
         seen == null
             ? early.values.hasDropped(handle.id())
                 && slot != Edit.ANY_SLOT
                 && recent.isChangedElsewhere(handle, slot, early.start())
-            : seen.digest() != present
+            : !seen.admits(present)
                 && (recent.isChangedElsewhere(handle, slot, seen.time())
                     || (seen.mayBeOld() && !recent.isChangedHere(handle, slot)));
     if (!isMissed) {

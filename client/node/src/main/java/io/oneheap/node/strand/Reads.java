@@ -175,9 +175,9 @@ public final class Reads {
 
   /** Notes what a place has just shown, or what the thread has put there. Needs no mutex. */
   public void saw(Viewpoint view, long id, long place, long digest) {
-    if (early.isOn() && !early.values.isMuted) {
+    if (early.isOn() && !early.values.isMuted && !early.values.isPinned(id, place)) {
       boolean mayBeOld = view.isInMoment() && view.isPinned;
-      early.values.put(id, place, new SeenValues.Seen(digest, time, mayBeOld));
+      early.values.put(id, place, new SeenValues.Seen(digest, digest, time, mayBeOld));
     }
   }
 

@@ -30,13 +30,33 @@ public final class SeenValues {
   /** The place of a list's answer that it lacks an element. */
   public static final long LACKS = -3;
 
+  /** The place of an atomic's values for which the thread has chosen to add to it. */
+  public static final long GUARD = -4;
+
   private static final int MAX_DROPPED = 2 * ReadList.MAX_OBJECTS;
 
   /**
+   * The digests from {@code least} to {@code most} would have done as well. That is just the one
+   * that was seen, unless the program has only compared a number.
+   *
    * @param time on the {@link ChangeClock}
    * @param mayBeOld whether a pinned moment showed it
    */
-  public record Seen(long digest, long time, boolean mayBeOld) {}
+  public record Seen(long least, long most, long time, boolean mayBeOld) {
+    public boolean admits(long digest) {
+      return digest >= least && digest <= most;
+    }
+
+    public Seen between(long newLeast, long newMost) {
+      return new Seen(newLeast, newMost, time, mayBeOld);
+    }
+  }
+
+  /** How a collection's {@link #LENGTH} follows from its size, and what was noted there before. */
+  public record Count(long id, long whenEmpty, int perElement, @Nullable Seen before) {}
+
+  /** A place whose reads are not noted, until the next write there has been judged. */
+  public record Pin(long id, long place) {}
 
   /** A collection's word that its next writes replace what one place holds now. */
   public record Overwrite(long id, long place, long digest) {}
@@ -59,7 +79,17 @@ public final class SeenValues {
   /** While this is set, nothing is noted. Likewise. */
   public boolean isMuted;
 
-  synchronized void put(long id, long place, Seen seen) {
+  /** The last length that was noted. Likewise. */
+  public @Nullable Count counted;
+
+  /** Likewise. */
+  public @Nullable Pin pin;
+
+  public boolean isPinned(long id, long place) {
+    return pin != null && pin.id == id && pin.place == place;
+  }
+
+  public synchronized void put(long id, long place, Seen seen) {
     Long2ObjectMap<Seen> places = objects.getAndMoveToLast(id);
     if (places == null) {
       places = new Long2ObjectOpenHashMap<>(1);

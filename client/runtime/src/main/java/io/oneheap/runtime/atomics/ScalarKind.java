@@ -2,6 +2,7 @@ package io.oneheap.runtime.atomics;
 
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Ref;
@@ -100,10 +101,10 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
       case "incrementAndGet" -> plus(getAndAdd(handle, lock, 1), 1);
       case "decrementAndGet" -> plus(getAndAdd(handle, lock, -1), -1);
       case "addAndGet" -> plus(getAndAdd(handle, lock, longOf(first)), longOf(first));
-      case "getAndUpdate" -> update(handle, lock, old -> apply(first, old), false);
-      case "updateAndGet" -> update(handle, lock, old -> apply(first, old), true);
-      case "getAndAccumulate" -> update(handle, lock, old -> apply(second, old, first), false);
-      case "accumulateAndGet" -> update(handle, lock, old -> apply(second, old, first), true);
+      case "getAndUpdate" -> update(handle, lock, first, old -> apply(first, old), false);
+      case "updateAndGet" -> update(handle, lock, first, old -> apply(first, old), true);
+      case "getAndAccumulate" -> update(handle, lock, second, old -> apply(second, old, first), false);
+      case "accumulateAndGet" -> update(handle, lock, second, old -> apply(second, old, first), true);
       default -> throw unknown(method);
     };
   }
@@ -120,14 +121,16 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
   private Object getAndAdd(Handle handle, Handle lock, long delta) {
     try (Guard guard = new Guard(handle, lock, name())) {
       Object old = requireNonNull(seen(handle, guard.version()).get(VALUE));
-      guard.setEncoded(VALUE, plus(old, delta));
+      Places.addTo(handle.id(), longOf(old), () -> guard.setEncoded(VALUE, plus(old, delta)));
       return old;
     }
   }
 
   /** The function runs outside the guard, as it may use other locks, but within a turn. */
   private @Nullable Object update(
-      Handle handle, Handle lock, UnaryOperator<@Nullable Object> function, boolean returnsNew) {
+      Handle handle, Handle lock, @Nullable Object given, UnaryOperator<@Nullable Object> function, boolean returnsNew) {
+    boolean isLikeSet = BlindFunctions.ignores(given, BlindFunctions.FIRST);
+    UnaryOperator<Slots> noting = version -> isLikeSet ? version : seen(handle, version);
     UpdateTurn[] turn = new UpdateTurn[1];
     Runnable end = () -> turn[0].end();
     Supplier<@Nullable Object> work =
@@ -136,11 +139,11 @@ final class ScalarKind<T> extends AtomicKind<T> implements Operations.Performer 
             Object old;
             try (Guard guard =
                 new Guard(handle, lock, name())) { // A read grant would have to be traded in.
-              old = Shared.get(seen(handle, guard.version()), VALUE);
+              old = Shared.get(noting.apply(guard.version()), VALUE);
             }
             Object updated = function.apply(old);
             try (Guard guard = new Guard(handle, lock, name())) {
-              if (holds(seen(handle, guard.version()), old)) {
+              if (holds(noting.apply(guard.version()), old)) {
                 guard.set(VALUE, updated);
                 turn[0].passOn();
                 return returnsNew ? updated : old;

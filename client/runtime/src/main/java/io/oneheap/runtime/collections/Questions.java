@@ -59,7 +59,7 @@ final class Questions {
     isEmpty(backing); // If the collection has a lock of its own, this brings its latest version.
     Slots version = contents.read();
     if (!onlyIfEmpty || isEmpty(backing)) {
-      Places.sawLength(contents.handle().id(), version.length());
+      contents.sawLength(version);
     } else {
       Places.sawElements(contents.handle().id());
     }

@@ -73,7 +73,7 @@ final class Gauge implements Assembly {
     if (shared != null && onlyIfEmpty && length > 0) {
       Places.sawElements(shared.id());
     } else if (shared != null) {
-      Places.sawLength(shared.id(), length);
+      Places.sawLength(shared.id(), length, 0, 1);
     }
   }
 

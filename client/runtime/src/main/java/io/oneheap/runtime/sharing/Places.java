@@ -80,10 +80,42 @@ public final class Places {
     }
   }
 
-  /** Follows a call that tells the program how large a collection is, or all that is in it. */
-  public static void sawLength(long id, long length) {
-    Strand strand = Shared.node().strand();
-    strand.reads.saw(strand.viewpoint(), id, SeenValues.LENGTH, length);
+  /** Makes a map's call that reads a key only in order to store a value that ignores the old. */
+  public static <T extends @Nullable Object> T ignoringOld(
+      long id, @Nullable Object key, Supplier<T> call) {
+    SeenValues.Pin outer = values().pin;
+    values().pin = new SeenValues.Pin(id, SeenValues.digest(key));
+    try {
+      return call.get();
+    } finally {
+      values().pin = outer;
+    }
+  }
+
+  /** Makes the write that adds to an atomic, which {@link UsedNumbers a test} may have led to. */
+  public static void addTo(long id, long present, Runnable write) {
+    if (areNoted() && values().get(id, SeenValues.GUARD) != null) {
+      try {
+        overwrite(id, SeenValues.GUARD, present, write);
+      } finally {
+        values().forget(id, SeenValues.GUARD);
+      }
+    } else {
+      write.run();
+    }
+  }
+
+  /**
+   * Follows a call that tells the program how large a collection is, or all that is in it. Its
+   * length is {@code whenEmpty}, and {@code perElement} more for each element.
+   */
+  public static void sawLength(long id, long length, long whenEmpty, int perElement) {
+    if (areNoted()) {
+      Strand strand = Shared.node().strand();
+      SeenValues.Seen before = values().get(id, SeenValues.LENGTH);
+      values().counted = new SeenValues.Count(id, whenEmpty, perElement, before);
+      strand.reads.saw(strand.viewpoint(), id, SeenValues.LENGTH, length);
+    }
   }
 
   /**
@@ -94,7 +126,7 @@ public final class Places {
     SeenValues.Seen seen = areNoted() ? values().get(id, SeenValues.LENGTH) : null;
     if (seen != null) {
       try {
-        overwrite(id, SeenValues.LENGTH, Math.max(seen.digest(), length.getAsInt()), write);
+        overwrite(id, SeenValues.LENGTH, Math.max(seen.least(), length.getAsInt()), write);
       } finally {
         forget(id);
       }
@@ -116,14 +148,14 @@ public final class Places {
     }
   }
 
-  /** Returns the length that was noted, if any, for the one addition that may rest on it. */
+  /** Returns the most that the length may be, if it matters to the one addition that follows. */
   public static OptionalLong takeLength(long id) {
     SeenValues.Seen seen = areNoted() ? values().get(id, SeenValues.LENGTH) : null;
     if (seen == null) {
       return OptionalLong.empty();
     }
     values().forget(id, SeenValues.LENGTH);
-    return OptionalLong.of(seen.digest());
+    return seen.most() == Long.MAX_VALUE ? OptionalLong.empty() : OptionalLong.of(seen.most());
   }
 
   /** Follows the answer that a collection is not empty, which no addition can falsify. */
@@ -173,7 +205,7 @@ public final class Places {
     return isAnnounced;
   }
 
-  private static SeenValues values() {
+  static SeenValues values() {
     return Shared.node().strand().reads.early.values;
   }
 

@@ -33,6 +33,11 @@ public final class Loggers implements Catalog {
           new Api("java.util.logging.Logger", "java.util.logging.Logger", "getLogger"),
           new Api("java.lang.System$Logger", "java.lang.System", "getLogger"));
 
+  /** Tells whether this names the type of a logging library's loggers. */
+  public static boolean isLogger(String className) {
+    return APIS.stream().anyMatch(api -> api.name.equals(className));
+  }
+
   @Override
   public @Nullable ValueKind valueKindOf(Class<?> type) {
     return apiOf(type);

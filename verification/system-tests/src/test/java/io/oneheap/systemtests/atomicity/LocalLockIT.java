@@ -3,6 +3,13 @@ package io.oneheap.systemtests.atomicity;
 import static java.util.Objects.requireNonNull;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
+import java.util.Collection;
+import java.util.PriorityQueue;
+import java.util.TreeSet;
+import java.util.logging.Level;
+import java.util.logging.Logger;
 import com.google.common.util.concurrent.Monitor;
 import com.google.common.util.concurrent.Striped;
 import io.oneheap.BatchRefusedException;
@@ -47,6 +54,7 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 class LocalLockIT {
   private static final String SAVED = "saved";
   private static final String REFUSED = "An unshared lock";
+  private static final Logger LOG = Logger.getLogger("sales");
   private static final Object SERVICE = new Object();
   private static final Semaphore HAS_READ = new Semaphore(0);
   private static final Semaphore RIVAL_IS_DONE = new Semaphore(0);
@@ -78,6 +86,9 @@ class LocalLockIT {
     final Set<String> keys = ConcurrentHashMap.newKeySet();
     final List<Integer> list = Collections.synchronizedList(new ArrayList<>(List.of(0, 0)));
     final List<Integer> copying = new CopyOnWriteArrayList<>(List.of(0));
+    final Set<String> tree = new TreeSet<>();
+    final Queue<String> priorities = new PriorityQueue<>();
+    final AtomicLong left = new AtomicLong(2);
     final Queue<Integer> queue = new LinkedBlockingQueue<>();
 
     synchronized int getSold() {
@@ -119,6 +130,14 @@ class LocalLockIT {
     ALL_CONCURRENT(s -> s.scanned.getOrDefault("a", 0), (s, n) -> s.scanned.putAll(Map.of("a", n))),
     SET(show -> show.set.contains("a") ? 1 : 0, (show, n) -> show.set.add("a")),
     KEYS(show -> show.keys.contains("a") ? 1 : 0, (show, n) -> show.keys.add("a")),
+    UPDATE(show -> show.atomic.get(), (show, n) -> show.atomic.getAndUpdate(old -> n)),
+    ACCUMULATE(show -> show.atomic.get(), (s, n) -> s.atomic.accumulateAndGet(n, (old, it) -> it)),
+    COMPUTE(show -> show.map.getOrDefault("a", 0), (s, n) -> s.map.compute("a", (key, old) -> n)),
+    COMPUTE_SORTED(s -> s.sorted.getOrDefault("a", 0), (s, n) -> s.sorted.compute("a", (k, v) -> n)),
+    PRESENT(s -> s.scanned.getOrDefault("a", 0), (s, n) -> s.scanned.computeIfPresent("a", (k, v) -> n)),
+    PRESENT_SORTED(s -> s.counts.getOrDefault("a", 0), (s, n) -> s.counts.computeIfPresent("a", (k, v) -> n)),
+    MERGE(show -> show.map.getOrDefault("a", 0), (s, n) -> s.map.merge("a", n, (old, it) -> it)),
+    MERGE_CONCURRENT(s -> s.concurrent.getOrDefault("a", 0), (s, n) -> s.concurrent.merge("a", n, (old, it) -> it)),
     LIST(show -> show.list.get(0), (show, n) -> show.list.set(0, n)),
     COPYING(show -> show.copying.get(0), (show, n) -> show.copying.set(0, n));
 
@@ -190,7 +209,10 @@ class LocalLockIT {
     Rival calls =
         show -> {
           show.atomic.incrementAndGet();
+          int step = show.rows.length;
+          show.atomic.updateAndGet(old -> old + step);
           for (Map<String, Integer> map : List.of(show.map, show.sorted, show.concurrent)) {
+            map.compute("b", (key, old) -> old == null ? step : old + step);
             map.merge("a", 1, Integer::sum);
             map.putIfAbsent("b", 1);
           }
@@ -277,6 +299,161 @@ class LocalLockIT {
           addition.add.accept(show, 2);
         };
     assertThat(stage(other, neverAsks, rival)).isEqualTo(SAVED);
+  }
+
+  @SuppressWarnings("ImmutableEnumChecker")
+  enum Filled {
+    LIST(show -> show.list),
+    COPYING(show -> show.copying),
+    SET(show -> show.set),
+    KEYS(show -> show.keys),
+    QUEUE(show -> show.queue),
+    TREE(show -> show.tree),
+    PRIORITIES(show -> show.priorities);
+
+    private final Function<Show, Collection<?>> field;
+
+    Filled(Function<Show, Collection<?>> field) {
+      this.field = field;
+    }
+
+    @SuppressWarnings("unchecked")
+    Collection<Object> in(Show show) {
+      return (Collection<Object>) field.apply(show);
+    }
+
+    void add(Show show, int count) {
+      for (int i = 0; i < count; i++) {
+        show.locked(() -> in(show).add(Addition.unique()));
+      }
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSizeThatIsOnlyComparedRefusesOnlyIfTheOutcomeHasChanged(Filled filled) {
+    int limit = filled.in(new Show()).size() + 3;
+    Sale direct =
+        (show, between) -> {
+          if (filled.in(show).size() < limit) {
+            between.run();
+            filled.add(show, 1);
+          }
+        };
+    Sale byVariable =
+        (show, between) -> {
+          int size = filled.in(show).size();
+          between.run();
+          if (size < 0 || size == limit) {
+            throw new IllegalStateException("full");
+          }
+          LOG.log(Level.FINE, "There were " + size);
+          filled.add(show, 1);
+        };
+    for (Sale sale : List.of(direct, byVariable)) {
+      assertThat(stage(other, sale, show -> filled.add(show, 2))).isEqualTo(SAVED);
+      assertThat(stage(other, sale, show -> filled.add(show, 3))).contains(REFUSED);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void aSizeThatIsOnlyLoggedRefusesNothing_andExcusesNoOtherUse(Filled filled) {
+    Sale logs =
+        (show, between) -> {
+          LOG.log(Level.FINE, "{0} of {1}", new Object[] {filled.in(show).size() + 1, filled});
+          between.run();
+          filled.add(show, 1);
+        };
+    assertThat(stage(other, logs, show -> filled.add(show, 1))).isEqualTo(SAVED);
+    Sale alsoNumbers =
+        (show, between) -> {
+          int number = filled.in(show).size();
+          logs.accept(show, between);
+          show.setSold(number);
+        };
+    assertThat(stage(other, alsoNumbers, show -> filled.add(show, 1))).contains(REFUSED);
+  }
+
+  @Test
+  void aSweepOfAViewRefusesNoNewKey() {
+    Sale sale =
+        (show, between) -> {
+          show.map.values().removeIf(value -> value < 0);
+          between.run();
+          show.map.put(Addition.unique(), 1);
+        };
+    assertThat(stage(other, sale, show -> sale.accept(show, () -> {}))).isEqualTo(SAVED);
+  }
+
+  @Test
+  void twoNodesThatStayUnderTheirLimitAreNeverRefused() {
+    Stream.of(one, other)
+        .map(node -> node.start(heap -> addUnderLimit(heap.root("roomy", Show::new))))
+        .toList()
+        .forEach(adding -> adding.get());
+    assertThat(one.<Integer>call(heap -> heap.root("roomy", Show::new).set.size())).isEqualTo(100);
+  }
+
+  private static void addUnderLimit(Show show) {
+    for (int i = 0; i < 50; i++) {
+      for (Collection<String> each : List.of(show.set, show.keys)) {
+        synchronized (SERVICE) {
+          if (each.size() < 100) {
+            each.add(Addition.unique());
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void anAdditionToAnAtomicIsRefusedIfTheTestThatLedToItNoLongerHolds() {
+    Sale sells =
+        (show, between) -> {
+          if (show.atomic.get() < 2) {
+            between.run();
+            show.atomic.incrementAndGet();
+          }
+        };
+    Sale takes =
+        (show, between) -> {
+          long left = show.left.get();
+          between.run();
+          if (left <= 0) {
+            throw new IllegalStateException("sold out");
+          }
+          show.setSold((int) show.left.decrementAndGet());
+        };
+    for (Sale sale : List.of(sells, takes)) {
+      Rival once = show -> sale.accept(show, () -> {});
+      assertThat(stage(other, sale, once)).isEqualTo(SAVED);
+      assertThat(stage(other, sale, show -> once.andThen(once).accept(show))).contains(REFUSED);
+    }
+  }
+
+  @Test
+  void anAdditionToAnAtomicThatIsTestedAgainOrMadeEitherWayIsNotRefused() {
+    Sale testsAgain =
+        (show, between) -> {
+          if (show.atomic.get() < 1) {
+            between.run();
+            if (show.atomic.incrementAndGet() > 1) {
+              show.atomic.decrementAndGet();
+            }
+          }
+        };
+    Sale eitherWay =
+        (show, between) -> {
+          if (show.atomic.get() < 1) {
+            LOG.fine("The first");
+          }
+          between.run();
+          show.atomic.incrementAndGet();
+        };
+    for (Sale sale : List.of(testsAgain, eitherWay)) {
+      assertThat(stage(other, sale, show -> show.atomic.set(1))).isEqualTo(SAVED);
+    }
   }
 
   @Test
@@ -444,9 +621,6 @@ class LocalLockIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "singleton-monitor-two-nodes: an atomic call is trusted to use its argument",
-      withExceptions = AssertionError.class)
   void anAtomicsFunctionThatRestsOnAnEarlierReadIsRefused() {
     Sale sale =
         (show, between) -> {
@@ -458,9 +632,6 @@ class LocalLockIT {
   }
 
   @Test
-  @ExpectedToFail(
-      value = "singleton-monitor-two-nodes: an atomic call is trusted to use its argument",
-      withExceptions = AssertionError.class)
   void aMapsFunctionThatRestsOnAnEarlierReadIsRefused() {
     Sale sale =
         (show, between) -> {

@@ -5,6 +5,7 @@ import static io.oneheap.protocol.BucketLayout.VALUE;
 import static io.oneheap.runtime.collections.buckets.BucketTable.ABSENT;
 import static java.util.Objects.requireNonNull;
 
+import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.UnshareableException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -213,7 +214,10 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   public @Nullable V computeIfPresent(
       K key, BiFunction<? super K, ? super V, ? extends V> function) {
     requireNonNull(function);
-    return updateIf(key, old -> old != null, old -> function.apply(key, old)).after;
+    UnaryOperator<@Nullable V> change = old -> function.apply(key, old);
+    return BlindFunctions.ignores(function, BlindFunctions.SECOND)
+        ? update(bucketFor(key), key, old -> old != null, change, true).after
+        : updateIf(key, old -> old != null, change).after;
   }
 
   @Override
@@ -224,7 +228,8 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
         Offers.isWorthOffering(bucket)
             ? Operations.offer(bucket, shell(), "compute", key, function)
             : null;
-    return after(shipped, bucket, key, old -> function.apply(key, old));
+    boolean isBlind = BlindFunctions.ignores(function, BlindFunctions.SECOND);
+    return after(shipped, bucket, key, old -> function.apply(key, old), isBlind);
   }
 
   @Override
@@ -236,7 +241,8 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
         Offers.isWorthOffering(bucket)
             ? Operations.offer(bucket, shell(), "merge", key, value, function)
             : null;
-    return after(shipped, bucket, key, old -> old == null ? value : function.apply(old, value));
+    boolean isBlind = BlindFunctions.ignores(function, BlindFunctions.FIRST);
+    return after(shipped, bucket, key, old -> old == null ? value : function.apply(old, value), isBlind);
   }
 
   private Object shell() {
@@ -246,10 +252,10 @@ public final class BucketMap<K, V> extends BulkOperations<K, V> implements Concu
   /** Returns a key's value after a change, which is made here unless it has been shipped. */
   @SuppressWarnings("unchecked")
   private @Nullable V after(
-      @Nullable Locals shipped, Handle bucket, K key, UnaryOperator<@Nullable V> change) {
+      @Nullable Locals shipped, Handle bucket, K key, UnaryOperator<@Nullable V> change, boolean isBlind) {
     return shipped != null
         ? (V) shipped.nextObject()
-        : update(bucket, key, old -> true, change, false).after;
+        : update(bucket, key, old -> true, change, isBlind).after;
   }
 
   /** A key's value around one call. Null stands for no entry. */

@@ -44,7 +44,7 @@ final class CountedAdditions {
       if (onlyWhetherEmpty && count > 0) {
         Places.sawElements(map.id());
       } else {
-        Places.sawLength(map.id(), count - ours);
+        Places.sawLength(map.id(), count - ours, -ours, 1);
       }
     }
     return count;

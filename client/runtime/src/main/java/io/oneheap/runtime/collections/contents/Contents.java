@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.contents;
 
+import io.oneheap.runtime.sharing.Places;
 import io.oneheap.BatchRefusedException;
 import io.oneheap.node.state.Handle;
 import io.oneheap.node.state.Slots;
@@ -32,6 +33,9 @@ public final class Contents {
 
   private int clears;
 
+  private int headerSlots;
+  private int elementSlots = 1;
+
   /** Plain for the same reason. */
   private @Nullable PutOff putOff;
 
@@ -53,6 +57,17 @@ public final class Contents {
   @SuppressWarnings({"unchecked", "TypeParameterUnusedInFormals", "NullAway"})
   public static <T extends @Nullable Object> T cast(@Nullable Object element) {
     return (T) element;
+  }
+
+  /** Says how many slots come before the elements, and how many each takes, if not 0 and 1. */
+  public void hasShape(int header, int element) {
+    headerSlots = header;
+    elementSlots = element;
+  }
+
+  /** Notes that the program has seen how large a version is. */
+  public void sawLength(Slots version) {
+    Places.sawLength(handle.id(), version.length(), headerSlots, elementSlots);
   }
 
   public Handle handle() {

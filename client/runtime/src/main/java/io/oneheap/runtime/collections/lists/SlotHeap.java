@@ -17,6 +17,7 @@ public final class SlotHeap<E> extends BinaryHeap<E> implements Backing {
   public SlotHeap(Contents contents) {
     super(new Elements<>(contents), null);
     this.contents = contents;
+    contents.hasShape(COMPARATOR + 1, 1);
   }
 
   @Override

@@ -2,6 +2,8 @@ package io.oneheap.runtime.collections.maps;
 
 import static java.util.Objects.requireNonNull;
 
+import java.util.function.BiFunction;
+import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.runtime.collections.contents.Backing;
 import io.oneheap.runtime.collections.contents.Contents;
 import io.oneheap.runtime.collections.contents.SharedSpliterator;
@@ -114,6 +116,25 @@ public final class LockingSortedMap<K, V> extends AbstractMap<K, V>
     requireNonNull(value);
     range.requireInRange(requireNonNull(key));
     return containsKey(key) ? this.<@Nullable V>change(() -> range.replace(key, value)) : null;
+  }
+
+  @Override
+  public @Nullable V compute(K key, BiFunction<? super K, ? super V, ? extends V> function) {
+    return BlindFunctions.<@Nullable V>call(
+        contents().handle(), key, function, BlindFunctions.SECOND, () -> ConcurrentNavigableMap.super.compute(key, function));
+  }
+
+  @Override
+  public @Nullable V computeIfPresent(
+      K key, BiFunction<? super K, ? super V, ? extends V> function) {
+    return BlindFunctions.<@Nullable V>call(
+        contents().handle(), key, function, BlindFunctions.SECOND, () -> ConcurrentNavigableMap.super.computeIfPresent(key, function));
+  }
+
+  @Override
+  public @Nullable V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
+    return BlindFunctions.<@Nullable V>call(
+        contents().handle(), key, function, BlindFunctions.FIRST, () -> ConcurrentNavigableMap.super.merge(key, value, function));
   }
 
   @Override

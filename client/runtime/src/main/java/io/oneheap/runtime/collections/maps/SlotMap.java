@@ -1,5 +1,6 @@
 package io.oneheap.runtime.collections.maps;
 
+import io.oneheap.runtime.sharing.BlindFunctions;
 import io.oneheap.node.state.Slots;
 import io.oneheap.protocol.Composite;
 import io.oneheap.protocol.Premises.Scope;
@@ -35,6 +36,7 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
   SlotMap(Contents contents, int headerSlots, int entrySlots) {
     super(contents);
     contents.handle().scope(Scope.ENTRIES);
+    contents.hasShape(headerSlots, entrySlots);
     this.headerSlots = headerSlots;
     this.entrySlots = entrySlots;
   }
@@ -299,6 +301,25 @@ public abstract class SlotMap<K extends @Nullable Object, V extends @Nullable Ob
     }
     wasPut(key);
     return present;
+  }
+
+  @Override
+  public @Nullable V compute(K key, BiFunction<? super K, ? super V, ? extends V> function) {
+    return BlindFunctions.<@Nullable V>call(
+        contents.handle(), key, function, BlindFunctions.SECOND, () -> super.compute(key, function));
+  }
+
+  @Override
+  public @Nullable V computeIfPresent(
+      K key, BiFunction<? super K, ? super V, ? extends V> function) {
+    return BlindFunctions.<@Nullable V>call(
+        contents.handle(), key, function, BlindFunctions.SECOND, () -> super.computeIfPresent(key, function));
+  }
+
+  @Override
+  public @Nullable V merge(K key, V value, BiFunction<? super V, ? super V, ? extends V> function) {
+    return BlindFunctions.<@Nullable V>call(
+        contents.handle(), key, function, BlindFunctions.FIRST, () -> super.merge(key, value, function));
   }
 
   @Override

@@ -1,4 +1,4 @@
-package io.oneheap.agent.shipping;
+package io.oneheap.agent.classfile;
 
 import static org.objectweb.asm.Opcodes.ATHROW;
 import static org.objectweb.asm.Opcodes.GOTO;
@@ -6,6 +6,9 @@ import static org.objectweb.asm.Opcodes.IRETURN;
 import static org.objectweb.asm.Opcodes.ISTORE;
 import static org.objectweb.asm.Opcodes.RETURN;
 
+import java.util.function.Predicate;
+import java.util.Deque;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
@@ -23,15 +26,15 @@ import org.objectweb.asm.tree.TryCatchBlockNode;
 import org.objectweb.asm.tree.VarInsnNode;
 
 /** One method's control flow, as it was when this was made. Instructions go by their index. */
-final class Flow {
-  final AbstractInsnNode[] code;
-  final List<TryCatchBlockNode> ranges;
+public final class Flow {
+  public final AbstractInsnNode[] code;
+  public final List<TryCatchBlockNode> ranges;
 
   private final Map<AbstractInsnNode, Integer> indexes = new HashMap<>();
   private final List<List<Integer>> successors = new ArrayList<>();
   private final List<List<TryCatchBlockNode>> catches = new ArrayList<>();
 
-  Flow(MethodNode method) {
+  public Flow(MethodNode method) {
     code = method.instructions.toArray();
     ranges = List.copyOf(method.tryCatchBlocks);
     for (int i = 0; i < code.length; i++) {
@@ -43,17 +46,17 @@ final class Flow {
     }
   }
 
-  int indexOf(AbstractInsnNode instruction) {
+  public int indexOf(AbstractInsnNode instruction) {
     return Objects.requireNonNull(indexes.get(instruction));
   }
 
   /** Returns what can follow an instruction that does not throw. */
-  List<Integer> successorsOf(int index) {
+  public List<Integer> successorsOf(int index) {
     return successors.get(index);
   }
 
   /** Returns the catch clauses that an exception could reach, innermost first. */
-  List<TryCatchBlockNode> catchesOf(int index) {
+  public List<TryCatchBlockNode> catchesOf(int index) {
     return catches.get(index);
   }
 
@@ -76,7 +79,7 @@ final class Flow {
     return next;
   }
 
-  boolean returns(int index) {
+  public boolean returns(int index) {
     return code[index].getOpcode() >= IRETURN && code[index].getOpcode() <= RETURN;
   }
 
@@ -90,8 +93,22 @@ final class Flow {
     return found;
   }
 
+  /** Returns what can run from an instruction on. It goes past none that matches {@code last}. */
+  public BitSet reachedFrom(int first, Predicate<AbstractInsnNode> last) {
+    BitSet reached = new BitSet();
+    for (Deque<Integer> due = new ArrayDeque<>(List.of(first)); !due.isEmpty(); ) {
+      int index = due.pop();
+      if (!reached.get(index) && !last.test(code[index])) {
+        due.addAll(successorsOf(index));
+        catchesOf(index).forEach(range -> due.add(indexOf(range.handler)));
+      }
+      reached.set(index);
+    }
+    return reached;
+  }
+
   /** Returns the variables that may be read before they are set again, at each instruction. */
-  BitSet[] liveVariables() {
+  public BitSet[] liveVariables() {
     BitSet everything = new BitSet();
     everything.set(0, code.length);
     return liveVariables(everything, Map.of());
@@ -102,7 +119,7 @@ final class Flow {
    *
    * @param exits what is live after each instruction at which the part ends
    */
-  BitSet[] liveVariables(BitSet part, Map<Integer, BitSet> exits) {
+  public BitSet[] liveVariables(BitSet part, Map<Integer, BitSet> exits) {
     BitSet[] live = new BitSet[code.length];
     Arrays.setAll(live, any -> new BitSet());
     for (boolean changed = true; changed; ) {
