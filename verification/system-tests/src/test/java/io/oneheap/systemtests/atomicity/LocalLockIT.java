@@ -643,6 +643,60 @@ class LocalLockIT {
   }
 
   @Test
+  void aWriteThatRestsOnOtherDataIsRefused() {
+    Sale sale =
+        (show, between) -> {
+          if (show.getSold() < 1) {
+            between.run();
+            show.queue.add(1);
+          }
+        };
+    assertThat(stage(other, sale, show -> show.setSold(1))).contains(REFUSED);
+  }
+
+  @Test
+  void aWriteThatRestsOnASettingIsNotRefusedAsThatChanges() {
+    Sale sale =
+        (show, between) -> {
+          int price = show.visits;
+          between.run();
+          show.queue.add(price);
+        };
+    assertThat(stage(other, sale, show -> show.visits = 5)).isEqualTo(SAVED);
+  }
+
+  @Test
+  void twoNodesNeverBothTakeTheLastOfTwoCounters() {
+    int both = 0;
+    for (int round = 0; round < 200; round++) {
+      String name = "pair " + round;
+      one.run(heap -> heap.root(name, Show::new));
+      Stream.of(one, other)
+          .map(node -> {
+            boolean isOne = node == one;
+            return node.start(heap -> takeLast(heap.root(name, Show::new), isOne));
+          })
+          .toList()
+          .forEach(taking -> taking.get());
+      both += one.<Integer>call(heap -> heap.root(name, Show::new).atomic.get() == 1 && heap.root(name, Show::new).left.get() == 3 ? 1 : 0);
+    }
+    assertThat(both).isZero();
+  }
+
+  private static void takeLast(Show show, boolean isOne) {
+    try {
+      synchronized (SERVICE) {
+        if (show.atomic.get() + show.left.get() < 3) {
+          Runnable add = isOne ? show.atomic::incrementAndGet : show.left::incrementAndGet;
+          add.run();
+        }
+      }
+    } catch (BatchRefusedException e) {
+      assertThat(e).hasMessageContaining(REFUSED);
+    }
+  }
+
+  @Test
   void aSemaphoreThatSignalsOrCountsIsNoLock() {
     Sale sale =
         (show, between) -> {
